@@ -1,0 +1,23 @@
+package fairlogv1
+
+// Limits of one append.
+const (
+	MaxKeyBytes     = 255
+	MaxPayloadBytes = 16 << 20 // Sum of the record sizes.
+	MaxRecordCount  = 65536
+	MaxHeaderCount  = 16
+	MaxHeaderBytes  = 4 << 10 // Sum of the header names and values.
+	MaxChunkBytes   = 64 << 10
+)
+
+// The cost model.
+const (
+	AppendCost   = 256      // Fixed charge per append.
+	RecordCost   = 16       // Fixed charge per record.
+	MaxPointCost = 64 << 10 // An append that costs more is in the bulk class.
+)
+
+// ComputeCost returns the cost of an append. payloadBytes is the size of its records and headers.
+func ComputeCost(payloadBytes, recordCount int) int {
+	return payloadBytes + AppendCost + recordCount*RecordCost
+}

@@ -1,0 +1,25 @@
+// Package eventloop runs a node's state machines on one goroutine, and their blocking I/O on others.
+//
+// Code that uses a Loop starts no goroutine, reads no clock and depends on no map iteration order,
+// so a simulator can replace the Loop and replay a run from its seed.
+package eventloop
+
+import "time"
+
+// Loop is the clock and scheduler of one node. Only Post is safe for concurrent use.
+type Loop interface {
+	// Now returns the monotonic time since the loop started.
+	Now() time.Duration
+	// UnixNano returns the wall clock, which can jump.
+	UnixNano() int64
+	// Post runs event on the loop, after the events posted before it.
+	Post(event func())
+	// After runs event on the loop once delay has passed. It cannot be canceled.
+	After(delay time.Duration, event func())
+	// Go runs work off the loop and then done on the loop. Jobs run concurrently and end in any
+	// order. work may block on file I/O, but never on another job or on the loop. The caller
+	// bounds the number of its jobs.
+	Go(work, done func())
+	// SetBatchHook sets the function that runs on the loop after each batch of events.
+	SetBatchHook(hook func())
+}
