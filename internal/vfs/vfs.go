@@ -13,6 +13,9 @@ const BlockBytes = 4096
 // ErrCorrupt is wrapped by every storage error that reports damaged or missing data.
 var ErrCorrupt = errors.New("damaged data")
 
+// ErrLocked is wrapped by the error of FS.Lock when the lock has another holder.
+var ErrLocked = errors.New("locked by another process")
+
 // OpenFlags is a set of options of FS.Open.
 type OpenFlags int
 
@@ -30,10 +33,11 @@ type FS interface {
 	// Open opens path for reading and writing. An open file stays readable after its removal.
 	Open(path string, flags OpenFlags) (File, error)
 	Rename(oldPath, newPath string) error
-	// Remove removes a file, or a directory with its contents.
+	// Remove removes a file, or a directory with its contents. A missing path is no error.
 	Remove(path string) error
 	// List returns the sorted names in a directory.
 	List(directory string) ([]string, error)
+	// MakeDirectory durably creates path and its missing parents. An existing directory is no error.
 	MakeDirectory(path string) error
 	SyncDirectory(path string) error
 	// Lock takes an exclusive lock on path, or fails if another process holds it.

@@ -1,0 +1,156 @@
+// Package pacer limits the disk bandwidth of background I/O and cold reads, so that they do not
+// delay WAL flushes.
+//
+// The budget is a rate in bytes per second. It grows while WAL flushes stay near their baseline
+// and shrinks while they do not. The priorities that have work divide it by weight, and each has a
+// floor. While the WAL is idle, only the concurrency limits apply.
+package pacer
+
+import (
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/eventloop"
+)
+
+// Priority is a class of jobs. Jobs of one priority start in FIFO order.
+type Priority int
+
+const (
+	// Checkpoint is for index flushes, which bound memory and restart time.
+	Checkpoint Priority = iota
+	// Read is for cold reads and catch-up.
+	Read
+	// Maintenance is for merges, compaction and file removal.
+	Maintenance
+	priorityCount
+)
+
+// Rates are in bytes per second.
+const (
+	minimumRate  = 16e6
+	initialRate  = 64e6
+	maximumRate  = 512e6
+	rateIncrease = 4e6
+	rateDecrease = 0.8
+
+	adjustInterval = 50 * time.Millisecond
+	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
+	delayTarget = 3 * time.Millisecond
+	// idleTimeout is the time without a flush after which the WAL counts as idle.
+	idleTimeout = 100 * time.Millisecond
+	// burstTime is how much unused budget a priority keeps. It absorbs late timers.
+	burstTime = 2 * time.Millisecond
+)
+
+var classLimits = [priorityCount]struct {
+	weight, floorRate float64
+	concurrency       int
+}{
+	Checkpoint:  {weight: 2, floorRate: 32e6, concurrency: 4},
+	Read:        {weight: 4, floorRate: 24e6, concurrency: 8},
+	Maintenance: {weight: 1, floorRate: 12e6, concurrency: 2},
+}
+
+type job struct {
+	costBytes  int
+	work, done func()
+}
+
+type class struct {
+	queue        []job
+	runningCount int
+	nextStart    time.Duration
+	hasTimer     bool
+}
+
+// Pacer schedules the background jobs of one disk. All methods run on the loop.
+type Pacer struct {
+	loop      eventloop.Loop
+	classes   [priorityCount]class
+	rate      float64
+	busyUntil time.Duration // The WAL is idle from this time on.
+
+	intervalStart      time.Duration
+	intervalDelay      time.Duration
+	intervalFlushCount int
+	intervalCostBytes  int
+}
+
+// New returns a Pacer that runs its jobs on loop.
+func New(loop eventloop.Loop) *Pacer { return &Pacer{loop: loop, rate: initialRate} }
+
+// Go is like eventloop.Loop.Go, but starts work when the budget allows. costBytes estimates the
+// bytes that work reads and writes. The caller bounds the number of its jobs.
+func (p *Pacer) Go(priority Priority, costBytes int, work, done func()) {
+	class := &p.classes[priority]
+	class.queue = append(class.queue, job{costBytes, work, done})
+	p.startJobs(priority)
+}
+
+// GetRate returns the budget in bytes per second that applies while the WAL is not idle.
+func (p *Pacer) GetRate() uint64 { return uint64(p.rate) }
+
+// RecordFlush adjusts the budget for a WAL flush that took flushTime on a disk whose unloaded
+// flushes take baseline.
+func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
+	now := p.loop.Now()
+	p.busyUntil = now + idleTimeout + 2*flushTime
+	p.intervalDelay += flushTime - baseline
+	p.intervalFlushCount++
+	elapsed := now - p.intervalStart
+	if elapsed < adjustInterval {
+		return
+	}
+	if p.intervalDelay > time.Duration(p.intervalFlushCount)*max(delayTarget, baseline) {
+		p.rate = max(p.rate*rateDecrease, minimumRate)
+	} else if usedRate := float64(p.intervalCostBytes) / elapsed.Seconds(); p.rate < max(2*usedRate, initialRate) {
+		p.rate = min(p.rate+rateIncrease, maximumRate) // A mostly unused budget does not grow.
+	}
+	p.intervalStart, p.intervalDelay, p.intervalFlushCount, p.intervalCostBytes = now, 0, 0, 0
+}
+
+func (p *Pacer) getClassRate(priority Priority) float64 {
+	totalWeight := 0.0
+	for other := range priorityCount {
+		if class := &p.classes[other]; other == priority || class.runningCount+len(class.queue) > 0 {
+			totalWeight += classLimits[other].weight
+		}
+	}
+	return max(p.rate*classLimits[priority].weight/totalWeight, classLimits[priority].floorRate)
+}
+
+func (p *Pacer) startJobs(priority Priority) {
+	class := &p.classes[priority]
+	for len(class.queue) > 0 && class.runningCount < classLimits[priority].concurrency {
+		now, next := p.loop.Now(), class.queue[0]
+		if now < p.busyUntil {
+			if now < class.nextStart {
+				p.scheduleStart(priority, min(class.nextStart, p.busyUntil)-now)
+				return
+			}
+			transferTime := time.Duration(float64(next.costBytes) / p.getClassRate(priority) * float64(time.Second))
+			class.nextStart = max(class.nextStart, now-burstTime) + transferTime
+			p.intervalCostBytes += next.costBytes
+		}
+		class.queue[0] = job{}
+		class.queue = class.queue[1:]
+		class.runningCount++
+		p.loop.Go(next.work, func() {
+			class.runningCount--
+			next.done()
+			p.startJobs(priority)
+		})
+	}
+}
+
+func (p *Pacer) scheduleStart(priority Priority, delay time.Duration) {
+	class := &p.classes[priority]
+	if class.hasTimer {
+		return
+	}
+	class.hasTimer = true
+	p.loop.After(delay, func() {
+		class.hasTimer = false
+		p.startJobs(priority)
+	})
+}

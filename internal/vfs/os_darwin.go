@@ -1,0 +1,27 @@
+package vfs
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// directFlag is zero because macOS has no O_DIRECT. Sync is os.File.Sync, which uses F_FULLFSYNC.
+const directFlag = 0
+
+func (f osFile) Allocate(sizeBytes int64) error {
+	currentBytes, err := f.GetSize()
+	if err != nil || currentBytes >= sizeBytes {
+		return err
+	}
+	err = f.callWithDescriptor("preallocate", func(descriptor int) error {
+		request := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: sizeBytes - currentBytes}
+		return unix.FcntlFstore(uintptr(descriptor), unix.F_PREALLOCATE, &request)
+	})
+	if err != nil {
+		return err
+	}
+	return f.Truncate(sizeBytes)
+}
+
+func sleepThread(duration time.Duration) { time.Sleep(duration) }

@@ -1,0 +1,29 @@
+package vfs
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const directFlag = unix.O_DIRECT
+
+func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+
+func (f osFile) Allocate(sizeBytes int64) error {
+	if sizeBytes == 0 {
+		return nil
+	}
+	err := f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+	if errors.Is(err, unix.EOPNOTSUPP) { // Copy-on-write filesystems such as ZFS cannot reserve space.
+		return f.Truncate(sizeBytes)
+	}
+	return err
+}
+
+// sleepThread blocks the calling thread. Unlike time.Sleep, it is accurate below one millisecond.
+func sleepThread(duration time.Duration) {
+	interval := unix.NsecToTimespec(duration.Nanoseconds())
+	_ = unix.Nanosleep(&interval, nil) // The caller repeats an interrupted sleep.
+}
