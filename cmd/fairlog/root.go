@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -25,6 +26,7 @@ var globalFlags struct {
 	token       string
 	caFile      string
 	clusterFile string
+	timeout     time.Duration
 	json        bool
 }
 
@@ -49,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&globalFlags.token, "token", "", "bearer token ($FAIRLOG_TOKEN)")
 	flags.StringVar(&globalFlags.caFile, "ca-file", "", "PEM file of the cluster's certificate authority; enables TLS ($FAIRLOG_CA_FILE)")
 	flags.StringVar(&globalFlags.clusterFile, "cluster-file", "", "cluster.json written by 'fairlog dev', used without --endpoints ($FAIRLOG_CLUSTER_FILE)")
+	flags.DurationVar(&globalFlags.timeout, "timeout", 30*time.Second, "time limit of each request, retries included")
 	flags.BoolVar(&globalFlags.json, "json", false, "print results as JSON")
 	return command
 }

@@ -4,6 +4,7 @@
 const pollIntervalMs = 1000;
 const requestTimeoutMs = 10000;
 const historyMs = 120000;
+const minPlotSpanMs = 10000;
 const latencyTargetMs = 20;
 const maxSeriesCount = 12;
 const maxTenantCount = 12;
@@ -72,16 +73,17 @@ function renderLatencyPlot(id, field, targetMs) {
   const nodeIds = [...peaks.keys()].sort((a, b) => peaks.get(b) - peaks.get(a)).slice(0, maxSeriesCount).sort((a, b) => a - b);
   const maxExponent = Math.ceil(Math.log10(Math.max(100, ...peaks.values())));
   const latest = samples.at(-1);
-  const getX = (time) => right - ((latest.time - time) / historyMs) * (right - left);
+  const spanMs = Math.max(minPlotSpanMs, latest.time - samples[0].time);
+  const getX = (time) => right - ((latest.time - time) / spanMs) * (right - left);
   const getY = (value) => bottom - ((Math.log10(Math.max(value, 0.1)) + 1) / (maxExponent + 1)) * (bottom - top);
-  const svg = createSvgElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Latency over the last two minutes" });
+  const svg = createSvgElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Latency over time" });
   const addGridLine = (value, className) => svg.append(
     createSvgElement("line", { x1: left, x2: right, y1: getY(value), y2: getY(value), class: className }),
     createSvgElement("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, String(value)));
   for (let exponent = -1; exponent <= maxExponent; exponent++) addGridLine(10 ** exponent, "");
   if (targetMs) addGridLine(targetMs, "target");
   svg.append(
-    createSvgElement("text", { x: left, y: height - 4 }, `${historyMs / 1000} s ago`),
+    createSvgElement("text", { x: left, y: height - 4 }, `${Math.round(spanMs / 1000)} s ago`),
     createSvgElement("text", { x: right, y: height - 4, "text-anchor": "end" }, "now"));
 
   const legend = createElement("div", "legend");
