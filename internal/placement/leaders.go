@@ -1,0 +1,56 @@
+package placement
+
+const (
+	// idleLoad is the cost per second below which nodes balance leader counts. Balancing by load
+	// starts at twice this value, so that noise cannot alternate between the two rules.
+	idleLoad = 1 << 20
+	// hysteresisFraction is how far the receiver must remain below the sender's present load.
+	hysteresisFraction = 0.12
+	// minGroupFraction is the smallest load worth a transfer, relative to the sender's mean group.
+	minGroupFraction = 0.125
+)
+
+// NodeLoad describes the groups that a node leads.
+type NodeLoad struct {
+	NodeID      uint32
+	Load        uint64 // Cost per second.
+	LeaderCount int
+}
+
+// GroupLoad describes a group that the calling node leads.
+type GroupLoad struct {
+	GroupID    uint32
+	Load       uint64     // Cost per second.
+	Candidates []NodeLoad // Its healthy and current followers.
+}
+
+// ChooseLeaderTransfer returns the most useful leadership transfer away from own, if there is one.
+//
+// Each transfer lowers the sum of the squared node loads (of the leader counts, on idle nodes), so
+// repeated calls converge. The caller must move a group's load between the two nodes' figures as
+// soon as the group moves: a node's Load is the sum over the groups that it leads now.
+func ChooseLeaderTransfer(own NodeLoad, groups []GroupLoad) (groupID, nodeID uint32, ok bool) {
+	bestGain := 0.0
+	for _, group := range groups {
+		for _, candidate := range group.Candidates {
+			if gain := computeTransferGain(own, candidate, group.Load); gain > bestGain {
+				groupID, nodeID, bestGain = group.GroupID, candidate.NodeID, gain
+			}
+		}
+	}
+	return groupID, nodeID, bestGain > 0
+}
+
+// computeTransferGain returns a positive score if moving groupLoad from own to candidate is useful.
+func computeTransferGain(own, candidate NodeLoad, groupLoad uint64) float64 {
+	if own.Load < idleLoad && candidate.Load+groupLoad < idleLoad {
+		return float64(own.LeaderCount - candidate.LeaderCount - 1)
+	}
+	ownLoad, movedLoad := float64(own.Load), float64(groupLoad)
+	margin := ownLoad - float64(candidate.Load) - movedLoad
+	if own.Load < 2*idleLoad || margin < hysteresisFraction*ownLoad ||
+		movedLoad*float64(own.LeaderCount) < minGroupFraction*ownLoad {
+		return 0
+	}
+	return movedLoad * margin
+}
