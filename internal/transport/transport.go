@@ -1,4 +1,17 @@
 // Package transport carries frames between nodes.
+//
+// The wire format has version 1, and its integers are little-endian. Inside TLS, if configured:
+//
+//	dialer:   hello
+//	acceptor: hello, proof
+//	dialer:   proof
+//	both:     frames
+//
+//	hello: "FLPT", version u32, cluster ID [16], node ID u32, nonce [32], class u8, address size u8, address
+//	proof: HMAC-SHA256(secret, role, dialer's hello, acceptor's hello, TLS exporter value)
+//	frame: size u32, CRC-32C of payload u32, CRC-32C of the preceding 8 bytes u32, payload
+//
+// A frame header with size 0xFFFFFFFF announces the close of an idle connection.
 package transport
 
 // Class selects one of the connections to a peer, so that large frames never delay small ones.

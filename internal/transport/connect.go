@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// connectTimeout is below the kernel's second SYN retransmission, so that a new attempt
+	// follows a healed partition within about a second.
+	connectTimeout = time.Second
+	minRedialDelay = 50 * time.Millisecond
+	maxRedialDelay = 200 * time.Millisecond
+	// unacknowledgedTimeout is how long the kernel retransmits before it closes a connection.
+	unacknowledgedTimeout = 1500 * time.Millisecond
+
+	// maxHandshakeCount bounds the unauthenticated connections. One more closes the oldest.
+	maxHandshakeCount = 256
+
+	seedsPerRound = 3
+	// seedTimeout ends the connection to a seed that has not led to any address, as when it is new itself.
+	seedTimeout = 5 * time.Second
+)
+
+func (t *TCP) acceptConnections() {
+	for {
+		socket, err := t.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.failures.logFailure("accepting a peer connection failed", t.options.Listener.Addr().String(), err)
+			if !t.sleepFor(minRedialDelay) {
+				return
+			}
+			continue
+		}
+		t.mutex.Lock()
+		if len(t.handshakes) == maxHandshakeCount {
+			_ = t.handshakes[0].Close()
+			t.handshakes = slices.Delete(t.handshakes, 0, 1)
+		}
+		t.handshakes = append(t.handshakes, socket)
+		t.mutex.Unlock()
+		t.goroutines.Go(func() { t.acceptConnection(socket) })
+	}
+}
+
+func (t *TCP) acceptConnection(socket net.Conn) {
+	c, remote, err := t.openConnection(socket, nil)
+	t.mutex.Lock()
+	t.handshakes = slices.DeleteFunc(t.handshakes, func(other net.Conn) bool { return other == socket })
+	t.mutex.Unlock()
+	if err == nil {
+		t.startConnection(c, remote)
+	} else if t.ctx.Err() == nil && !errors.Is(err, errOwnNodeID) {
+		host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+		t.failures.logFailure("rejected a peer connection", host, err)
+	}
+}
+
+// dialTarget describes an outgoing connection.
+type dialTarget struct {
+	address string
+	nodeID  uint32 // 0 for a seed, which may be any node.
+	class   Class
+}
+
+// dialConnection returns a started connection, or logs the failure and returns nil.
+func (t *TCP) dialConnection(target dialTarget) *connection {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	socket, err := dialer.DialContext(t.ctx, "tcp", target.address)
+	if err == nil {
+		var c *connection
+		var remote hello
+		if c, remote, err = t.openConnection(socket, &target); err == nil {
+			t.startConnection(c, remote)
+			return c
+		}
+	}
+	if t.ctx.Err() == nil && !errors.Is(err, errOwnNodeID) {
+		t.failures.logFailure("connecting to a peer failed", target.address, err)
+	}
+	return nil
+}
+
+// openConnection authenticates a dialed socket, or an accepted one if target is nil. It closes
+// the socket on failure.
+func (t *TCP) openConnection(socket net.Conn, target *dialTarget) (c *connection, remote hello, err error) {
+	defer context.AfterFunc(t.ctx, func() { _ = socket.Close() })()
+	if c, err = newConnection(socket); err == nil {
+		remote, err = runHandshake(c, &t.options, target)
+	}
+	if err != nil {
+		_ = socket.Close()
+	}
+	return c, remote, err
+}
+
+// dialSeeds connects a node that has no metadata to a few others.
+func (t *TCP) dialSeeds() {
+	seeds := slices.Clone(t.options.Seeds)
+	for len(seeds) > 0 && !t.hasAddress.Load() {
+		t.mutex.Lock()
+		isConnected := len(t.connections) > 0
+		t.mutex.Unlock()
+		if !isConnected {
+			rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+			var dials sync.WaitGroup
+			for _, address := range seeds[:min(len(seeds), seedsPerRound)] {
+				dials.Go(func() { t.dialSeed(address) })
+			}
+			dials.Wait()
+		}
+		if !t.sleepFor(maxRedialDelay) {
+			return
+		}
+	}
+}
+
+func (t *TCP) dialSeed(address string) {
+	if c := t.dialConnection(dialTarget{address: address, class: Control}); c != nil {
+		t.goroutines.Go(func() {
+			if t.sleepFor(seedTimeout) && !t.hasAddress.Load() {
+				c.retire()
+			}
+		})
+	}
+}
+
+// resolveAdvertisedAddress replaces an unspecified host with the source of the connection.
+func resolveAdvertisedAddress(address string, source net.Addr) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host != "" && !net.ParseIP(host).IsUnspecified() {
+		return address
+	}
+	sourceHost, _, _ := net.SplitHostPort(source.String())
+	return net.JoinHostPort(sourceHost, port)
+}

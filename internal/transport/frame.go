@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"math"
+)
+
+const (
+	frameHeaderBytes = 12
+	// closeMarker in the size field announces that the sender closes an idle connection.
+	closeMarker = math.MaxUint32
+)
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	errRetired      = errors.New("the connection was closed because it was idle")
+)
+
+func appendFrameHeader(buffer []byte, size uint32, parts [][]byte) []byte {
+	var checksum uint32
+	for _, part := range parts {
+		checksum = crc32.Update(checksum, castagnoliTable, part)
+	}
+	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, size), checksum)
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[len(buffer)-8:], castagnoliTable))
+}
+
+func parseFrameHeader(header []byte) (size int, checksum uint32, err error) {
+	encodedSize := binary.LittleEndian.Uint32(header)
+	switch {
+	case crc32.Checksum(header[:8], castagnoliTable) != binary.LittleEndian.Uint32(header[8:]):
+		return 0, 0, newProtocolError("a frame header has an invalid checksum")
+	case encodedSize == closeMarker:
+		return 0, 0, errRetired
+	case encodedSize > MaxFrameBytes:
+		return 0, 0, newProtocolError("a frame has %d bytes, expected at most %d", encodedSize, MaxFrameBytes)
+	}
+	return int(encodedSize), binary.LittleEndian.Uint32(header[4:]), nil
+}
+
+// frameReader reads many frames with one call. It copies each frame out of its buffer, so that a
+// retained frame holds only its own memory. A frame larger than the buffer is read in place.
+type frameReader struct {
+	stream     io.Reader
+	buffer     []byte
+	start, end int // Bounds of the unparsed bytes in buffer.
+}
+
+// readFrames appends at least one verified frame unless it fails. Frames that precede an error are valid.
+func (r *frameReader) readFrames(frames [][]byte) ([][]byte, error) {
+	for initialCount := len(frames); ; {
+		frame, err := r.parseFrame(len(frames) == initialCount)
+		switch {
+		case err != nil:
+			return frames, err
+		case frame != nil:
+			frames = append(frames, frame)
+		case len(frames) > initialCount:
+			return frames, nil
+		default:
+			if r.start > 0 {
+				r.start, r.end = 0, copy(r.buffer, r.buffer[r.start:r.end])
+			}
+			count, err := io.ReadAtLeast(r.stream, r.buffer[r.end:], 1)
+			if err != nil {
+				return frames, err
+			}
+			r.end += count
+		}
+	}
+}
+
+// parseFrame returns the next frame, or nil if it needs more input. It reads only if mayBlock is set.
+func (r *frameReader) parseFrame(mayBlock bool) (frame []byte, err error) {
+	unparsed := r.buffer[r.start:r.end]
+	if len(unparsed) < frameHeaderBytes {
+		return nil, nil
+	}
+	size, checksum, err := parseFrameHeader(unparsed)
+	if err != nil {
+		return nil, err
+	}
+	switch payload := unparsed[frameHeaderBytes:]; {
+	case size <= len(payload):
+		frame = bytes.Clone(payload[:size])
+		r.start += frameHeaderBytes + size
+	case mayBlock && frameHeaderBytes+size > len(r.buffer):
+		frame = make([]byte, size)
+		r.start = r.end
+		if _, err := io.ReadFull(r.stream, frame[copy(frame, payload):]); err != nil {
+			return nil, err
+		}
+	default:
+		return nil, nil
+	}
+	if crc32.Checksum(frame, castagnoliTable) != checksum {
+		return nil, newProtocolError("a frame of %d bytes has an invalid checksum", size)
+	}
+	return frame, nil
+}
