@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// never is a time that is not reached. Adding a timeout to it does not overflow.
+const never = time.Duration(math.MaxInt64 / 2)
+
+// callClass selects a call's transport and its tenant's hold.
+type callClass uint8
+
+const (
+	classPoint   callClass = iota // Sent on the node's append stream.
+	classBulk                     // Uploaded on the node's bulk connection.
+	classRead                     // Read.
+	classControl                  // Every other unary RPC.
+	classLocate                   // Finishes with the tenant's leader, and sends nothing.
+	classCount
+)
+
+type callState uint8
+
+const (
+	stateDetached callState = iota // Between two states, under the mutex.
+	stateWaiting                   // In a list, for a route, a leader or the end of a hold.
+	stateBlocked                   // Waiting for its predecessor in a Writer.
+	stateQueued                    // In the queue of an append stream.
+	stateInFlight                  // Taken from that queue, and possibly sent.
+	stateRunning                   // Its runFunc is executing.
+	stateFinished
+)
+
+// runFunc performs one RPC of a call that is not a point append. isSent is false only if the RPC
+// cannot have had an effect.
+type runFunc func(ctx context.Context, connection *grpc.ClientConn, tenantID uint64) (isSent bool, err error)
+
+// call is one request of the user, across all its attempts. Times count from Client.startTime.
+type call struct {
+	ctx        context.Context
+	request    AppendRequest // Calls that are not appends set Tenant, TenantID and Retry.
+	class      callClass
+	isAnyNode  bool
+	isReadOnly bool // Repeating the call has no effect, so a lost connection does not end its attempt.
+	isPooled   bool
+	isCounted  bool // Counted in Client.undelivered.
+	run        runFunc
+	policy     RetryPolicy
+
+	costBytes    int
+	chargedBytes int // Acquired from the budget of class.
+
+	done           func(AppendResult, error)
+	finishedSignal chan struct{} // Closed when a blocking call finishes.
+	result         AppendResult
+	err            error
+
+	state          callState
+	activeIndex    int
+	list           *callList
+	previous, next *call
+	tenant         *tenant
+	tenantID       uint64 // Fixed at the first send, so that a retry cannot reach a new tenant of the same name.
+	node           *node  // Of the last send.
+	stream         *appendStream
+	requestID      uint64
+	cancelRun      context.CancelFunc
+	isAbandoned    bool // cancelRun was called because the node is silent.
+
+	dispatchTime    time.Duration
+	attemptDeadline time.Duration // never while no attempt is running.
+	totalDeadline   time.Duration
+	sendDeadline    time.Duration // getDeadline as of the send, for the sender to read without the mutex.
+	contextDeadline time.Duration
+	attemptCount    int
+	redirectCount   int
+	sendCount       int
+	isUnknown       bool // Some attempt may have had an effect.
+	lastFailure     *fairlogv1.Failure
+
+	writerLink
+}
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+// getDeadline returns the time at which the current attempt ends.
+func (c *call) getDeadline() time.Duration {
+	return min(c.attemptDeadline, c.totalDeadline, c.contextDeadline)
+}
+
+// hasAttemptsLeft reports whether the policy permits an attempt after the current one. A change
+// to the cluster has no idempotency key, so it is not repeated once it may have had an effect.
+func (c *call) hasAttemptsLeft() bool {
+	if c.isAnyNode && !c.isReadOnly && (c.isUnknown || c.state == stateRunning) {
+		return false
+	}
+	return c.policy.Attempts == 0 || c.attemptCount < c.policy.Attempts
+}
+
+// callList is an intrusive FIFO list. A call is in at most one.
+type callList struct {
+	first, last *call
+	costBytes   int
+	sharedBytes *int // If set, a sum of costBytes over several lists.
+}
+
+func (l *callList) pushCall(c *call) {
+	c.list, c.previous, c.next = l, l.last, nil
+	if l.last == nil {
+		l.first = c
+	} else {
+		l.last.next = c
+	}
+	l.last = c
+	l.addCost(c.costBytes)
+}
+
+func (l *callList) removeCall(c *call) {
+	if c.previous == nil {
+		l.first = c.next
+	} else {
+		c.previous.next = c.next
+	}
+	if c.next == nil {
+		l.last = c.previous
+	} else {
+		c.next.previous = c.previous
+	}
+	c.list, c.previous, c.next = nil, nil, nil
+	l.addCost(-c.costBytes)
+}
+
+func (l *callList) addCost(costBytes int) {
+	l.costBytes += costBytes
+	if l.sharedBytes != nil {
+		*l.sharedBytes += costBytes
+	}
+}
+
+// drainCalls empties the list and visits its calls in order. visit may add calls to the list, which
+// are not visited, and may finish other calls.
+func (l *callList) drainCalls(visit func(*call)) {
+	var drained callList
+	for l.first != nil {
+		first := l.first
+		l.removeCall(first)
+		drained.pushCall(first)
+	}
+	for drained.first != nil {
+		first := drained.first
+		first.detach()
+		visit(first)
+	}
+}
+
+// detach removes the call from its list or stream.
+func (c *call) detach() {
+	if c.list != nil {
+		c.list.removeCall(c)
+	}
+	if c.state == stateInFlight {
+		delete(c.stream.inFlight, c.requestID)
+	}
+	c.state, c.stream = stateDetached, nil
+}

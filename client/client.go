@@ -1,0 +1,167 @@
+// Package client is the Go SDK of fairlog.
+//
+// A Client routes each call to the leader of its tenant, batches appends, retries with the same
+// idempotency key, and reports exactly one outcome for each append: stored, ErrNotStored,
+// ErrOutcomeUnknown or ErrKeyConflict. A Writer pipelines appends in order. docs/client-guide.md is
+// the manual.
+//
+// Internally every request is a call, and one state machine (dispatch.go, retry.go, sweep.go) routes,
+// retries and expires all of them under Client.mutex. A point append has no goroutine, timer or
+// context of its own.
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Client is a connection to a cluster. It is safe for concurrent use; one per process is enough.
+type Client struct {
+	config       Config
+	startTime    time.Time
+	ctx          context.Context // Canceled by Close.
+	cancel       context.CancelFunc
+	pointBudget  *semaphore.Weighted
+	uploadBudget *semaphore.Weighted
+	undelivered  sync.WaitGroup // Calls whose results have not been delivered.
+
+	// mutex protects the fields below and the state of every call, tenant, group, node, stream and
+	// writer. Code that can finish a call releases it with unlockAndDeliver.
+	mutex    sync.Mutex
+	isClosed bool
+	now      time.Duration // Time since startTime, as of lock.
+
+	activeCalls   []*call
+	finishedCalls callList // Delivered by unlockAndDeliver.
+	heldBytes     int      // Cost of the point appends in all holds.
+	sweepTimer    *time.Timer
+	sweepTime     time.Duration // When sweepTimer fires, or never.
+	minSweepTime  time.Duration // Limits the share of time spent in sweeps.
+
+	tenants           map[string]*tenant
+	anyTenant         tenant // The tenant of calls that any node can serve.
+	unresolvedTenants []*tenant
+	isResolving       bool
+	groups            map[uint32]*group
+	nodes             []*node
+	nodesByID         map[uint32]*node
+	preferredNode     *node  // Serves the calls of anyTenant while it is up.
+	lastNodeError     string // Why the last node was marked down.
+}
+
+// New returns a client. It does no I/O: connections are made on first use, so the cluster need not
+// be up yet. ctx does not limit the client's lifetime.
+func New(ctx context.Context, config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	config.applyDefaults()
+	c := &Client{
+		config:       config,
+		startTime:    time.Now(),
+		pointBudget:  semaphore.NewWeighted(int64(config.MaxBufferedBytes)),
+		uploadBudget: semaphore.NewWeighted(int64(config.MaxUploadBytes)),
+		sweepTime:    never,
+		tenants:      map[string]*tenant{},
+		groups:       map[uint32]*group{},
+		nodesByID:    map[uint32]*node{},
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	// Streams are shared by all callers, so they must not inherit the values of ctx.
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.sweepTimer = time.AfterFunc(never, c.sweepCalls)
+	for _, endpoint := range config.Endpoints {
+		c.getNode(endpoint)
+	}
+	c.preferredNode = c.nodes[rand.IntN(len(c.nodes))]
+	// gRPC validates the dial options without connecting.
+	if _, err := c.getConnection(c.preferredNode, laneMain); err != nil {
+		c.cancel()
+		c.sweepTimer.Stop()
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	return c, nil
+}
+
+// Close fails every unfinished call with ErrClosed and its true outcome, waits for their callbacks,
+// and closes the connections. It must not be called from a callback.
+func (c *Client) Close() error {
+	c.lock()
+	c.isClosed = true
+	c.sweepTimer.Stop()
+	c.forEachActiveCall(c.expireCall)
+	nodes := c.nodes
+	c.unlockAndDeliver()
+	c.cancel()
+	for _, node := range nodes {
+		node.closeConnections()
+	}
+	c.undelivered.Wait()
+	return nil
+}
+
+// lock acquires the mutex and updates c.now.
+func (c *Client) lock() { c.lockAt(time.Since(c.startTime)) }
+
+// lockAt is lock for a caller that has just read the clock.
+func (c *Client) lockAt(now time.Duration) {
+	c.mutex.Lock()
+	c.now = max(c.now, now)
+}
+
+// unlockAndDeliver releases the mutex, and then runs the callbacks of the calls that finished under it.
+func (c *Client) unlockAndDeliver() {
+	next := c.finishedCalls.first
+	c.finishedCalls = callList{}
+	c.mutex.Unlock()
+	for next != nil {
+		finished := next
+		next = finished.next
+		if finished.writer != nil {
+			finished.writer.deliverResults()
+		} else {
+			c.deliverResult(finished)
+		}
+	}
+}
+
+// deliverResult frees the call's buffer space, so that its callback can append again, and runs the callback.
+func (c *Client) deliverResult(finished *call) {
+	if finished.chargedBytes > 0 {
+		budget, _ := c.getBudget(finished.class)
+		budget.Release(int64(finished.chargedBytes))
+	}
+	if finished.done != nil {
+		finished.done(finished.result, finished.err)
+	}
+	if finished.isCounted {
+		c.undelivered.Done()
+	}
+	if finished.isPooled {
+		*finished = call{}
+		callPool.Put(finished)
+	}
+}
+
+// getBudget returns the semaphore that bounds the unfinished appends of class, and its size.
+func (c *Client) getBudget(class callClass) (*semaphore.Weighted, int) {
+	if class == classBulk {
+		return c.uploadBudget, c.config.MaxUploadBytes
+	}
+	return c.pointBudget, c.config.MaxBufferedBytes
+}
+
+// sleep waits for delay, or until the client is closed.
+func (c *Client) sleep(delay time.Duration) {
+	select {
+	case <-time.After(delay):
+	case <-c.ctx.Done():
+	}
+}

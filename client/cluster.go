@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// Cluster returns the administration API. Its calls go to any node that is up, and return this
+// package's errors. A call that changes the cluster is not repeated once it may have had an effect:
+// its error then matches ErrOutcomeUnknown.
+func (c *Client) Cluster() fairlogv1.ClusterServiceClient {
+	return fairlogv1.NewClusterServiceClient(anyNodeConnection{client: c})
+}
+
+// ConnectNode returns the client's connection to one node, for calls such as GetNodeReport. The
+// connection has no retries, and returns plain gRPC errors, which GetFailure accepts. It can be
+// replaced while the node is down, so call ConnectNode again for each use.
+func (c *Client) ConnectNode(ctx context.Context, nodeID uint32) (grpc.ClientConnInterface, error) {
+	c.lock()
+	node := c.nodesByID[nodeID]
+	c.mutex.Unlock()
+	if node == nil {
+		response, err := c.fetchRoutes(ctx, nil, nil)
+		if err != nil {
+			return nil, err
+		}
+		c.lock()
+		c.applyTopology(response)
+		node = c.nodesByID[nodeID]
+		c.mutex.Unlock()
+	}
+	if node == nil {
+		return nil, NewError(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID))
+	}
+	connection, err := c.getConnection(node, laneMain)
+	if err != nil {
+		return nil, err
+	}
+	return connection, nil
+}
+
+// anyNodeConnection sends unary calls to any node that is up.
+type anyNodeConnection struct {
+	client *Client
+	policy *RetryPolicy // Nil for the client's.
+}
+
+func (a anyNodeConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	name := path.Base(method)
+	isReadOnly := strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List") || strings.HasPrefix(name, "Check")
+	call := &call{
+		ctx:            ctx,
+		request:        AppendRequest{Retry: a.policy},
+		class:          classControl,
+		isAnyNode:      true,
+		isReadOnly:     isReadOnly,
+		finishedSignal: make(chan struct{}),
+		run: func(ctx context.Context, connection *grpc.ClientConn, _ uint64) (bool, error) {
+			return invokeMethod(ctx, connection, method, request, response, options...)
+		},
+	}
+	if isReadOnly {
+		call.class = classRead // Route lookups do not wait in the hold of a refused change.
+	}
+	a.client.submitCall(call)
+	_, err := a.client.awaitCall(call)
+	return err
+}
+
+func (anyNodeConnection) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, fmt.Errorf("method %s is a stream, expected a unary method", method)
+}

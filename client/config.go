@@ -1,0 +1,116 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints are the gRPC addresses (host:port) of one or more nodes. The client discovers the others.
+	Endpoints []string
+	// Token is sent as a bearer token.
+	Token string
+	// GetToken, if set, replaces Token. It is called for each RPC, concurrently, and must not block.
+	GetToken func() string
+	// TLS enables TLS. The default is plaintext.
+	TLS *tls.Config
+	// Retry is the policy of calls that do not have their own.
+	Retry RetryPolicy
+
+	// MaxBufferedBytes limits the cost of unfinished point appends. At the limit, appends block.
+	// The default is 256 MiB.
+	MaxBufferedBytes int
+	// MaxUploadBytes is the same limit for bulk appends, each of which counts as at least 1 MiB.
+	// The default is 1 GiB.
+	MaxUploadBytes int
+	// BatchInterval is the minimum time between messages to a node that has many appends in flight.
+	// It never delays a lightly loaded client. The default is 500 µs; a negative value disables it.
+	BatchInterval time.Duration
+	// SilenceTimeout is the time after which a node that answers neither requests nor a probe is
+	// avoided. It must exceed twice the round-trip time. The default is 500 ms.
+	SilenceTimeout time.Duration
+
+	// Forwarding marks the client of a node that forwards other clients' requests. Its append
+	// streams carry the metadata "fairlog-forwarded: 1".
+	Forwarding bool
+	// DialOptions are applied after the client's own.
+	DialOptions []grpc.DialOption
+}
+
+// RetryPolicy decides how often a call is sent. The zero value retries for 30 s (a bulk append for
+// 10 minutes) and honors retry hints. The call's context can end it sooner.
+//
+// Following a redirect, waiting for a leader and reconnecting before a request was sent are all part
+// of one attempt.
+type RetryPolicy struct {
+	// Timeout limits one attempt. The default is 5 s, and 2 minutes for a bulk append.
+	Timeout time.Duration
+	// Attempts limits the number of attempts. With 0, only TotalTimeout does.
+	Attempts int
+	// TotalTimeout limits the call. If Attempts is 0, the default is 30 s, and 10 minutes for a bulk
+	// append; otherwise there is no default limit.
+	TotalTimeout time.Duration
+	// IgnoreRetryAfter resends a throttled call at once, and exempts it from its tenant's hold-back.
+	// It is off by default because it only adds refusals. It is for load tests and for forwarding.
+	IgnoreRetryAfter bool
+}
+
+// Metadata keys of gRPC calls.
+const (
+	// NoForwardHeader asks a node to answer NOT_LEADER instead of forwarding the call.
+	NoForwardHeader = "fairlog-no-forward"
+	// ForwardedHeader marks an append stream that carries the requests of many clients.
+	ForwardedHeader = "fairlog-forwarded"
+)
+
+func (c *Config) applyDefaults() {
+	c.MaxBufferedBytes = cmp.Or(c.MaxBufferedBytes, 256<<20)
+	c.MaxUploadBytes = cmp.Or(c.MaxUploadBytes, 1<<30)
+	c.BatchInterval = cmp.Or(c.BatchInterval, 500*time.Microsecond)
+	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, 500*time.Millisecond)
+}
+
+func (c *Config) validate() error {
+	if len(c.Endpoints) == 0 {
+		return errors.New("Config.Endpoints is empty, expected at least one host:port")
+	}
+	for _, endpoint := range c.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return fmt.Errorf("Config.Endpoints has %q, expected host:port: %w", endpoint, err)
+		}
+	}
+	if c.MaxBufferedBytes < 0 || c.MaxUploadBytes < 0 || c.SilenceTimeout < 0 {
+		return fmt.Errorf("Config has MaxBufferedBytes=%d, MaxUploadBytes=%d and SilenceTimeout=%v, expected no negative value",
+			c.MaxBufferedBytes, c.MaxUploadBytes, c.SilenceTimeout)
+	}
+	return c.Retry.validate()
+}
+
+func (p *RetryPolicy) validate() error {
+	if p.Timeout < 0 || p.Attempts < 0 || p.TotalTimeout < 0 {
+		return fmt.Errorf("RetryPolicy has Timeout=%v, Attempts=%d and TotalTimeout=%v, expected no negative value",
+			p.Timeout, p.Attempts, p.TotalTimeout)
+	}
+	return nil
+}
+
+// withDefaults returns the policy in effect for a call of the given class.
+func (p *RetryPolicy) withDefaults(class callClass) RetryPolicy {
+	timeout, totalTimeout := 5*time.Second, 30*time.Second
+	if class == classBulk {
+		timeout, totalTimeout = 2*time.Minute, 10*time.Minute
+	}
+	policy := *p
+	policy.Timeout = cmp.Or(p.Timeout, timeout)
+	if p.Attempts == 0 {
+		policy.TotalTimeout = cmp.Or(p.TotalTimeout, max(totalTimeout, policy.Timeout))
+	}
+	return policy
+}

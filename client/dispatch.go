@@ -1,0 +1,226 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// maxTenantBytes is the longest tenant name.
+const maxTenantBytes = 128
+
+// prepareCall sets the call's policy and deadlines, and validates what all calls have in common.
+func (c *Client) prepareCall(call *call) *fairlogv1.Failure {
+	policy := call.request.Retry
+	if policy == nil {
+		policy = &c.config.Retry
+	}
+	call.policy = policy.withDefaults(call.class)
+	call.attemptCount = 1
+	call.tenantID = call.request.TenantID
+	call.attemptDeadline, call.totalDeadline, call.contextDeadline = never, never, never
+	if deadline, ok := call.ctx.Deadline(); ok {
+		call.contextDeadline = min(deadline.Sub(c.startTime), never)
+	}
+	if err := policy.validate(); err != nil {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "%v", err)
+	}
+	if size := len(call.request.Tenant); !call.isAnyNode && (size == 0 || size > maxTenantBytes) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "tenant has %d bytes, expected 1 to %d", size, maxTenantBytes)
+	}
+	return nil
+}
+
+// activateCall registers a prepared call, and reports whether it should be dispatched. Otherwise it
+// has finished: with failure if that is not nil, or because its context has ended or the client is closed.
+func (c *Client) activateCall(call *call, failure *fairlogv1.Failure) bool {
+	call.activeIndex = len(c.activeCalls)
+	c.activeCalls = append(c.activeCalls, call)
+	if !c.isClosed {
+		call.isCounted = true
+		c.undelivered.Add(1)
+	}
+	if cause := c.getEndCause(call); cause != nil {
+		c.finishEndedCall(call, cause)
+		return false
+	}
+	if failure != nil {
+		c.finishCall(call, failure, nil)
+		return false
+	}
+	if call.isAnyNode {
+		call.tenant = &c.anyTenant
+	} else {
+		call.tenant = c.getTenant(call.request.Tenant)
+	}
+	if call.predecessor == nil {
+		c.startTotalTimeout(call)
+	}
+	c.scheduleSweep(min(call.getDeadline(), c.now+c.getSweepInterval()))
+	return true
+}
+
+func (c *Client) startTotalTimeout(call *call) {
+	if call.policy.TotalTimeout > 0 {
+		call.totalDeadline = c.addTimeout(call.policy.TotalTimeout)
+	}
+}
+
+// addTimeout returns the time after timeout, and at most never.
+func (c *Client) addTimeout(timeout time.Duration) time.Duration {
+	return c.now + min(timeout, never-c.now)
+}
+
+// submitCall starts a call that is not an append.
+func (c *Client) submitCall(call *call) {
+	failure := c.prepareCall(call)
+	c.lock()
+	if c.activateCall(call, failure) {
+		c.dispatchCall(call)
+	}
+	c.unlockAndDeliver()
+}
+
+// awaitCall waits for a call that has a finishedSignal, and ends it as soon as its context does.
+func (c *Client) awaitCall(call *call) (AppendResult, error) {
+	select {
+	case <-call.finishedSignal:
+	case <-call.ctx.Done():
+		c.lock()
+		c.expireCall(call)
+		c.unlockAndDeliver()
+		<-call.finishedSignal
+	}
+	return call.result, call.err
+}
+
+// dispatchCall sends a detached call, or puts it where it waits until it can be sent.
+func (c *Client) dispatchCall(call *call) {
+	if c.isClosed {
+		c.finishEndedCall(call, ErrClosed)
+		return
+	}
+	if call.writer != nil && !c.orderCall(call) {
+		return
+	}
+	call.dispatchTime = c.now
+	if call.attemptDeadline == never {
+		call.attemptDeadline = c.addTimeout(call.policy.Timeout)
+	}
+	c.scheduleSweep(call.getDeadline())
+	if hold := getHold(call); hold != nil {
+		c.holdCall(call, hold)
+		return
+	}
+	node := c.routeCall(call)
+	if node == nil {
+		return
+	}
+	call.node = node
+	call.sendCount++
+	if call.tenantID == 0 {
+		call.tenantID = call.tenant.id
+	}
+	switch call.class {
+	case classPoint:
+		c.enqueueAppend(node, call)
+		c.unblockSuccessor(call)
+	case classLocate:
+		c.finishCall(call, nil, nil)
+	default:
+		c.startRun(call)
+	}
+}
+
+// waitInList puts a detached call into list.
+func waitInList(list *callList, call *call) {
+	call.state = stateWaiting
+	list.pushCall(call)
+}
+
+// startRun executes call.run on a goroutine. The call finishes only after that returns, so that the
+// caller's buffers are not read after its callback.
+func (c *Client) startRun(call *call) {
+	ctx, cancel := context.WithDeadline(call.ctx, c.startTime.Add(call.getDeadline()))
+	call.state, call.cancelRun, call.isAbandoned = stateRunning, cancel, false
+	node, tenantID, lane := call.node, call.tenantID, laneMain
+	if call.class == classBulk {
+		lane = laneBulk
+	}
+	go func() {
+		isSent := false
+		connection, err := c.getConnection(node, lane)
+		if err == nil {
+			isSent, err = call.run(ctx, connection, tenantID)
+		}
+		cancel()
+		c.lock()
+		defer c.unlockAndDeliver()
+		call.state = stateDetached
+		c.completeRun(call, isSent, err)
+	}()
+}
+
+func (c *Client) completeRun(call *call, isSent bool, err error) {
+	if err == nil {
+		call.node.responseTime = c.now
+		c.finishCall(call, nil, nil)
+		return
+	}
+	failure := findFailure(err)
+	if failure != nil {
+		call.node.responseTime = c.now
+		c.handleFailure(call, failure)
+		return
+	}
+	if failure = GetFailure(err); call.isAbandoned {
+		failure = newSilenceFailure(call.node)
+	}
+	if failure.Reason == fairlogv1.Reason_CONNECTION_LOST {
+		c.markNodeDown(call.node, failure)
+	}
+	if !isSent {
+		failure = newUnsentFailure(failure)
+	}
+	c.handleFailure(call, failure)
+}
+
+// newUnsentFailure converts a transport's failure for a request that it did not send.
+func newUnsentFailure(failure *fairlogv1.Failure) *fairlogv1.Failure {
+	failure = withOutcome(failure, fairlogv1.Outcome_NOT_STORED)
+	if failure.Reason == fairlogv1.Reason_CONNECTION_LOST {
+		failure.Reason = fairlogv1.Reason_UNAVAILABLE
+	}
+	return failure
+}
+
+// finishCall ends a detached call: successfully if failure is nil.
+func (c *Client) finishCall(call *call, failure *fairlogv1.Failure, cause error) {
+	if failure != nil {
+		// A refusal says nothing about an earlier attempt. KEY_CONFLICT does: the key holds other records.
+		if call.isUnknown && failure.Outcome == fairlogv1.Outcome_NOT_STORED && failure.Reason != fairlogv1.Reason_KEY_CONFLICT {
+			failure = withOutcome(failure, fairlogv1.Outcome_UNKNOWN)
+			failure.Message += " (an earlier attempt may have been stored)"
+		}
+		call.err = newError(failure, cause)
+	}
+	call.result.Key, call.result.FirstSentTime = call.request.Key, call.request.FirstSentTime
+	call.result.AttemptCount = call.attemptCount
+	call.state = stateFinished
+
+	lastIndex := len(c.activeCalls) - 1
+	moved := c.activeCalls[lastIndex]
+	c.activeCalls[call.activeIndex], moved.activeIndex = moved, call.activeIndex
+	c.activeCalls[lastIndex] = nil
+	c.activeCalls = c.activeCalls[:lastIndex]
+
+	if call.writer != nil {
+		c.finishWriterCall(call)
+	} else {
+		c.finishedCalls.pushCall(call)
+	}
+	if call.finishedSignal != nil {
+		close(call.finishedSignal)
+	}
+}

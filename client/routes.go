@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	maxRouteBatchSize = 10000
+	// maxCachedTenants bounds the route cache, which is emptied when it is full.
+	maxCachedTenants = 1 << 20
+	// minResolveInterval paces the lookups of one tenant while nodes disagree about its group.
+	minResolveInterval = 10 * time.Millisecond
+	// maxHintCount is the number of hints that a call follows unverified. After that it waits for a
+	// leader search, which ends cycles of stale hints.
+	maxHintCount = 2
+)
+
+// tenant is a cached route.
+type tenant struct {
+	name         string
+	id           uint64
+	group        *group // Nil while the route is unknown.
+	resolveTime  time.Duration
+	isUnresolved bool     // In Client.unresolvedTenants.
+	waitingCalls callList // For the route.
+	holds        [classCount]*hold
+}
+
+func (c *Client) getTenant(name string) *tenant {
+	cached := c.tenants[name]
+	if cached == nil {
+		if len(c.tenants) >= maxCachedTenants {
+			clear(c.tenants)
+		}
+		cached = &tenant{name: strings.Clone(name), resolveTime: -minResolveInterval}
+		c.tenants[cached.name] = cached
+	}
+	return cached
+}
+
+// routeCall returns the node for a detached call, or makes the call wait and returns nil.
+func (c *Client) routeCall(call *call) *node {
+	tenant := call.tenant
+	switch {
+	case call.isAnyNode:
+		if node := c.chooseAnyNode(); node != nil {
+			return node
+		}
+		c.startHold(call, c.describeUnsentCall(call))
+		waitInList(&tenant.holds[call.class].calls, call)
+	case tenant.group == nil:
+		waitInList(&tenant.waitingCalls, call)
+		c.requestResolution(tenant)
+	case c.checkNode(tenant.group.leader):
+		return tenant.group.leader
+	default:
+		waitInList(&tenant.group.waitingCalls, call)
+		c.startSearch(tenant.group)
+	}
+	return nil
+}
+
+// chooseAnyNode returns the preferred node or the next one that is up, or nil if all are down.
+func (c *Client) chooseAnyNode() *node {
+	for range c.nodes {
+		if c.checkNode(c.preferredNode) {
+			return c.preferredNode
+		}
+		c.advancePreferredNode()
+	}
+	return nil
+}
+
+func (c *Client) advancePreferredNode() {
+	c.preferredNode = c.nodes[(slices.Index(c.nodes, c.preferredNode)+1)%len(c.nodes)]
+}
+
+// updateRoute applies a failure which says that call.node cannot serve the call.
+func (c *Client) updateRoute(call *call, failure *fairlogv1.Failure) {
+	group := call.tenant.group
+	switch {
+	case call.isAnyNode:
+		if c.preferredNode == call.node {
+			c.advancePreferredNode()
+		}
+		if !call.node.isDown {
+			c.startHold(call, failure)
+		}
+	case group == nil:
+	case failure.GroupId != 0 && failure.GroupId != group.id:
+		call.tenant.group = nil
+		c.preferredNode = call.node // Its metadata has the move.
+	case group.leader == call.node: // Otherwise the failure is older than what the group knows.
+		group.leader, group.hintedLeader = nil, c.nodesByID[failure.LeaderNodeId]
+		if group.hintedLeader != call.node && call.redirectCount < maxHintCount {
+			group.leader = group.hintedLeader
+		}
+	}
+}
+
+func (c *Client) requestResolution(tenant *tenant) {
+	if !tenant.isUnresolved {
+		tenant.isUnresolved = true
+		c.unresolvedTenants = append(c.unresolvedTenants, tenant)
+	}
+	if !c.isResolving {
+		c.isResolving = true
+		go c.resolveTenants()
+	}
+}
+
+// resolveTenants looks up routes until none is needed. Tenants that arrive during a lookup share the next one.
+func (c *Client) resolveTenants() {
+	for {
+		c.lock()
+		count := min(len(c.unresolvedTenants), maxRouteBatchSize)
+		if count == 0 || c.isClosed {
+			c.isResolving = false
+			c.mutex.Unlock()
+			return
+		}
+		tenants := c.unresolvedTenants[:count:count]
+		c.unresolvedTenants = c.unresolvedTenants[count:]
+		names := make([]string, count)
+		startTime, delay := c.now, time.Duration(0)
+		for index, tenant := range tenants {
+			names[index], tenant.isUnresolved = tenant.name, false
+			delay = max(delay, tenant.resolveTime+minResolveInterval-c.now)
+		}
+		c.mutex.Unlock()
+
+		c.sleep(delay)
+		response, err := c.fetchRoutes(c.ctx, names, &RetryPolicy{Attempts: 1})
+
+		c.lock()
+		c.applyResolution(tenants, startTime, response, GetFailure(err))
+		c.unlockAndDeliver()
+	}
+}
+
+// fetchRoutes calls GetRoutes on any node.
+func (c *Client) fetchRoutes(ctx context.Context, names []string, policy *RetryPolicy) (*fairlogv1.GetRoutesResponse, error) {
+	return fairlogv1.NewClusterServiceClient(anyNodeConnection{c, policy}).GetRoutes(ctx, &fairlogv1.GetRoutesRequest{Tenants: names})
+}
+
+// applyResolution dispatches or fails the calls that waited for a lookup which began at startTime.
+func (c *Client) applyResolution(tenants []*tenant, startTime time.Duration, response *fairlogv1.GetRoutesResponse, failure *fairlogv1.Failure) {
+	c.applyTopology(response)
+	routes := make(map[string]*fairlogv1.GetRoutesResponse_Route, len(response.GetRoutes()))
+	for _, route := range response.GetRoutes() {
+		routes[route.Tenant] = route
+	}
+	for _, tenant := range tenants {
+		tenant.resolveTime = c.now
+		var refusal *fairlogv1.Failure
+		if route := routes[tenant.name]; route != nil {
+			tenant.id, tenant.group = route.TenantId, c.groups[route.GroupId]
+		} else if failure == nil {
+			refusal = fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %q does not exist, or the token is for another tenant", tenant.name)
+		} else if !isTransient(failure.Reason) {
+			refusal = withOutcome(failure, fairlogv1.Outcome_NOT_STORED)
+		}
+		if tenant.group == nil && c.tenants[tenant.name] == tenant {
+			delete(c.tenants, tenant.name)
+		}
+		tenant.waitingCalls.drainCalls(func(call *call) {
+			// The tenant of a later call may have been created after the lookup.
+			if refusal != nil && call.dispatchTime <= startTime {
+				c.finishCall(call, refusal, nil)
+			} else {
+				c.dispatchCall(call)
+			}
+		})
+	}
+}
+
+// applyTopology caches the nodes and groups of response. A known leader is kept.
+func (c *Client) applyTopology(response *fairlogv1.GetRoutesResponse) {
+	for _, described := range response.GetNodes() {
+		if known := c.nodesByID[described.Id]; known == nil || known.address != described.GrpcAddress {
+			c.nodesByID[described.Id] = c.getNode(strings.Clone(described.GrpcAddress))
+		}
+	}
+	for _, described := range response.GetGroups() {
+		cached := c.groups[described.Id]
+		if cached == nil {
+			cached = &group{id: described.Id, leader: c.nodesByID[described.LeaderNodeId], searchEndTime: -never}
+			c.groups[described.Id] = cached
+		}
+		cached.replicaNodeIDs = described.ReplicaNodeIds
+	}
+}
+
+// LoadRoutes looks up the leaders of tenants and connects to them. It is optional, and takes that
+// work out of the latency of the first appends. It returns the first error.
+func (c *Client) LoadRoutes(ctx context.Context, tenants ...string) error {
+	calls := make([]*call, len(tenants))
+	for index, name := range tenants {
+		calls[index] = &call{ctx: ctx, request: AppendRequest{Tenant: name}, class: classLocate, isReadOnly: true, finishedSignal: make(chan struct{})}
+		c.submitCall(calls[index])
+	}
+	var firstError error
+	for _, call := range calls {
+		if _, err := c.awaitCall(call); err == nil {
+			c.lock()
+			c.openStream(call.node)
+			c.mutex.Unlock()
+		} else if firstError == nil {
+			firstError = err
+		}
+	}
+	return firstError
+}

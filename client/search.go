@@ -1,0 +1,129 @@
+package client
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	// The delay between a search's requests is its age over searchDelayDivisor, within these limits,
+	// so that polling adds about 3% to an outage.
+	searchDelayDivisor = 32
+	minSearchDelay     = 2 * time.Millisecond
+	maxSearchDelay     = 200 * time.Millisecond
+	// A search that starts this soon after the last one continues it, because that one's result was wrong.
+	searchResumeWindow = 50 * time.Millisecond
+)
+
+// group is what the client knows about a Raft group. All its tenants share it.
+type group struct {
+	id             uint32
+	replicaNodeIDs []uint32
+	leader         *node // Nil if unknown.
+	hintedLeader   *node // The next node that a search asks, or nil.
+	waitingCalls   callList
+
+	isSearching     bool
+	searchStartTime time.Duration
+	searchEndTime   time.Duration
+	replicaIndex    int
+}
+
+// startSearch polls the group's replicas until one names itself as the leader. Meanwhile the group's
+// calls wait in the client, so that their payloads are not sent to one follower after another.
+func (c *Client) startSearch(group *group) {
+	if group.isSearching {
+		return
+	}
+	group.isSearching = true
+	isResumed := c.now-group.searchEndTime < searchResumeWindow
+	if !isResumed {
+		group.searchStartTime = c.now
+	}
+	go c.searchLeader(group, isResumed)
+}
+
+func (c *Client) searchLeader(group *group, mustWait bool) {
+	wasHinted := false
+	for {
+		c.lock()
+		if mustWait {
+			delay := min(max((c.now-group.searchStartTime)/searchDelayDivisor, minSearchDelay), maxSearchDelay)
+			c.mutex.Unlock()
+			c.sleep(delay)
+			c.lock()
+		}
+		if group.waitingCalls.first == nil {
+			group.isSearching, group.searchEndTime = false, c.now
+			c.mutex.Unlock()
+			return
+		}
+		tenant, node := group.waitingCalls.first.tenant, c.chooseReplica(group)
+		c.mutex.Unlock()
+		if node == nil {
+			mustWait = true
+			continue
+		}
+
+		response, err := c.requestRoutes(node, c.config.SilenceTimeout/2, []string{tenant.name})
+
+		c.lock()
+		c.applySearchResponse(group, tenant, node, response, GetFailure(err))
+		// A hint is followed at once, but not two in a row, which could form a cycle.
+		isHinted := c.checkNode(group.hintedLeader) && !wasHinted
+		mustWait, wasHinted = !isHinted && group.waitingCalls.first != nil, isHinted
+		c.unlockAndDeliver()
+	}
+}
+
+// chooseReplica returns the next node to ask about group, or nil if every node is down.
+func (c *Client) chooseReplica(group *group) *node {
+	hinted := group.hintedLeader
+	if group.hintedLeader = nil; c.checkNode(hinted) {
+		return hinted
+	}
+	for range group.replicaNodeIDs {
+		group.replicaIndex = (group.replicaIndex + 1) % len(group.replicaNodeIDs)
+		if node := c.nodesByID[group.replicaNodeIDs[group.replicaIndex]]; c.checkNode(node) {
+			return node
+		}
+	}
+	// The replicas may all have been replaced.
+	return c.chooseAnyNode()
+}
+
+// applySearchResponse applies the answer of node to a lookup of tenant, one of the group's tenants.
+func (c *Client) applySearchResponse(group *group, tenant *tenant, node *node, response *fairlogv1.GetRoutesResponse, failure *fairlogv1.Failure) {
+	switch reason := failure.GetReason(); {
+	case reason == fairlogv1.Reason_CONNECTION_LOST:
+		c.markNodeDown(node, failure)
+		return
+	case reason == fairlogv1.Reason_TIMEOUT:
+		c.probeNode(node)
+		return
+	case isTransient(reason):
+		return
+	}
+	node.responseTime = c.now
+	c.applyTopology(response)
+	if routes := response.GetRoutes(); len(routes) == 0 || routes[0].GroupId != group.id {
+		// The tenant was moved or deleted, or the token was refused. A new lookup tells which.
+		if tenant.group == group {
+			tenant.group = nil
+		}
+		group.waitingCalls.drainCalls(c.dispatchCall)
+		return
+	}
+	for _, described := range response.Groups {
+		if described.Id != group.id {
+			continue
+		}
+		if leader := c.nodesByID[described.LeaderNodeId]; leader != node {
+			group.hintedLeader = leader
+		} else {
+			group.leader = node
+			group.waitingCalls.drainCalls(c.dispatchCall)
+		}
+	}
+}

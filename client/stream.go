@@ -1,0 +1,231 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	// fullBatchBytes is the size at which a message is sent without waiting for BatchInterval.
+	fullBatchBytes = 192 << 10
+	// minBatchingInFlight is the number of unanswered appends from which BatchInterval applies.
+	// See journal/sdk-batching.md.
+	minBatchingInFlight = 8
+)
+
+// appendStream is one AppendStream RPC, with a sender and a receiver goroutine.
+type appendStream struct {
+	client *Client
+	node   *node
+	wake   chan struct{} // Signaled when queue stops being empty, or reaches fullBatchBytes.
+
+	// Protected by Client.mutex. The client's point budget bounds both collections.
+	queue      callList
+	inFlight   map[uint64]*call
+	lastID     uint64
+	hasResults bool
+
+	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
+	encodedID atomic.Uint64
+	// writtenID is the last request that gRPC accepted. Only the sender uses it.
+	writtenID uint64
+}
+
+// openStream returns the node's stream, which it starts if there is none.
+func (c *Client) openStream(node *node) *appendStream {
+	if node.stream == nil {
+		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), inFlight: map[uint64]*call{}}
+		go node.stream.runStream()
+	}
+	return node.stream
+}
+
+func (c *Client) enqueueAppend(node *node, call *call) {
+	stream := c.openStream(node)
+	previousBytes := stream.queue.costBytes
+	call.state = stateQueued
+	stream.queue.pushCall(call)
+	if previousBytes == 0 || (previousBytes < fullBatchBytes && stream.queue.costBytes >= fullBatchBytes) {
+		select {
+		case stream.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *appendStream) runStream() {
+	ctx, cancel := context.WithCancel(s.client.ctx)
+	defer cancel()
+	if s.client.config.Forwarding {
+		ctx = metadata.AppendToOutgoingContext(ctx, ForwardedHeader, "1")
+	}
+	var rpc grpc.ClientStream
+	connection, err := s.client.getConnection(s.node, laneMain)
+	if err == nil {
+		rpc, err = fairlogv1.NewLogServiceClient(connection).AppendStream(ctx)
+	}
+	if err == nil {
+		receiveError := make(chan error, 1)
+		go func() {
+			receiveError <- s.receiveResults(rpc)
+			cancel()
+		}()
+		s.sendBatches(ctx, rpc)
+		err = <-receiveError // After a failed send, RecvMsg returns the stream's status.
+	}
+	s.closeStream(err)
+}
+
+// sendBatches sends the queue until the stream ends.
+func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
+	var (
+		encoder  batchEncoder
+		batch    []*call
+		sendTime = -never
+		timer    = time.NewTimer(never)
+	)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		s.client.lock()
+		now := s.client.now
+		delay := s.getBatchDelay(now - sendTime)
+		if batch = batch[:0]; delay <= 0 {
+			batch = s.takeBatch(batch)
+		}
+		isDrained, lastID := s.queue.first == nil, s.lastID
+		s.client.mutex.Unlock()
+
+		if len(batch) > 0 {
+			message, err := encoder.encodeBatch(batch, now)
+			clear(batch)
+			s.encodedID.Store(lastID)
+			if err != nil {
+				panic("encode AppendBatch: " + err.Error())
+			}
+			if rpc.SendMsg(message) != nil {
+				return
+			}
+			s.writtenID, sendTime = lastID, now
+		}
+		var timeout <-chan time.Time
+		if !isDrained {
+			if delay <= 0 {
+				continue
+			}
+			timer.Reset(delay)
+			timeout = timer.C
+		}
+		select {
+		case <-s.wake:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// getBatchDelay returns how long the queue should wait for more appends. A stream with few appends
+// in flight, such as that of a sequential caller, never waits.
+func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
+	if len(s.inFlight) < minBatchingInFlight || s.queue.costBytes >= fullBatchBytes {
+		return 0
+	}
+	return s.client.config.BatchInterval - timeSinceSend
+}
+
+// takeBatch moves up to about fullBatchBytes from the queue to inFlight, and appends those calls to batch.
+func (s *appendStream) takeBatch(batch []*call) []*call {
+	for batchBytes := 0; s.queue.first != nil && batchBytes < fullBatchBytes; {
+		call := s.queue.first
+		s.queue.removeCall(call)
+		s.lastID++
+		call.state, call.stream, call.requestID = stateInFlight, s, s.lastID
+		call.sendDeadline = call.getDeadline()
+		s.inFlight[s.lastID] = call
+		batch = append(batch, call)
+		batchBytes += call.costBytes + len(call.request.Tenant) + len(call.request.Key) + len(call.request.AfterKey)
+	}
+	return batch
+}
+
+func (s *appendStream) receiveResults(rpc grpc.ClientStream) error {
+	c := s.client
+	var batch fairlogv1.AppendResultBatch
+	for {
+		clear(batch.Results)
+		batch.Results = batch.Results[:0]
+		if err := rpc.RecvMsg(&batch); err != nil {
+			return err
+		}
+		c.lock()
+		s.node.responseTime, s.hasResults = c.now, true
+		for _, result := range batch.Results {
+			// The result of an attempt that has timed out has no call.
+			if call := s.inFlight[result.RequestId]; call != nil && !call.isEncoding() {
+				call.detach()
+				if failure := call.applyResult(result); failure != nil {
+					c.handleFailure(call, failure)
+				} else {
+					c.finishCall(call, nil, nil)
+				}
+			}
+		}
+		c.unlockAndDeliver()
+	}
+}
+
+// applyResult records a stored result in the call, or returns the result's failure.
+func (c *call) applyResult(result *fairlogv1.AppendResult) *fairlogv1.Failure {
+	if result.RecordCount > 0 {
+		c.result = AppendResult{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate}
+		return nil
+	}
+	if result.Failure == nil {
+		return fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "the result has neither a record_count nor a failure")
+	}
+	return result.Failure
+}
+
+// closeStream ends the attempts of a stream that has failed with err.
+func (s *appendStream) closeStream(err error) {
+	c := s.client
+	c.lock()
+	defer c.unlockAndDeliver()
+	s.node.stream = nil
+	failure := GetFailure(err)
+	// The status of a stream says nothing about each append on it, unless the stream was refused at
+	// its start. That is so for a missing scope, because a token's scopes do not change.
+	isRefused := failure.Reason == fairlogv1.Reason_PERMISSION_DENIED && failure.Outcome == fairlogv1.Outcome_NOT_STORED && !s.hasResults
+	if !isRefused {
+		failure = withOutcome(failure, fairlogv1.Outcome_UNKNOWN)
+	}
+	if failure.Reason == fairlogv1.Reason_TIMEOUT { // The stream has no deadline, so its connection was closed.
+		failure.Reason = fairlogv1.Reason_CONNECTION_LOST
+	}
+	if !isCredentialFailure(failure) {
+		c.markNodeDown(s.node, failure)
+	} else if !isRefused {
+		// Later appends then learn of a bad token from the route lookup, as a refusal.
+		for _, tenant := range c.tenants {
+			tenant.group = nil
+		}
+	}
+	unsentFailure := newUnsentFailure(failure)
+	for _, requestID := range slices.Sorted(maps.Keys(s.inFlight)) {
+		call := s.inFlight[requestID]
+		call.detach()
+		if requestID <= s.writtenID {
+			c.handleFailure(call, failure)
+		} else {
+			c.handleFailure(call, unsentFailure)
+		}
+	}
+	s.queue.drainCalls(func(call *call) { c.handleFailure(call, unsentFailure) })
+}

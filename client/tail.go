@@ -1,0 +1,256 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// tailRestartDelay collects the tenants that arrive at a node, so that its stream is restarted once for all of them.
+const tailRestartDelay = 5 * time.Millisecond
+
+// Tail follows tenants, with one stream per node, and resumes after any failure of a node with no
+// gap or repeat. It calls handle on the calling goroutine, and a slow handle slows the streams.
+//
+// A batch with Err, such as an *OffsetTrimmedError, ends only that tenant. Tail returns the error
+// of handle, of ctx or of the token, or nil once no tenant is left.
+func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(TailBatch) error) error {
+	message := &fairlogv1.TailRequest{MaxBytes: clampMaxBytes(request.MaxBytes)}
+	for _, tenant := range slices.Sorted(maps.Keys(request.Offsets)) {
+		message.Positions = append(message.Positions, &fairlogv1.TailPosition{Tenant: tenant, Offset: request.Offsets[tenant]})
+	}
+	return c.ForwardTail(ctx, message, func(response *fairlogv1.TailResponse) error {
+		batch := TailBatch{Tenant: response.Tenant, Records: convertRecords(response.Records), NextOffset: response.NextOffset}
+		if response.Failure != nil {
+			batch.Err = NewError(response.Failure)
+		}
+		return handle(batch)
+	})
+}
+
+// ForwardTail is Tail for a protobuf request.
+func (c *Client) ForwardTail(ctx context.Context, request *fairlogv1.TailRequest, send func(*fairlogv1.TailResponse) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t := &tail{
+		client: c, ctx: ctx, maxBytes: request.MaxBytes, send: send,
+		cursors: map[string]*tailCursor{},
+		streams: map[*node]*tailStream{},
+		arrived: map[*node]bool{},
+		located: make(chan *call, len(request.Positions)),
+		events:  make(chan tailEvent),
+	}
+	if len(request.Positions) == 0 {
+		return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "tail has 0 tenants, expected at least 1"))
+	}
+	for _, position := range request.Positions {
+		if t.cursors[position.Tenant] != nil {
+			return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "tail names tenant %.128q twice", position.Tenant))
+		}
+		t.cursors[position.Tenant] = &tailCursor{position: position.CloneVT()}
+	}
+	for _, cursor := range t.cursors {
+		c.submitCall(t.newLocateCall(cursor))
+	}
+	return t.runLoop()
+}
+
+// tail is the state of one Tail call. Only the calling goroutine uses it, except for the channels.
+type tail struct {
+	client   *Client
+	ctx      context.Context
+	maxBytes uint32
+	send     func(*fairlogv1.TailResponse) error
+
+	cursors map[string]*tailCursor
+	streams map[*node]*tailStream
+	arrived map[*node]bool // Nodes whose stream lacks a tenant.
+	located chan *call     // Has room for the one locate call of each tenant.
+	events  chan tailEvent
+}
+
+// tailCursor is the next offset to deliver for one tenant.
+type tailCursor struct {
+	position *fairlogv1.TailPosition
+	node     *node       // Nil while the leader is being located.
+	stream   *tailStream // The only stream whose responses count, or nil.
+}
+
+type tailStream struct {
+	node   *node
+	cancel context.CancelFunc
+}
+
+// tailEvent is a response of a stream, or the error that ended it.
+type tailEvent struct {
+	stream   *tailStream
+	response *fairlogv1.TailResponse
+	err      error
+}
+
+func (t *tail) runLoop() error {
+	ticker := time.NewTicker(max(t.client.config.SilenceTimeout/2, time.Millisecond))
+	defer ticker.Stop()
+	var restart <-chan time.Time
+	for len(t.cursors) > 0 {
+		var err error
+		select {
+		case call := <-t.located:
+			if err = t.handleLocation(call); restart == nil {
+				restart = time.After(tailRestartDelay)
+			}
+		case <-restart:
+			restart = nil
+			t.restartStreams()
+		case event := <-t.events:
+			if event.err != nil {
+				t.endStream(event.stream, event.err)
+			} else {
+				err = t.handleResponse(event.stream, event.response)
+			}
+		case <-ticker.C:
+			t.checkNodes()
+		case <-t.ctx.Done():
+			err = newError(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "%v", t.ctx.Err()), t.ctx.Err())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *tail) newLocateCall(cursor *tailCursor) *call {
+	call := &call{ctx: t.ctx, request: AppendRequest{Tenant: cursor.position.Tenant, TenantID: cursor.position.TenantId}, class: classLocate, isReadOnly: true}
+	call.done = func(AppendResult, error) { t.located <- call }
+	return call
+}
+
+// relocateCursor passes the failure of a tenant's stream to a new locate call, which has no time
+// limit, and which fails if a retry cannot help.
+func (t *tail) relocateCursor(cursor *tailCursor, failure *fairlogv1.Failure) {
+	c, call := t.client, t.newLocateCall(cursor)
+	// Restarting a stream is expensive, so hints are verified by a leader search first.
+	call.request.Retry, call.node, call.redirectCount = &RetryPolicy{Attempts: math.MaxInt}, cursor.node, maxHintCount
+	cursor.node, cursor.stream = nil, nil
+	invalid := c.prepareCall(call)
+	c.lock()
+	if c.activateCall(call, invalid) {
+		c.handleFailure(call, failure)
+	}
+	c.unlockAndDeliver()
+}
+
+func (t *tail) handleLocation(call *call) error {
+	cursor := t.cursors[call.request.Tenant]
+	if call.err == nil {
+		cursor.node, cursor.position.TenantId = call.node, call.tenantID
+		t.arrived[call.node] = true
+		return nil
+	}
+	failure := GetFailure(call.err)
+	if isTransient(failure.Reason) || isCredentialFailure(failure) {
+		return call.err
+	}
+	delete(t.cursors, call.request.Tenant)
+	return t.send(&fairlogv1.TailResponse{Tenant: cursor.position.Tenant, NextOffset: cursor.position.Offset, Failure: failure})
+}
+
+// restartStreams replaces the stream of each node that has new tenants.
+func (t *tail) restartStreams() {
+	for node := range t.arrived {
+		if previous := t.streams[node]; previous != nil {
+			previous.cancel()
+		}
+		ctx, cancel := context.WithCancel(withoutForwarding(t.ctx))
+		stream := &tailStream{node: node, cancel: cancel}
+		request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
+		for _, cursor := range t.cursors {
+			if cursor.node == node {
+				cursor.stream = stream
+				request.Positions = append(request.Positions, cursor.position.CloneVT())
+			}
+		}
+		t.streams[node] = stream
+		go func() { t.postEvent(ctx, tailEvent{stream: stream, err: t.receiveResponses(ctx, stream, request)}) }()
+	}
+	clear(t.arrived)
+}
+
+// receiveResponses posts the responses of one stream, and returns the error that ends it.
+func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request *fairlogv1.TailRequest) error {
+	connection, err := t.client.getConnection(stream.node, laneMain)
+	if err != nil {
+		return err
+	}
+	rpc, err := fairlogv1.NewLogServiceClient(connection).Tail(ctx, request)
+	for err == nil {
+		var response *fairlogv1.TailResponse
+		if response, err = rpc.Recv(); err == nil {
+			t.postEvent(ctx, tailEvent{stream: stream, response: response})
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (t *tail) postEvent(ctx context.Context, event tailEvent) {
+	select {
+	case t.events <- event:
+	case <-ctx.Done():
+	}
+}
+
+func (t *tail) handleResponse(stream *tailStream, response *fairlogv1.TailResponse) error {
+	cursor := t.cursors[response.Tenant]
+	if cursor == nil || cursor.stream != stream {
+		return nil
+	}
+	if response.Failure != nil {
+		t.relocateCursor(cursor, response.Failure)
+		return nil
+	}
+	if len(response.Records) == 0 {
+		return nil
+	}
+	if actual, expected := response.Records[0].Offset, cursor.position.Offset; actual != expected {
+		return NewError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "tail of tenant %q received offset %d, expected %d", response.Tenant, actual, expected))
+	}
+	cursor.position.Offset = response.NextOffset
+	return t.send(response)
+}
+
+// endStream relocates the tenants of a stream that has failed with err.
+func (t *tail) endStream(stream *tailStream, err error) {
+	if t.streams[stream.node] != stream {
+		return
+	}
+	stream.cancel()
+	delete(t.streams, stream.node)
+	failure := GetFailure(err)
+	for _, cursor := range t.cursors {
+		if cursor.stream == stream {
+			t.relocateCursor(cursor, failure)
+		}
+	}
+}
+
+// checkNodes probes the nodes of the streams, because an idle stream looks the same as one whose node is silent.
+func (t *tail) checkNodes() {
+	c := t.client
+	for node, stream := range t.streams {
+		c.lock()
+		isDown := node.isDown
+		if c.now-node.responseTime >= c.config.SilenceTimeout/2 {
+			c.probeNode(node)
+		}
+		c.mutex.Unlock()
+		if isDown {
+			t.endStream(stream, NewError(newSilenceFailure(node)))
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// Read returns committed records. It includes every append that was acknowledged before it began.
+func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	message := &fairlogv1.ReadRequest{Tenant: request.Tenant, Offset: request.Offset, MaxBytes: clampMaxBytes(request.MaxBytes)}
+	response, err := c.sendRead(ctx, message, request.Retry)
+	if err != nil {
+		return ReadResult{}, err
+	}
+	return ReadResult{Records: convertRecords(response.Records), NextOffset: response.NextOffset, StartOffset: response.StartOffset, EndOffset: response.EndOffset}, nil
+}
+
+// Trim drops the whole appends below offset, and returns the log's new start offset.
+func (c *Client) Trim(ctx context.Context, tenant string, offset uint64) (startOffset uint64, err error) {
+	response, err := c.ForwardTrim(ctx, &fairlogv1.TrimRequest{Tenant: tenant, Offset: offset})
+	return response.GetStartOffset(), err
+}
+
+// ResolveKey gives the final outcome of a key. If it is KeyNotStored, no earlier attempt can be
+// stored any more, and a new attempt must carry the result's FenceToken.
+func (c *Client) ResolveKey(ctx context.Context, request KeyRequest) (KeyResult, error) {
+	return c.queryKey(ctx, fairlogv1.LogService_ResolveKey_FullMethodName, request)
+}
+
+// LookupKey reports whether a key is stored now. After KeyNotFound, a delayed attempt can still be stored.
+func (c *Client) LookupKey(ctx context.Context, request KeyRequest) (KeyResult, error) {
+	return c.queryKey(ctx, fairlogv1.LogService_LookupKey_FullMethodName, request)
+}
+
+// ForwardRead is Read for a protobuf request.
+func (c *Client) ForwardRead(ctx context.Context, request *fairlogv1.ReadRequest) (*fairlogv1.ReadResponse, error) {
+	return c.sendRead(ctx, request.CloneVT(), nil)
+}
+
+// ForwardTrim is Trim for a protobuf request.
+func (c *Client) ForwardTrim(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, error) {
+	request = request.CloneVT()
+	return invokeLeader[fairlogv1.TrimResponse](ctx, c, fairlogv1.LogService_Trim_FullMethodName, request, &request.TenantId, nil)
+}
+
+// ForwardResolveKey is ResolveKey for a protobuf request.
+func (c *Client) ForwardResolveKey(ctx context.Context, request *fairlogv1.KeyRequest) (*fairlogv1.KeyResponse, error) {
+	return c.sendKeyRequest(ctx, fairlogv1.LogService_ResolveKey_FullMethodName, request.CloneVT(), nil)
+}
+
+// ForwardLookupKey is LookupKey for a protobuf request.
+func (c *Client) ForwardLookupKey(ctx context.Context, request *fairlogv1.KeyRequest) (*fairlogv1.KeyResponse, error) {
+	return c.sendKeyRequest(ctx, fairlogv1.LogService_LookupKey_FullMethodName, request.CloneVT(), nil)
+}
+
+func (c *Client) sendRead(ctx context.Context, request *fairlogv1.ReadRequest, policy *RetryPolicy) (*fairlogv1.ReadResponse, error) {
+	return invokeLeader[fairlogv1.ReadResponse](ctx, c, fairlogv1.LogService_Read_FullMethodName, request, &request.TenantId, policy)
+}
+
+func (c *Client) sendKeyRequest(ctx context.Context, method string, request *fairlogv1.KeyRequest, policy *RetryPolicy) (*fairlogv1.KeyResponse, error) {
+	return invokeLeader[fairlogv1.KeyResponse](ctx, c, method, request, &request.TenantId, policy)
+}
+
+func (c *Client) queryKey(ctx context.Context, method string, request KeyRequest) (KeyResult, error) {
+	message := &fairlogv1.KeyRequest{Tenant: request.Tenant}
+	message.IdempotencyKey, message.BinaryIdempotencyKey = splitKey(request.Key)
+	if !request.FirstSentTime.IsZero() {
+		message.FirstSentTime = timestamppb.New(request.FirstSentTime)
+	}
+	response, err := c.sendKeyRequest(ctx, method, message, request.Retry)
+	if err != nil {
+		return KeyResult{}, err
+	}
+	return KeyResult{State: response.State, FirstOffset: response.FirstOffset, RecordCount: response.RecordCount, FenceToken: response.FenceToken}, nil
+}
+
+// invokeLeader calls a unary method of LogService on the leader of request's tenant. tenantIDField
+// points into request, and is set before each send.
+func invokeLeader[Response any](ctx context.Context, c *Client, method string, request interface{ GetTenant() string },
+	tenantIDField *uint64, policy *RetryPolicy,
+) (*Response, error) {
+	var response *Response
+	call := &call{
+		ctx:            ctx,
+		request:        AppendRequest{Tenant: request.GetTenant(), TenantID: *tenantIDField, Retry: policy},
+		class:          classRead,
+		isReadOnly:     true,
+		finishedSignal: make(chan struct{}),
+		run: func(ctx context.Context, connection *grpc.ClientConn, tenantID uint64) (bool, error) {
+			*tenantIDField, response = tenantID, new(Response)
+			return invokeMethod(withoutForwarding(ctx), connection, method, request, response)
+		},
+	}
+	if method != fairlogv1.LogService_Read_FullMethodName {
+		call.class, call.isReadOnly = classControl, method == fairlogv1.LogService_LookupKey_FullMethodName
+	}
+	c.submitCall(call)
+	if _, err := c.awaitCall(call); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// invokeMethod performs one unary RPC. gRPC sets the peer only once the RPC has a stream.
+func invokeMethod(ctx context.Context, connection *grpc.ClientConn, method string, request, response any, options ...grpc.CallOption) (isSent bool, err error) {
+	var server peer.Peer
+	err = connection.Invoke(ctx, method, request, response, append([]grpc.CallOption{grpc.Peer(&server)}, options...)...)
+	return server.Addr != nil, err
+}
+
+func withoutForwarding(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, NoForwardHeader, "1")
+}
+
+// clampMaxBytes converts without wrapping around. The server checks the range.
+func clampMaxBytes(maxBytes int) uint32 {
+	return uint32(min(max(int64(maxBytes), 0), math.MaxUint32))
+}
+
+func convertRecords(messages []*fairlogv1.Record) []Record {
+	records := make([]Record, len(messages))
+	for index, message := range messages {
+		records[index] = Record{
+			Offset:            message.Offset,
+			Data:              message.Data[:len(message.Data):len(message.Data)], // An append to Data must not overwrite the next record.
+			CommitTime:        message.CommitTime.AsTime(),
+			Key:               joinKey(message.IdempotencyKey, message.BinaryIdempotencyKey),
+			Headers:           message.Headers,
+			AppendFirstOffset: message.AppendFirstOffset,
+			AppendRecordCount: message.AppendRecordCount,
+		}
+	}
+	return records
+}
