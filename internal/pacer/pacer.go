@@ -87,6 +87,9 @@ func (p *Pacer) Go(priority Priority, costBytes int, work, done func()) {
 	p.startJobs(priority)
 }
 
+// IsBusy reports whether the WAL has flushed recently, so that the budget applies.
+func (p *Pacer) IsBusy() bool { return p.loop.Now() < p.busyUntil }
+
 // GetRate returns the budget in bytes per second that applies while the WAL is not idle.
 func (p *Pacer) GetRate() uint64 { return uint64(p.rate) }
 

@@ -1,0 +1,129 @@
+package wal
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/eventloop"
+	"github.com/hollowmere/fairlog/internal/vfs"
+)
+
+const (
+	maxBufferBytes = 1 << 20
+	maxCacheBytes  = 16 << 20
+	// poolTrimInterval is how long a pooled buffer stays unused before it is released.
+	poolTrimInterval = 2 * time.Second
+)
+
+// buffer is the image of consecutive frames of one segment.
+type buffer struct {
+	data     []byte
+	position uint64 // Of data[0].
+	end      uint64 // End of the last record.
+	limit    uint64 // Upper bound of end.
+	pinCount int    // Readers that hold the buffer.
+}
+
+// bufferList is ordered by position.
+type bufferList []*buffer
+
+// findBytes returns the bytes of location, or false if no buffer holds them.
+func (l bufferList) findBytes(location Location) ([]byte, bool) {
+	index := sort.Search(len(l), func(index int) bool { return l[index].position > location.Position }) - 1
+	if index < 0 || location.End()-l[index].position > uint64(len(l[index].data)) {
+		return nil, false
+	}
+	return l[index].data[location.Position-l[index].position:][:location.Length], true
+}
+
+// cache holds every buffer with unsynced records, and the newest synced ones. Append writes into
+// the buffer that goes to the disk, so a payload is copied once.
+type cache struct {
+	loop        eventloop.Loop
+	bufferBytes uint64
+	targetBytes int
+	buffers     bufferList
+	sizeBytes   int
+
+	pool         [][]byte
+	unusedCount  int // Minimum of len(pool) since the last trim.
+	hasTrimTimer bool
+}
+
+func newCache(loop eventloop.Loop, segmentBytes uint64) cache {
+	return cache{
+		loop:        loop,
+		bufferBytes: min(maxBufferBytes, vfs.AlignUp(segmentBytes/8)),
+		targetBytes: min(maxCacheBytes, int(segmentBytes/2)),
+	}
+}
+
+// getBuffer returns a buffer for a frame of at least frameBytes at position, which ends by
+// segmentLimit.
+func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
+	// A frame does not start in the last eighth of a buffer, so that most flushes are one write.
+	if count := len(c.buffers); count > 0 && position+max(frameBytes, c.bufferBytes/8) <= c.buffers[count-1].limit {
+		return c.buffers[count-1]
+	}
+	var data []byte
+	if count := len(c.pool); count > 0 && frameBytes <= c.bufferBytes {
+		data, c.pool[count-1] = c.pool[count-1], nil
+		c.pool = c.pool[:count-1]
+		c.unusedCount = min(c.unusedCount, count-1)
+	} else {
+		data = vfs.AllocateAligned(int(max(c.bufferBytes, vfs.AlignUp(frameBytes))))
+	}
+	added := &buffer{data: data, position: position, limit: min(position+uint64(len(data)), segmentLimit)}
+	c.buffers = append(c.buffers, added)
+	c.sizeBytes += len(data)
+	return added
+}
+
+// evictBuffers drops the oldest synced buffers until the cache is within its target.
+func (c *cache) evictBuffers(durablePosition uint64) {
+	count := 0
+	for ; c.sizeBytes > c.targetBytes && count < len(c.buffers)-1 && c.buffers[count].end <= durablePosition; count++ {
+		evicted := c.buffers[count]
+		c.sizeBytes -= len(evicted.data)
+		if evicted.pinCount == 0 && uint64(len(evicted.data)) == c.bufferBytes {
+			c.pool = append(c.pool, evicted.data)
+		}
+	}
+	c.buffers = slices.Delete(c.buffers, 0, count)
+	c.scheduleTrim()
+}
+
+func (c *cache) scheduleTrim() {
+	if c.hasTrimTimer || len(c.pool) <= 1 {
+		return
+	}
+	c.hasTrimTimer, c.unusedCount = true, len(c.pool)
+	c.loop.After(poolTrimInterval, func() {
+		c.hasTrimTimer = false
+		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-1, 0))
+		c.scheduleTrim()
+	})
+}
+
+// GetCached returns the bytes of location if they are in memory, which includes all that is not
+// durable. The result is read-only and valid until the current loop event ends.
+func (w *WAL) GetCached(location Location) ([]byte, bool) {
+	if location.End() > w.endPosition {
+		return nil, false
+	}
+	return w.cache.buffers.findBytes(location)
+}
+
+// IsCached reports whether ReadCached would succeed.
+func (w *WAL) IsCached(location Location) bool {
+	_, isCached := w.GetCached(location)
+	return isCached
+}
+
+// ReadCached copies location to destination if it is in memory.
+func (w *WAL) ReadCached(location Location, destination []byte) bool {
+	data, isCached := w.GetCached(location)
+	copy(destination[:len(data)], data)
+	return isCached
+}

@@ -1,0 +1,159 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// maxFlushBytes bounds the writes of one flush, so that a backlog becomes durable in steps.
+	maxFlushBytes = 4 << 20
+	// Once a flush has run for writeAheadDelay, later frames are written without a sync, in pieces
+	// of minWriteAheadBytes to maxWriteAheadBytes. The next flush then has little left to write.
+	writeAheadDelay    = 5 * time.Millisecond
+	minWriteAheadBytes = 256 << 10
+	maxWriteAheadBytes = 1 << 20
+)
+
+// Flush requests that all appended records become durable. If a flush is running, the next one
+// starts when it ends.
+func (w *WAL) Flush() {
+	w.requestedPosition = w.endPosition
+	w.startJobs()
+}
+
+// startJobs starts a flush or a write-ahead job if one is due. A flush waits for the write-ahead
+// job, because a sync covers only completed writes.
+func (w *WAL) startJobs() {
+	switch {
+	case w.isStopped || w.isWritingAhead || w.requestedPosition <= w.durablePosition:
+	case w.flushJobCount == 0:
+		w.startFlush()
+	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushStart >= writeAheadDelay:
+		w.startWriteAhead()
+	}
+}
+
+// takeFrames removes and returns the oldest unsubmitted frames that can be written: at least one,
+// and otherwise at most maxBytes. It marks their segments dirty.
+func (w *WAL) takeFrames(maxBytes uint64) (frames []frame, totalBytes uint64) {
+	for {
+		next := w.openFrame
+		if len(w.sealedFrames) > 0 {
+			next = w.sealedFrames[0]
+		}
+		if next.buffer == nil || len(frames) > 0 && totalBytes+next.end-next.position > maxBytes {
+			return frames, totalBytes
+		}
+		// Recovery relies on this rule to detect a missing last segment.
+		number := w.layout.getNumber(next.position)
+		if w.segments.findWritable(number+1) == nil {
+			return frames, totalBytes
+		}
+		if len(w.sealedFrames) > 0 {
+			w.sealedFrames = slices.Delete(w.sealedFrames, 0, 1)
+		} else {
+			w.openFrame = frame{}
+		}
+		w.segments.findWritable(number).isDirty = true
+		frames, totalBytes = append(frames, next), totalBytes+next.end-next.position
+		w.submittedPosition = next.end
+	}
+}
+
+// startFlush writes the pending frames and syncs each dirty segment in a job of its own, so a
+// flush that spans a rollover takes the time of one sync.
+func (w *WAL) startFlush() {
+	frames, totalBytes := w.takeFrames(maxFlushBytes)
+	w.prepareSegments()
+	if w.submittedPosition == w.durablePosition {
+		w.recordStall()
+		return
+	}
+	w.flushStart = w.loop.Now()
+	w.recordFlushStart(totalBytes, false)
+	for _, segment := range w.segments.writable {
+		if segment.isDirty {
+			segment.isDirty = false
+			w.startSyncJob(segment, frames, w.submittedPosition)
+		}
+	}
+}
+
+// startProbe syncs the current segment without writing, to measure an idle disk.
+func (w *WAL) startProbe() {
+	w.flushStart = w.loop.Now()
+	w.recordFlushStart(0, true)
+	w.startSyncJob(w.segments.writable[0], nil, w.durablePosition)
+}
+
+func (w *WAL) startSyncJob(segment *segmentFile, frames []frame, targetPosition uint64) {
+	w.flushJobCount++
+	syncedPosition := w.durablePosition
+	var err error
+	w.loop.Go(func() {
+		if err = w.writeFrames(segment, frames, syncedPosition); err != nil {
+			return
+		}
+		if err = segment.file.Sync(); err != nil {
+			err = fmt.Errorf("fsync WAL segment %d up to position %d: %w", segment.number, targetPosition, err)
+		}
+	}, func() {
+		if err != nil {
+			w.stopWithError(err)
+		}
+		if w.flushJobCount--; w.flushJobCount == 0 && !w.isStopped {
+			w.finishFlush(targetPosition)
+		}
+	})
+}
+
+func (w *WAL) finishFlush(position uint64) {
+	w.durablePosition = position
+	w.recordFlushEnd()
+	w.startJobs()
+	w.cache.evictBuffers(position)
+	w.closeSyncedSegments()
+}
+
+func (w *WAL) startWriteAhead() {
+	frames, _ := w.takeFrames(maxWriteAheadBytes)
+	w.prepareSegments()
+	if len(frames) == 0 {
+		return
+	}
+	w.isWritingAhead = true
+	segments, syncedPosition := slices.Clone(w.segments.writable), w.durablePosition
+	var err error
+	w.loop.Go(func() {
+		for _, segment := range segments {
+			if err = w.writeFrames(segment, frames, syncedPosition); err != nil {
+				return
+			}
+		}
+	}, func() {
+		w.isWritingAhead = false
+		if err != nil {
+			w.stopWithError(err)
+		}
+		w.startJobs()
+	})
+}
+
+// writeFrames writes those of frames that lie in segment. It runs in a job.
+func (w *WAL) writeFrames(segment *segmentFile, frames []frame, syncedPosition uint64) error {
+	for _, frame := range frames {
+		if w.layout.getNumber(frame.position) != segment.number {
+			continue
+		}
+		offset := w.layout.getOffset(frame.position)
+		for blocks := range slices.Chunk(frame.encodeFrame(w.options.Salt, syncedPosition), maxBufferBytes) {
+			if _, err := segment.file.WriteAt(blocks, offset); err != nil {
+				return fmt.Errorf("write WAL segment %d at offset %d: %w", segment.number, offset, err)
+			}
+			offset += int64(len(blocks))
+		}
+	}
+	return nil
+}
