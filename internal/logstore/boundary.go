@@ -1,0 +1,126 @@
+package logstore
+
+import "fmt"
+
+const (
+	maxQueuedBoundaryCount = 1 << 16
+	// boundaryBatchSize lookups share one job and its open files.
+	boundaryBatchSize = 64
+)
+
+// BoundaryLimit selects each append that ends at or below Offset, starts below Byte, or was
+// committed before CommitTime. A zero field selects nothing.
+type BoundaryLimit struct {
+	Offset, Byte uint64
+	CommitTime   int64
+}
+
+// selectsAllBelow is a sufficient condition, and monotonic in b.
+func (l BoundaryLimit) selectsAllBelow(b Boundary) bool {
+	return b.Offset <= l.Offset || b.Byte <= l.Byte || b.PreviousCommitTime < l.CommitTime
+}
+
+func (l BoundaryLimit) selectsAppend(start, end Boundary) bool {
+	return start.Byte < l.Byte || l.selectsAllBelow(end)
+}
+
+type boundaryRequest struct {
+	log      *openLog
+	snapshot logState
+	limit    BoundaryLimit
+	done     func(Boundary, error)
+
+	start, end Boundary // Of the first append that limit does not select. Both are the log's end if there is none.
+	err        error
+}
+
+type boundaryQueue struct {
+	requests  []*boundaryRequest
+	isRunning bool
+}
+
+// FindBoundary passes done the highest boundary, at or above the log's start, below which limit
+// selects every append. An unknown log has the zero Boundary. done never runs inside the call.
+// The lookup reads only the index, and needs no job if the result is in memory or has not changed.
+func (s *Store) FindBoundary(logID uint64, limit BoundaryLimit, done func(Boundary, error)) {
+	log := s.logsByID[logID]
+	if log == nil {
+		s.loop.Post(func() { done(Boundary{}, nil) })
+		return
+	}
+	limit.Offset = max(limit.Offset, log.startOffset)
+	request := &boundaryRequest{log: log, snapshot: log.logState, limit: limit, done: done}
+	switch {
+	case limit.selectsAllBelow(log.end):
+		request.start, request.end = log.end, log.end
+	case log.retainedEnd.Offset > log.retainedStart.Offset && limit.selectsAllBelow(log.retainedStart) &&
+		!limit.selectsAppend(log.retainedStart, log.retainedEnd):
+		request.start, request.end = log.retainedStart, log.retainedEnd
+	case log.memory.getBlockCount() > 0 && limit.selectsAllBelow(log.memory.getBlock(0).start):
+		request.findBoundary(nil, nil)
+	case len(s.boundaries.requests) >= maxQueuedBoundaryCount:
+		request.err = ErrBusy
+	default:
+		s.boundaries.requests = append(s.boundaries.requests, request)
+		s.startBoundaryJob()
+		return
+	}
+	s.loop.Post(func() { s.finishBoundary(request) })
+}
+
+// startBoundaryJob is not paced: a lookup reads a few index pages, mostly from the page cache, and
+// the trims that depend on it free disk space.
+func (s *Store) startBoundaryJob() {
+	queue := &s.boundaries
+	if queue.isRunning || len(queue.requests) == 0 || s.isClosed {
+		return
+	}
+	batch := queue.requests[:min(len(queue.requests), boundaryBatchSize)]
+	queue.requests, queue.isRunning = queue.requests[len(batch):], true
+	for _, request := range batch {
+		// The tables may no longer hold what was trimmed while the request was queued.
+		request.snapshot = request.log.logState
+		request.limit.Offset = max(request.limit.Offset, request.log.startOffset)
+		if request.log.isDropped {
+			request.snapshot = logState{}
+		}
+	}
+	tables := s.acquireTables(s.tables.current)
+	s.loop.Go(func() {
+		files := fileCache{directory: s.directory}
+		defer files.closeFiles()
+		for _, request := range batch {
+			request.findBoundary(&files, tables)
+		}
+	}, func() {
+		s.releaseTables(tables)
+		for _, request := range batch {
+			s.finishBoundary(request)
+		}
+		clear(batch)
+		queue.isRunning = false
+		s.startBoundaryJob()
+	})
+}
+
+func (r *boundaryRequest) findBoundary(files *fileCache, tables []*table) {
+	entries := cursor{files: files, incarnation: r.snapshot.incarnation, tables: tables, memory: &r.snapshot.memory}
+	found, err := entries.seekBlock(r.limit.selectsAllBelow)
+	for found && err == nil && r.limit.selectsAppend(entries.entry.start, entries.entry.end) {
+		found, err = entries.advance()
+	}
+	switch {
+	case err != nil:
+		r.err = fmt.Errorf("find boundary in log %d: %w", r.snapshot.id, err)
+	case found:
+		r.start, r.end = entries.entry.start, entries.entry.end
+	default:
+		r.start, r.end = r.snapshot.end, r.snapshot.end
+	}
+}
+
+func (s *Store) finishBoundary(request *boundaryRequest) {
+	request.log.retainedStart, request.log.retainedEnd = request.start, request.end
+	s.reportDamage(request.err)
+	request.done(request.start, request.err)
+}

@@ -1,0 +1,188 @@
+package logstore
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/vfs"
+)
+
+// tableSet counts the references to tables. A table keeps its index file, its data files and its
+// WAL segments for as long as a manifest, a read or a background task references it.
+type tableSet struct {
+	// Each list is immutable and ordered oldest first.
+	current    []*table // What new reads use.
+	flushed    []*table // Listed by the manifest of the last Flush, until CommitManifest.
+	committed  []*table // Listed by the durable manifest.
+	uncertain  []*table // Listed by earlier manifests that were not committed, and may be durable.
+	hasFlushed bool     // A Flush has succeeded since the last CommitManifest.
+
+	referenced         []*table // Every table whose referenceCount is above 0.
+	dataFileReferences map[dataFile]int
+	dataFileBytes      uint64
+	liveRanges         []positionRange // The union of the walRanges of referenced, or nil if it is stale.
+
+	obsoleteFiles []string
+	isRemoving    bool
+}
+
+// acquireTables adds a reference to each table, and returns tables.
+func (s *Store) acquireTables(tables []*table) []*table {
+	set := &s.tables
+	for _, acquired := range tables {
+		if acquired.referenceCount++; acquired.referenceCount > 1 {
+			continue
+		}
+		set.referenced, set.liveRanges = append(set.referenced, acquired), nil
+		for _, file := range acquired.dataFiles {
+			if set.dataFileReferences[file]++; set.dataFileReferences[file] == 1 {
+				set.dataFileBytes += file.sizeBytes
+			}
+		}
+	}
+	return tables
+}
+
+// releaseTables removes a reference from each table, and deletes the files that no table needs.
+func (s *Store) releaseTables(tables []*table) {
+	set := &s.tables
+	for _, released := range tables {
+		if released.referenceCount--; released.referenceCount > 0 {
+			continue
+		}
+		index := slices.Index(set.referenced, released)
+		set.referenced, set.liveRanges = slices.Delete(set.referenced, index, index+1), nil
+		s.removeFile(getIndexFileName(released.number))
+		for _, file := range released.dataFiles {
+			if set.dataFileReferences[file]--; set.dataFileReferences[file] == 0 {
+				delete(set.dataFileReferences, file)
+				set.dataFileBytes -= file.sizeBytes
+				s.removeFile(getDataFileName(file.number))
+			}
+		}
+	}
+}
+
+func (s *Store) replaceTables(list *[]*table, tables []*table) {
+	previous := *list
+	*list = s.acquireTables(tables)
+	s.releaseTables(previous)
+}
+
+// excludeTables returns a copy of tables without those in excluded.
+func excludeTables(tables, excluded []*table) []*table {
+	return slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return slices.Contains(excluded, t) })
+}
+
+// IsRangeLive reports whether the WAL positions [start, end) may hold data that the durable manifest,
+// an unflushed entry, a read or a compaction needs. Trimmed data stops being live at the
+// CommitManifest of a later Flush.
+func (s *Store) IsRangeLive(start, end uint64) bool {
+	if end > s.getFirstUnflushedPosition() || end > s.reads.getPinnedPosition() {
+		return true
+	}
+	set := &s.tables
+	if set.liveRanges == nil {
+		ranges := []positionRange{}
+		for _, referenced := range set.referenced {
+			ranges = append(ranges, referenced.walRanges...)
+		}
+		set.liveRanges = mergeRanges(ranges)
+	}
+	index := sort.Search(len(set.liveRanges), func(index int) bool { return set.liveRanges[index].end > start })
+	return index < len(set.liveRanges) && set.liveRanges[index].start < end
+}
+
+func (s *Store) getFirstUnflushedPosition() uint64 {
+	return min(s.memtable.firstPosition, s.flushing.firstPosition)
+}
+
+// removeFile deletes a file in the background. If that fails, the next Open deletes it.
+func (s *Store) removeFile(name string) {
+	s.tables.obsoleteFiles = append(s.tables.obsoleteFiles, name)
+	s.startRemoval()
+}
+
+func (s *Store) startRemoval() {
+	set := &s.tables
+	if set.isRemoving || len(set.obsoleteFiles) == 0 || s.isClosed {
+		return
+	}
+	path := s.directory.getPath(set.obsoleteFiles[0])
+	set.obsoleteFiles, set.isRemoving = set.obsoleteFiles[1:], true
+	var err error
+	s.pacer.Go(pacer.Maintenance, vfs.BlockBytes, func() { err = s.directory.fs.Remove(path) }, func() {
+		if err != nil {
+			s.options.Logger.Warn("cannot remove an obsolete file", "path", path, "error", err)
+		}
+		set.isRemoving = false
+		s.startRemoval()
+	})
+}
+
+func (s *Store) removeUnlistedFiles() error {
+	isListed := map[string]bool{}
+	for _, listed := range s.tables.current {
+		isListed[getIndexFileName(listed.number)] = true
+		for _, file := range listed.dataFiles {
+			isListed[getDataFileName(file.number)] = true
+		}
+	}
+	names, err := s.directory.fs.List(s.directory.path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !isListed[name] {
+			if err := s.directory.fs.Remove(s.directory.getPath(name)); err != nil {
+				return err
+			}
+		}
+	}
+	return s.directory.fs.SyncDirectory(s.directory.path) // The numbers of the removed files will be reused.
+}
+
+// liveOffsets tracks, during a pass over the tables in order, the first offset of each log that is
+// neither trimmed nor held by an earlier table.
+type liveOffsets struct {
+	logs    []logState // Sorted by incarnation.
+	offsets []uint64
+}
+
+func newLiveOffsets(logs []logState) liveOffsets {
+	offsets := make([]uint64, len(logs))
+	for index := range logs {
+		offsets[index] = logs[index].startOffset
+	}
+	return liveOffsets{logs, offsets}
+}
+
+// visitTable calls visit for each section of t that has live appends from offset on.
+func (l liveOffsets) visitTable(t *table, visit func(log *logState, live *section, offset uint64)) {
+	logIndex := 0
+	for sectionIndex := range t.sections {
+		current := &t.sections[sectionIndex]
+		for logIndex < len(l.logs) && l.logs[logIndex].incarnation < current.incarnation {
+			logIndex++
+		}
+		if logIndex < len(l.logs) && l.logs[logIndex].incarnation == current.incarnation && current.end.Offset > l.offsets[logIndex] {
+			visit(&l.logs[logIndex], current, l.offsets[logIndex])
+			l.offsets[logIndex] = current.end.Offset
+		}
+	}
+}
+
+// findDeadTables returns the tables that have no live append.
+func findDeadTables(tables []*table, logs []logState) []*table {
+	var dead []*table
+	offsets := newLiveOffsets(logs)
+	for _, candidate := range tables {
+		isLive := false
+		offsets.visitTable(candidate, func(*logState, *section, uint64) { isLive = true })
+		if !isLive {
+			dead = append(dead, candidate)
+		}
+	}
+	return dead
+}

@@ -1,0 +1,263 @@
+package logstore
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A merge takes mergeFanIn to maxInputCount adjacent tables.
+	mergeFanIn    = 8
+	maxInputCount = 24
+	// maxTableCount is the count above which tables are merged whatever their age and size.
+	maxTableCount = 512
+	// A merged table holds at most 1/tableSizeDivisor of the live bytes, or minTableSegmentCount segments.
+	tableSizeDivisor     = 64
+	minTableSegmentCount = 64
+	// A table is pruned once 1/negligibleDivisor of it is dead, and compacted only while at most
+	// that share of its live bytes is about to expire.
+	negligibleDivisor = 8
+	// sparseWALUtilization is the live share of its segments below which a table is compacted early.
+	sparseWALUtilization = 1.0 / 3
+	// batchSegmentCount segments of live data are compacted without waiting for more.
+	batchSegmentCount = 8
+)
+
+// policy holds the inputs of maintenance decisions other than the tables and logs.
+type policy struct {
+	now           int64
+	compactionAge time.Duration
+	segmentBytes  uint64
+	walEnd        uint64
+	isDiskBusy    bool
+	isSpaceLow    bool
+}
+
+// getSettleAge returns the age below which a table is left to retention: 15 s by default.
+func (p *policy) getSettleAge() time.Duration { return p.compactionAge / 20 }
+
+// getMergeAge returns the age below which a table is not merged or pruned: 1 minute by default.
+func (p *policy) getMergeAge() time.Duration { return p.compactionAge / 5 }
+
+// getFileCostBytes returns the space that is worth about as much as having one file fewer.
+func (p *policy) getFileCostBytes() uint64 { return p.segmentBytes / 8 }
+
+// isExpiring reports whether retention will trim all of a section within twice compactionAge.
+func (p *policy) isExpiring(log *logState, live *section) bool {
+	horizon := 2 * p.compactionAge
+	age := time.Duration(p.now - live.end.PreviousCommitTime)
+	if log.retentionAge > 0 && log.retentionAge-age < horizon {
+		return true
+	}
+	// Extrapolate the rate at which the log has grown since the section's last append.
+	laterBytes := float64(log.end.Byte - live.end.Byte)
+	return log.retentionBytes > 0 && laterBytes*(1+horizon.Seconds()/max(age, time.Millisecond).Seconds()) >= float64(log.retentionBytes)
+}
+
+// tableUsage is what is left of one table. Its sizes count stored appends.
+type tableUsage struct {
+	*table
+	age                                    time.Duration
+	indexedBytes, liveBytes, expiringBytes uint64
+	isSparse                               bool // It keeps much more space than liveBytes.
+}
+
+// maintenancePlan selects the adjacent tables [first, end) for a merge or a compaction.
+type maintenancePlan struct {
+	first, end   int
+	isCompaction bool
+	// isOptional marks a compaction that only clusters data, and so stops when the disk is busy.
+	isOptional bool
+}
+
+// planner chooses the next maintenance task from a snapshot.
+type planner struct {
+	policy
+	usages []tableUsage
+}
+
+func newPlanner(rules policy, tables []*table, logs []logState) *planner {
+	p := &planner{policy: rules, usages: make([]tableUsage, len(tables))}
+	offsets := newLiveOffsets(logs)
+	for index, measured := range tables {
+		// The absolute value keeps a clock that has jumped back from suspending maintenance.
+		usage := tableUsage{table: measured, age: time.Duration(p.now - measured.flushTime).Abs()}
+		for sectionIndex := range measured.sections {
+			usage.indexedBytes += measured.sections[sectionIndex].estimateBytesFrom(0)
+		}
+		offsets.visitTable(measured, func(log *logState, live *section, offset uint64) {
+			liveBytes := live.estimateBytesFrom(offset)
+			usage.liveBytes += liveBytes
+			if p.isExpiring(log, live) {
+				usage.expiringBytes += liveBytes
+			}
+		})
+		p.usages[index] = usage
+	}
+	p.markSparseTables()
+	return p
+}
+
+// markSparseTables assumes that a table's live bytes are spread evenly over its segments. Its first
+// and last segment also count the bytes of the tables that share them.
+func (p *planner) markSparseTables() {
+	getEdges := func(usage *tableUsage) []uint64 {
+		return slices.Compact([]uint64{usage.walRanges[0].start, usage.walRanges[len(usage.walRanges)-1].end - p.segmentBytes})
+	}
+	edgeUtilization := map[uint64]float64{p.walEnd / p.segmentBytes * p.segmentBytes: 1} // The open segment cannot be freed.
+	for index := range p.usages {
+		if usage := &p.usages[index]; usage.isInWAL() {
+			for _, edge := range getEdges(usage) {
+				edgeUtilization[edge] += float64(usage.liveBytes) / float64(usage.getWALBytes())
+			}
+		}
+	}
+	for index := range p.usages {
+		usage := &p.usages[index]
+		if !usage.isInWAL() {
+			keptBytes := uint64(0)
+			for _, file := range usage.dataFiles {
+				keptBytes += file.sizeBytes - min(file.sizeBytes, dataFileOverheadBytes) + p.getFileCostBytes()
+			}
+			usage.isSparse = keptBytes >= 2*(usage.liveBytes+p.getFileCostBytes())
+			continue
+		}
+		ownUtilization := float64(usage.liveBytes) / float64(usage.getWALBytes())
+		utilization := ownUtilization
+		for _, edge := range getEdges(usage) {
+			utilization += (edgeUtilization[edge] - ownUtilization) * float64(p.segmentBytes) / float64(usage.getWALBytes())
+		}
+		usage.isSparse = utilization < sparseWALUtilization
+	}
+}
+
+// choosePlan returns the most urgent task. Rewrites of the index alone come first: they cost about
+// 1% of the data that they cover.
+func (p *planner) choosePlan() (maintenancePlan, bool) {
+	for _, choose := range []func() (maintenancePlan, bool){
+		p.chooseForcedMerge, p.choosePrune, p.chooseMerge, p.chooseSparseCompaction, p.chooseClusteringCompaction,
+	} {
+		if plan, found := choose(); found {
+			return plan, true
+		}
+	}
+	return maintenancePlan{}, false
+}
+
+func (p *planner) sumLiveBytes(first, end int) uint64 {
+	sum := uint64(0)
+	for index := first; index < end; index++ {
+		sum += p.usages[index].liveBytes
+	}
+	return sum
+}
+
+// chooseForcedMerge enforces maxTableCount with the cheapest merge.
+func (p *planner) chooseForcedMerge() (maintenancePlan, bool) {
+	if len(p.usages) <= maxTableCount {
+		return maintenancePlan{}, false
+	}
+	best := 0
+	for first := range len(p.usages) - mergeFanIn + 1 {
+		if p.sumLiveBytes(first, first+mergeFanIn) < p.sumLiveBytes(best, best+mergeFanIn) {
+			best = first
+		}
+	}
+	return maintenancePlan{first: best, end: best + mergeFanIn}, true
+}
+
+// choosePrune rewrites one table without its dead entries, which releases the segments and data
+// files that only they referenced.
+func (p *planner) choosePrune() (maintenancePlan, bool) {
+	for index := range p.usages {
+		usage := &p.usages[index]
+		deadBytes := usage.indexedBytes - usage.liveBytes
+		canRelease := usage.isInWAL() && deadBytes >= p.segmentBytes || len(usage.dataFiles) > 1
+		if canRelease && usage.liveBytes > 0 && deadBytes > usage.indexedBytes/negligibleDivisor && (usage.age >= p.getMergeAge() || p.isSpaceLow) {
+			return maintenancePlan{first: index, end: index + 1}, true
+		}
+	}
+	return maintenancePlan{}, false
+}
+
+// chooseMerge merges tables of one kind if each of them at least doubles in size, which bounds how
+// often an entry is rewritten.
+func (p *planner) chooseMerge() (maintenancePlan, bool) {
+	limitBytes := max(minTableSegmentCount*p.segmentBytes, p.sumLiveBytes(0, len(p.usages))/tableSizeDivisor)
+	for first := range p.usages {
+		plan := maintenancePlan{first: first}
+		var sumBytes, largestBytes uint64
+		for index := first; index < min(len(p.usages), first+maxInputCount); index++ {
+			usage := &p.usages[index]
+			sumBytes, largestBytes = sumBytes+usage.liveBytes, max(largestBytes, usage.liveBytes)
+			if sumBytes > limitBytes || usage.age < p.getMergeAge() || usage.isInWAL() != p.usages[first].isInWAL() {
+				break
+			}
+			if index+1-first >= mergeFanIn && 2*largestBytes <= sumBytes && sumBytes > 0 {
+				plan.end = index + 1
+			}
+		}
+		if plan.end > 0 {
+			return plan, true
+		}
+	}
+	return maintenancePlan{}, false
+}
+
+// chooseSparseCompaction frees the space that a few live appends keep.
+func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
+	minAge := p.getSettleAge()
+	if p.isSpaceLow {
+		minAge = 0
+	}
+	return p.chooseCompaction(minAge, func(usage *tableUsage) bool { return usage.isSparse })
+}
+
+// chooseClusteringCompaction moves old data out of the WAL, so that cold reads are sequential.
+func (p *planner) chooseClusteringCompaction() (maintenancePlan, bool) {
+	if p.isDiskBusy || p.isSpaceLow {
+		return maintenancePlan{}, false
+	}
+	plan, found := p.chooseCompaction(p.compactionAge, func(usage *tableUsage) bool { return usage.isInWAL() })
+	plan.isOptional = true
+	return plan, found
+}
+
+// chooseCompaction returns the first run of eligible tables. A small run waits until twice minAge,
+// so that later tables can share its data file.
+func (p *planner) chooseCompaction(minAge time.Duration, isEligible func(*tableUsage) bool) (maintenancePlan, bool) {
+	for first := 0; first < len(p.usages); first++ {
+		end := first
+		for ; end < min(len(p.usages), first+maxInputCount); end++ {
+			usage := &p.usages[end]
+			if usage.liveBytes > 0 && (usage.age < minAge || usage.expiringBytes > usage.liveBytes/negligibleDivisor || !isEligible(usage)) {
+				break
+			}
+		}
+		liveBytes := p.sumLiveBytes(first, end)
+		if liveBytes > 0 && (liveBytes >= batchSegmentCount*p.segmentBytes || p.usages[first].age >= 2*minAge) {
+			return maintenancePlan{first: first, end: end, isCompaction: true}, true
+		}
+	}
+	return maintenancePlan{}, false
+}
+
+// makeInputs returns the live part of each log in the tables of plan.
+func makeInputs(plan maintenancePlan, tables []*table, logs []logState) []tableInput {
+	offsets := newLiveOffsets(logs)
+	skipSection := func(*logState, *section, uint64) {}
+	for _, earlier := range tables[:plan.first] {
+		offsets.visitTable(earlier, skipSection)
+	}
+	startOffsets := slices.Clone(offsets.offsets)
+	for _, selected := range tables[plan.first:plan.end] {
+		offsets.visitTable(selected, skipSection)
+	}
+	var inputs []tableInput
+	for index, startOffset := range startOffsets {
+		if offsets.offsets[index] > startOffset {
+			inputs = append(inputs, tableInput{incarnation: logs[index].incarnation, startOffset: startOffset})
+		}
+	}
+	return inputs
+}

@@ -1,0 +1,154 @@
+package logstore
+
+import (
+	"maps"
+	"slices"
+)
+
+// tableInput is the part of one log that goes into a new table: from startOffset to the end of the
+// writer's source tables and of memory.
+type tableInput struct {
+	incarnation uint64
+	startOffset uint64
+	memory      *blockList
+}
+
+// tableWriter writes a table in steps. Flushes, merges and compactions all use it.
+type tableWriter struct {
+	output       *table
+	file         *fileWriter
+	files        fileCache
+	segmentBytes uint64
+	sourceTables []*table
+	inputs       []tableInput // Those not yet started, sorted by incarnation.
+
+	cursor      cursor
+	isInSection bool
+	blocks      blockList // The current section's unwritten entries.
+	fences      []byte    // The current section's encoded fences.
+	isEncoded   bool      // The directory is in the file writer.
+
+	segments       map[uint64]struct{} // Numbers of the referenced WAL segments.
+	usedDataFiles  map[uint64]struct{}
+	knownDataFiles []dataFile // Every data file that the inputs can reference.
+}
+
+func newTableWriter(directory storeDirectory, number, segmentBytes uint64, sourceTables []*table, inputs []tableInput) *tableWriter {
+	writer := &tableWriter{
+		output:        &table{tableHandle: tableHandle{number: number}, flushTime: getNewestFlushTime(sourceTables)},
+		file:          newFileWriter(directory, getIndexFileName(number), indexFileHeader),
+		files:         fileCache{directory: directory},
+		segmentBytes:  segmentBytes,
+		sourceTables:  sourceTables,
+		inputs:        inputs,
+		segments:      map[uint64]struct{}{},
+		usedDataFiles: map[uint64]struct{}{},
+	}
+	for _, source := range sourceTables {
+		writer.knownDataFiles = append(writer.knownDataFiles, source.dataFiles...)
+	}
+	return writer
+}
+
+func (w *tableWriter) prepareStep(*Store) int { return stepBytes }
+
+// runStep writes at most stepBytes. It returns true once the table is durable. An output without
+// sections gets no file.
+func (w *tableWriter) runStep() (bool, error) {
+	for !w.isEncoded && !w.file.hasFullStep() {
+		if err := w.encodeNext(); err != nil {
+			return false, err
+		}
+	}
+	switch {
+	case !w.isEncoded:
+		return false, w.file.writeStep()
+	case len(w.output.sections) == 0:
+		return true, nil
+	default:
+		return w.file.finishStep()
+	}
+}
+
+func (w *tableWriter) closeFiles() {
+	w.file.closeFile()
+	w.files.closeFiles()
+}
+
+// encodeNext encodes one entry, starts the next section, or encodes the directory.
+func (w *tableWriter) encodeNext() error {
+	if !w.isInSection {
+		if len(w.inputs) == 0 {
+			w.encodeDirectory()
+			return nil
+		}
+		return w.startSection()
+	}
+	w.blocks.addEntry(&w.cursor.entry)
+	w.recordReferences(&w.cursor.entry)
+	if len(w.blocks.sealed) > 0 {
+		w.encodeBlock(w.blocks.sealed[0])
+		w.blocks.sealed = w.blocks.sealed[:0]
+	}
+	var err error
+	if w.isInSection, err = w.cursor.advance(); err == nil && !w.isInSection {
+		w.finishSection()
+	}
+	return err
+}
+
+func (w *tableWriter) startSection() (err error) {
+	input := w.inputs[0]
+	w.inputs = w.inputs[1:]
+	w.cursor.files, w.cursor.incarnation, w.cursor.tables, w.cursor.memory = &w.files, input.incarnation, w.sourceTables, input.memory
+	if w.isInSection, err = w.cursor.seekOffset(input.startOffset); w.isInSection {
+		w.output.sections = append(w.output.sections, section{incarnation: input.incarnation, start: w.cursor.entry.start})
+	}
+	return err
+}
+
+func (w *tableWriter) finishSection() {
+	w.encodeBlock(w.blocks.open)
+	current := &w.output.sections[len(w.output.sections)-1]
+	current.end, current.fencePosition, current.fenceCount = w.blocks.end, w.file.getSize(), uint64(len(w.fences)/fenceBytes)
+	w.file.pending = append(w.file.pending, w.fences...)
+	w.fences, w.blocks.open.data = w.fences[:0], w.blocks.open.data[:0]
+}
+
+func (w *tableWriter) encodeBlock(source block) {
+	w.fences = fence{source.start, w.file.getSize(), uint32(len(source.data)), computeChecksum(source.data)}.encode(w.fences)
+	w.file.pending = append(w.file.pending, source.data...)
+}
+
+func (w *tableWriter) recordReferences(e *entry) {
+	for _, piece := range e.pieces {
+		if isCompacted(piece.Position) {
+			number, _ := splitDataPosition(piece.Position)
+			w.usedDataFiles[number] = struct{}{}
+			continue
+		}
+		for number := piece.Position / w.segmentBytes; number*w.segmentBytes < piece.End(); number++ {
+			w.segments[number] = struct{}{}
+		}
+	}
+}
+
+func (w *tableWriter) encodeDirectory() {
+	var ranges []positionRange
+	for number := range maps.Keys(w.segments) { // mergeRanges sorts them.
+		ranges = append(ranges, positionRange{number * w.segmentBytes, (number + 1) * w.segmentBytes})
+	}
+	w.output.walRanges = slices.Clone(mergeRanges(ranges))
+	for _, file := range w.knownDataFiles {
+		if _, isUsed := w.usedDataFiles[file.number]; isUsed {
+			delete(w.usedDataFiles, file.number)
+			w.output.dataFiles = append(w.output.dataFiles, file)
+		}
+	}
+	w.output.sections = slices.Clone(w.output.sections)
+	directory := w.output.encodeDirectory()
+	w.output.directoryPosition, w.output.directoryBytes = w.file.getSize(), uint64(len(directory))
+	w.output.directoryChecksum = computeChecksum(directory)
+	w.file.pending = append(w.file.pending, directory...)
+	w.isEncoded = true
+}
