@@ -1,0 +1,290 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/nodeapi"
+)
+
+const (
+	// maxAppendsPerEvent splits a message of tiny appends, so that it cannot hold the event loop
+	// or bypass the stream's limit.
+	maxAppendsPerEvent = 1024
+	// maxPinnedBytes limits the received messages that unfinished appends alias. One queued append
+	// keeps its whole message in memory, so above the limit each append is copied instead.
+	maxPinnedBytes = 64 << 20
+	// maxParkedBytes limits a stream's appends that wait for a metadata update.
+	maxParkedBytes = 8 << 20
+	// maxCachedTenantCount limits a stream's tenant cache, which is emptied when it is full.
+	maxCachedTenantCount = 1 << 16
+)
+
+// batchReader reads the messages of an appendStream, and validates, authorizes and submits their appends.
+type batchReader struct {
+	ctx    context.Context
+	server *Server
+	stream *appendStream
+
+	// mutex orders the submissions of readMessages and retryParked.
+	mutex       sync.Mutex
+	tenants     map[string]*streamTenant
+	parked      []encodedAppend // Appends of unknown tenants, in arrival order.
+	parkedNames map[string]bool
+	parkedBytes int
+	isSyncing   bool
+	penalty     readPenalty
+	request     fairlogv1.AppendRequest // Reused for decoding, as is timestamp.
+	timestamp   timestamppb.Timestamp
+}
+
+// streamTenant is a tenant that the stream's token covers.
+type streamTenant struct {
+	id              uint64
+	metadataVersion uint64 // At which id was looked up.
+	hint            retryHint
+}
+
+type encodedAppend struct {
+	data []byte
+	appendSummary
+}
+
+// submission is the appends of one event.
+type submission struct {
+	appends         []*streamAppend
+	message         *pinnedMessage
+	slab            []streamAppend // Unused elements for appends that alias message.
+	metadataVersion uint64
+	now             time.Duration
+	isSynced        bool               // A metadata update started after the current append arrived.
+	syncFailure     *fairlogv1.Failure // Of that update.
+}
+
+func newBatchReader(ctx context.Context, stream *appendStream) *batchReader {
+	return &batchReader{
+		ctx: ctx, server: stream.server, stream: stream,
+		tenants: map[string]*streamTenant{}, parkedNames: map[string]bool{},
+		penalty: readPenalty{compliantTime: readClock()},
+	}
+}
+
+// readMessages returns nil when the client closes its side, or the error that ends the stream.
+func (r *batchReader) readMessages() error {
+	messages := newMessageReader(r.ctx)
+	var appends []encodedAppend
+	for {
+		data, err := messages.readMessage(maxRequestBytes)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for messageBytes := len(data); len(data) > 0; {
+			var ok bool
+			if appends, data, ok = splitBatch(appends[:0], data); !ok {
+				return newStatusError(newInvalidArgument("malformed AppendBatch"))
+			}
+			encodedBytes := 0
+			for _, encoded := range appends {
+				encodedBytes += len(encoded.data)
+			}
+			if !r.stream.acceptAppends(r.ctx, len(appends), encodedBytes) {
+				return r.ctx.Err()
+			}
+			delay := r.submitAppends(appends, messageBytes)
+			clear(appends)
+			if delay > 0 && r.stream.caller.NodeID == 0 {
+				r.server.counters.readPenaltySeconds.Add(delay.Seconds())
+				time.Sleep(delay)
+			}
+		}
+	}
+}
+
+// splitBatch adds up to maxAppendsPerEvent appends of an encoded AppendBatch to appends, and returns the rest.
+func splitBatch(appends []encodedAppend, data []byte) (_ []encodedAppend, rest []byte, ok bool) {
+	for len(data) > 0 && len(appends) < maxAppendsPerEvent {
+		number, wireType, fieldBytes := protowire.ConsumeField(data)
+		if fieldBytes < 0 || number == appendsField && wireType != protowire.BytesType {
+			return nil, nil, false
+		}
+		if number == appendsField {
+			_, _, tagBytes := protowire.ConsumeTag(data)
+			value, _ := protowire.ConsumeBytes(data[tagBytes:])
+			summary, ok := scanAppend(value)
+			if !ok {
+				return nil, nil, false
+			}
+			appends = append(appends, encodedAppend{value, summary})
+		}
+		data = data[fieldBytes:]
+	}
+	return appends, data, true
+}
+
+// submitAppends passes the valid appends to the engine in one event, and answers the others. It
+// returns the delay before the next read.
+func (r *batchReader) submitAppends(appends []encodedAppend, messageBytes int) time.Duration {
+	if failure := r.server.checkToken(r.stream.caller); failure != nil {
+		for _, encoded := range appends {
+			r.refuseAppend(encoded, failure)
+		}
+		return 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	batch := r.newSubmission(len(appends))
+	if r.server.pinnedBytes.Load() < maxPinnedBytes {
+		batch.message = &pinnedMessage{sizeBytes: int64(messageBytes + len(appends)*resultBytes)}
+		batch.slab = make([]streamAppend, len(appends))
+	}
+	for _, encoded := range appends {
+		if batch.message == nil {
+			encoded.data = bytes.Clone(encoded.data)
+		}
+		r.addAppend(&batch, encoded)
+	}
+	r.postSubmission(&batch)
+	return r.penalty.takeDelay(batch.now)
+}
+
+func (r *batchReader) newSubmission(appendCount int) submission {
+	return submission{
+		appends: make([]*streamAppend, 0, appendCount), metadataVersion: r.server.metadata.GetVersion(), now: readClock(),
+	}
+}
+
+func (r *batchReader) postSubmission(batch *submission) {
+	r.request.Reset()
+	appends, engine := batch.appends, r.server.engine
+	if len(appends) == 0 {
+		return
+	}
+	if batch.message != nil {
+		batch.message.referenceCount.Store(int32(len(appends)))
+		r.server.pinnedBytes.Add(batch.message.sizeBytes)
+	}
+	r.server.loop.Post(func() {
+		for _, pending := range appends {
+			engine.SubmitAppend(&pending.Append)
+		}
+	})
+}
+
+// addAppend adds an append to batch, parks it or refuses it.
+func (r *batchReader) addAppend(batch *submission, encoded encodedAppend) {
+	var pending *streamAppend
+	if batch.message != nil {
+		pending, batch.slab = &batch.slab[0], batch.slab[1:]
+	} else {
+		pending = new(streamAppend)
+	}
+	r.timestamp = timestamppb.Timestamp{}
+	r.request = fairlogv1.AppendRequest{Records: pending.firstRecord[:0], FirstSentTime: &r.timestamp}
+	if encoded.recordCount > 1 && encoded.recordCount <= fairlogv1.MaxRecordCount {
+		r.request.Records = make([][]byte, 0, encoded.recordCount)
+	}
+	failure := decodeAppend(encoded.data, encoded.appendSummary, &r.request)
+	if failure != nil {
+		r.refuseAppend(encoded, failure)
+		return
+	}
+	tenant, failure := r.findTenant(r.request.Tenant, r.request.TenantId, batch.metadataVersion)
+	// An append also waits behind its tenant's parked appends, to keep their order.
+	if !batch.isSynced && (isTenantMissing(failure) || len(r.parked) > 0 && r.parkedNames[r.request.Tenant]) {
+		r.parkAppend(encoded)
+		return
+	}
+	if isTenantMissing(failure) && batch.syncFailure != nil {
+		failure = batch.syncFailure
+	}
+	if failure == nil {
+		var isBulk bool
+		if isBulk, failure = convertAppend(&r.request, &pending.Append); isBulk {
+			failure = newTooLarge("AppendStream takes point appends, which cost at most %d: use Upload or Append", fairlogv1.MaxPointCost)
+		}
+	}
+	if failure != nil {
+		r.refuseAppend(encoded, failure)
+		return
+	}
+	r.penalty.recordAppend(&tenant.hint, batch.now)
+	pending.TenantID, pending.Sink = tenant.id, pending
+	pending.stream, pending.tenant, pending.message, pending.encodedBytes = r.stream, tenant, batch.message, len(encoded.data)
+	batch.appends = append(batch.appends, pending)
+}
+
+func (r *batchReader) refuseAppend(encoded encodedAppend, failure *fairlogv1.Failure) {
+	r.stream.addResult(encoded.requestID, len(encoded.data), nodeapi.AppendResult{Failure: failure})
+}
+
+// findTenant is lookUpTenant with a cache that each metadata change invalidates.
+func (r *batchReader) findTenant(name string, tenantID, metadataVersion uint64) (*streamTenant, *fairlogv1.Failure) {
+	cached := r.tenants[name]
+	if cached != nil && cached.metadataVersion == metadataVersion && (tenantID == 0 || tenantID == cached.id) {
+		return cached, nil
+	}
+	tenant, failure := r.server.lookUpTenant(r.stream.caller, name, tenantID)
+	if failure != nil {
+		return nil, failure
+	}
+	if cached == nil {
+		if len(r.tenants) >= maxCachedTenantCount {
+			clear(r.tenants)
+		}
+		cached = new(streamTenant)
+		r.tenants[tenant.Name] = cached
+	}
+	cached.id, cached.metadataVersion = tenant.Id, metadataVersion
+	return cached, nil
+}
+
+// parkAppend holds the append in r.request until a metadata update that starts later has ended.
+func (r *batchReader) parkAppend(encoded encodedAppend) {
+	if r.parkedBytes >= maxParkedBytes {
+		r.refuseAppend(encoded, newUnavailable("too many appends are waiting for the lookup of unknown tenants"))
+		return
+	}
+	encoded.data = bytes.Clone(encoded.data)
+	r.parked = append(r.parked, encoded)
+	r.parkedNames[strings.Clone(r.request.Tenant)] = true
+	r.parkedBytes += len(encoded.data) + resultBytes
+	if !r.isSyncing {
+		r.isSyncing = true
+		go r.retryParked()
+	}
+}
+
+// retryParked updates the metadata and handles the parked appends again, until none is left.
+func (r *batchReader) retryParked() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(r.parked) > 0 {
+		syncedCount := len(r.parked)
+		r.mutex.Unlock()
+		syncFailure := r.server.syncMetadata(r.ctx)
+		r.mutex.Lock()
+
+		parked := r.parked
+		r.parked, r.parkedBytes = nil, 0
+		clear(r.parkedNames)
+		batch := r.newSubmission(len(parked))
+		batch.syncFailure = syncFailure
+		for index, encoded := range parked {
+			batch.isSynced = index < syncedCount
+			r.addAppend(&batch, encoded)
+		}
+		r.postSubmission(&batch)
+	}
+	r.isSyncing = false
+}

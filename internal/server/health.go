@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	reportTimeout = time.Second
+	// readinessMaxAge limits the event loop time that unauthenticated probes can use.
+	readinessMaxAge = 50 * time.Millisecond
+)
+
+// getReport returns this node's report.
+func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlogv1.Failure) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	report, failure := callEngine(ctx, s, func(done func(*fairlogv1.NodeReport, *fairlogv1.Failure)) {
+		done(s.engine.GetReport(), nil)
+	})
+	if failure != nil {
+		return nil, newUnavailable("the event loop of node %d did not answer in time", s.options.NodeID)
+	}
+	report.Ready = report.Ready && !s.draining.Load()
+	if s.options.GetProcessReport != nil {
+		report.Process = s.options.GetProcessReport()
+	}
+	return report, nil
+}
+
+// isReady reports whether the node has caught up, may vote and is not stopping.
+func (s *Server) isReady() bool {
+	s.readiness.Lock()
+	defer s.readiness.Unlock()
+	if time.Since(s.readiness.checkTime) > readinessMaxAge {
+		report, _ := s.getReport(context.Background())
+		s.readiness.ready, s.readiness.checkTime = report.GetReady(), time.Now()
+	}
+	return s.readiness.ready && !s.draining.Load()
+}
+
+// healthService is grpc.health.v1.Health. It reports the same as /readyz.
+type healthService struct {
+	grpc_health_v1.UnimplementedHealthServer
+	server *Server
+}
+
+func (h healthService) getStatus(service string) grpc_health_v1.HealthCheckResponse_ServingStatus {
+	switch {
+	case service != "" && service != fairlogv1.LogService_ServiceDesc.ServiceName && service != fairlogv1.ClusterService_ServiceDesc.ServiceName:
+		return grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
+	case h.server.isReady():
+		return grpc_health_v1.HealthCheckResponse_SERVING
+	default:
+		return grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	}
+}
+
+func (h healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	current := h.getStatus(request.Service)
+	if current == grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN {
+		return nil, status.Errorf(codes.NotFound, "unknown service %.128q", request.Service)
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: current}, nil
+}
+
+func (h healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc.ServerStreamingServer[grpc_health_v1.HealthCheckResponse]) error {
+	ticker := time.NewTicker(tokenCheckInterval)
+	defer ticker.Stop()
+	for previous := grpc_health_v1.HealthCheckResponse_UNKNOWN; ; {
+		if current := h.getStatus(request.Service); current != previous {
+			if err := stream.Send(&grpc_health_v1.HealthCheckResponse{Status: current}); err != nil {
+				return err
+			}
+			previous = current
+		}
+		if failure := h.server.checkStream(getCaller(stream.Context())); failure != nil {
+			return newStatusError(failure)
+		}
+		select {
+		case <-ticker.C:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}

@@ -1,0 +1,297 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+const (
+	// maxJSONBytes limits the body of every request but an append.
+	maxJSONBytes = 64 << 10
+	// timeoutParameter is the query parameter that sets a request's deadline.
+	timeoutParameter = "timeout"
+	maxHTTPTimeout   = 10 * time.Minute
+	sendTimeout      = time.Minute
+	idleTimeout      = 2 * time.Minute
+)
+
+var jsonEncoder = protojson.MarshalOptions{EmitUnpopulated: true}
+
+// httpHandler serves an authenticated request. It writes the response, or returns a failure.
+type httpHandler func(http.ResponseWriter, *http.Request) *fairlogv1.Failure
+
+func (s *Server) newHTTPServer() *http.Server {
+	cluster, mux := clusterService{Server: s}, http.NewServeMux()
+	for pattern, handler := range map[string]httpHandler{
+		"POST /v1/tenants/{tenant}/records":      s.handleAppend,
+		"GET /v1/tenants/{tenant}/records":       s.handleRead,
+		"POST /v1/tenants/{tenant}/records:trim": adaptLogMethod(s.trimRecords),
+		"POST /v1/tenants/{tenant}/keys:resolve": adaptLogMethod(s.resolveKey),
+		"POST /v1/tenants/{tenant}/keys:lookup":  adaptLogMethod(s.lookUpKey),
+
+		"POST /v1/tenants":                           adaptMethod(cluster.CreateTenant),
+		"GET /v1/tenants":                            adaptMethod(cluster.ListTenants),
+		"GET /v1/tenants/{name}":                     adaptMethod(cluster.GetTenant),
+		"PATCH /v1/tenants/{name}":                   adaptMethod(cluster.UpdateTenant),
+		"DELETE /v1/tenants/{name}":                  adaptMethod(cluster.DeleteTenant),
+		"POST /v1/tenants/{name}/move":               adaptMethod(cluster.MoveTenant),
+		"POST /v1/tokens":                            adaptMethod(cluster.CreateToken),
+		"DELETE /v1/tokens/{token_id}":               adaptMethod(cluster.RevokeToken),
+		"GET /v1/status":                             adaptMethod(cluster.GetStatus),
+		"GET /v1/report":                             adaptMethod(cluster.GetNodeReport),
+		"POST /v1/nodes":                             adaptMethod(cluster.AddNode),
+		"DELETE /v1/nodes/{node_id}":                 adaptMethod(cluster.RemoveNode),
+		"POST /v1/nodes/{node_id}/drain":             adaptMethod(cluster.DrainNode),
+		"GET /v1/nodes/{node_id}/safe-to-stop":       adaptMethod(cluster.CheckSafeToStop),
+		"POST /v1/groups":                            adaptMethod(cluster.AddGroups),
+		"POST /v1/groups/{group_id}/transfer-leader": adaptMethod(cluster.TransferLeader),
+		"PUT /v1/faults":                             adaptMethod(cluster.SetFaults),
+		"/v1/":                                       handleUnknownRoute,
+
+		"GET /metrics":         guardHandler(requireMonitor, s.newMetricsHandler().ServeHTTP),
+		"/debug/pprof/":        guardHandler(requireAdmin, pprof.Index),
+		"/debug/pprof/profile": guardHandler(requireAdmin, pprof.Profile),
+		"/debug/pprof/symbol":  guardHandler(requireAdmin, pprof.Symbol),
+		"/debug/pprof/trace":   guardHandler(requireAdmin, pprof.Trace),
+	} {
+		mux.Handle(pattern, s.authenticateRequests(handler))
+	}
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
+	mux.HandleFunc("GET /readyz", s.handleReadiness)
+	if s.options.StatusPage != nil {
+		mux.Handle("/", s.options.StatusPage)
+	}
+	return &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		localAddress := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		ctx, failure := s.admitCall(request.Context(), request.Header.Get("Authorization"), localAddress)
+		if failure != nil {
+			writeFailure(writer, failure)
+			return
+		}
+		c := getCaller(ctx)
+		c.mayForward = c.mayForward && request.Header.Get(client.NoForwardHeader) != "1"
+		if text := request.URL.Query().Get(timeoutParameter); text != "" {
+			timeout, err := time.ParseDuration(text)
+			if err != nil || timeout <= 0 || timeout > maxHTTPTimeout {
+				writeFailure(writer, newInvalidArgument("timeout is %.32q: expected a duration such as 500ms, of at most %v", text, maxHTTPTimeout))
+				return
+			}
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		if failure := handler(writer, request.WithContext(ctx)); failure != nil {
+			writeFailure(writer, failure)
+		}
+	}
+}
+
+func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if !s.isReady() {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(writer, "ready\n")
+}
+
+func handleUnknownRoute(_ http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "there is no route for the method %.16q and the path %.256q", request.Method, request.URL.Path)
+}
+
+func guardHandler(authorize func(context.Context) *fairlogv1.Failure, handler http.HandlerFunc) httpHandler {
+	return func(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+		failure := authorize(request.Context())
+		if failure == nil {
+			handler(writer, request)
+		}
+		return failure
+	}
+}
+
+// messagePointer is a pointer to the protobuf message T.
+type messagePointer[T any] interface {
+	*T
+	proto.Message
+}
+
+func adaptMethod[T any, Request messagePointer[T], Response proto.Message](method func(context.Context, Request) (Response, error)) httpHandler {
+	return adaptLogMethod(func(ctx context.Context, request Request) (Response, *fairlogv1.Failure) {
+		response, err := method(ctx, request)
+		return response, client.GetFailure(err)
+	})
+}
+
+func adaptLogMethod[T any, Request messagePointer[T], Response proto.Message](method func(context.Context, Request) (Response, *fairlogv1.Failure)) httpHandler {
+	return func(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+		body, failure := readBody(writer, request, maxJSONBytes)
+		if failure != nil {
+			return failure
+		}
+		message := Request(new(T))
+		if failure := decodeRequest(request, body, message); failure != nil {
+			return failure
+		}
+		ctx, cancel := withDefaultTimeout(request.Context(), defaultTimeout)
+		defer cancel()
+		response, failure := method(ctx, message)
+		if failure == nil {
+			writeMessage(writer, http.StatusOK, response)
+		}
+		return failure
+	}
+}
+
+// readBody reads a body of at most maxBytes within receiveTimeout.
+func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, *fairlogv1.Failure) {
+	if request.ContentLength > int64(maxBytes) {
+		return nil, newTooLarge("the body has %d bytes, above the limit of %d", request.ContentLength, maxBytes)
+	}
+	var body []byte
+	var err error
+	withReceiveTimeout(writer, func() {
+		if request.ContentLength < 0 {
+			body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, int64(maxBytes)))
+		} else {
+			body = make([]byte, request.ContentLength)
+			_, err = io.ReadFull(request.Body, body)
+		}
+	})
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, newTooLarge("the body is above the limit of %d bytes", maxBytes)
+	} else if err != nil {
+		return nil, newInvalidArgument("the body was not received completely: %s", formatError(err))
+	}
+	return body, nil
+}
+
+func withReceiveTimeout(writer http.ResponseWriter, receive func()) {
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(receiveTimeout))
+	receive()
+	_ = controller.SetReadDeadline(time.Time{})
+}
+
+// decodeRequest fills message from the JSON body, the query parameters and the path's wildcards,
+// which are named after its fields. The path takes precedence.
+func decodeRequest(request *http.Request, body []byte, message proto.Message) *fairlogv1.Failure {
+	if len(body) > 0 {
+		if err := protojson.Unmarshal(body, message); err != nil {
+			return newInvalidArgument("invalid JSON body: %s", formatError(err))
+		}
+	}
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newInvalidArgument("invalid query: %s", formatError(err))
+	}
+	query.Del(timeoutParameter)
+	reflected := message.ProtoReflect()
+	fields := reflected.Descriptor().Fields()
+	for name, values := range query {
+		field := fields.ByJSONName(name)
+		if field == nil {
+			field = fields.ByTextName(name)
+		}
+		if field == nil {
+			return newInvalidArgument("unknown query parameter %.64q", name)
+		}
+		if failure := setField(reflected, field, values[len(values)-1]); failure != nil {
+			return failure
+		}
+	}
+	for index := range fields.Len() {
+		if text := request.PathValue(fields.Get(index).TextName()); text != "" {
+			if failure := setField(reflected, fields.Get(index), text); failure != nil {
+				return failure
+			}
+		}
+	}
+	return nil
+}
+
+func setField(message protoreflect.Message, field protoreflect.FieldDescriptor, text string) *fairlogv1.Failure {
+	kind := field.Kind()
+	switch {
+	case field.IsList() || kind != protoreflect.StringKind && kind != protoreflect.Uint32Kind && kind != protoreflect.Uint64Kind:
+		return newInvalidArgument("%s must be in the JSON body", field.JSONName())
+	case kind == protoreflect.StringKind:
+		message.Set(field, protoreflect.ValueOfString(text))
+		return nil
+	}
+	number, err := strconv.ParseUint(text, 10, 64)
+	switch {
+	case err != nil || kind == protoreflect.Uint32Kind && number > math.MaxUint32:
+		return newInvalidArgument("%s is %.32q: expected a %s in decimal", field.JSONName(), text, kind)
+	case kind == protoreflect.Uint32Kind:
+		message.Set(field, protoreflect.ValueOfUint32(uint32(number)))
+	default:
+		message.Set(field, protoreflect.ValueOfUint64(number))
+	}
+	return nil
+}
+
+func writeFailure(writer http.ResponseWriter, failure *fairlogv1.Failure) {
+	if failure.RetryAfter != nil {
+		seconds := max(1, int64(math.Ceil(failure.RetryAfter.AsDuration().Seconds())))
+		writer.Header().Set("Retry-After", strconv.FormatInt(seconds, 10))
+	}
+	if failure.Reason == fairlogv1.Reason_UNAUTHENTICATED {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeMessage(writer, getStatusCodes(failure).http, failure)
+}
+
+func writeMessage(writer http.ResponseWriter, statusCode int, message proto.Message) {
+	writeJSON(writer, statusCode, encodeJSON(message))
+}
+
+// encodeJSON returns nil if message has a string that is not UTF-8.
+func encodeJSON(message proto.Message) []byte {
+	body, err := jsonEncoder.Marshal(message)
+	if err != nil {
+		return nil
+	}
+	return append(body, '\n')
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
+	if body == nil {
+		statusCode = http.StatusInternalServerError
+		body = encodeJSON(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "the response has no JSON encoding"))
+	}
+	header := writer.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", fmt.Sprint(len(body)))
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	// net/http clears the deadline when the response is complete.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout))
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body)
+}

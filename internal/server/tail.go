@@ -1,0 +1,241 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/auth"
+)
+
+const (
+	maxPositionsPerTail = 10000
+	// tailPollInterval applies to a forwarded tenant when the node has no remote watch to spare.
+	tailPollInterval = 250 * time.Millisecond
+	// emptyReadDelay prevents a busy loop while a watch ends at once and its read finds nothing.
+	emptyReadDelay = 5 * time.Millisecond
+)
+
+// tailStream is one Tail call. It has at most one response in memory, and serves its tenants in
+// turn. Each position is either in the ready queue, being served, or waiting to be queued again.
+type tailStream struct {
+	server       *Server
+	call         grpc.ServerStream
+	ctx          context.Context // Ends when the handler returns.
+	caller       *caller
+	maxBytes     uint32
+	wakeup       chan struct{}
+	activeCount  int
+	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
+
+	mutex sync.Mutex
+	ready []*tailPosition
+}
+
+type tailPosition struct {
+	name     string
+	tenantID uint64
+	offset   uint64
+	isRemote bool // Another node leads the tenant.
+	// readBytes starts small and doubles while the client keeps up, so that a client that never
+	// reads holds little memory.
+	readBytes uint32
+}
+
+func (s *Server) serveTail(call grpc.ServerStream) error {
+	request := new(fairlogv1.TailRequest)
+	if err := call.RecvMsg(request); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(call.Context())
+	defer cancel()
+	c, positionCount := getCaller(ctx), len(request.Positions)
+	if failure := c.requireScope(auth.ScopeRead); failure != nil {
+		return newStatusError(failure)
+	}
+	if failure := validatePositions(request.Positions); failure != nil {
+		return newStatusError(failure)
+	}
+	if !s.tailPositions.tryAcquire(c.TenantID, positionCount) {
+		return newStatusError(newThrottled("the Tail calls of node %d follow too many tenants", s.options.NodeID))
+	}
+	defer s.tailPositions.release(c.TenantID, positionCount)
+	if err := call.SendHeader(nil); err != nil {
+		return err
+	}
+	stream := &tailStream{
+		server: s, call: call, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
+		wakeup: make(chan struct{}, 1), cancelByName: map[string]func(){},
+	}
+	context.AfterFunc(ctx, func() { s.loop.Post(stream.cancelWatches) })
+	if err := stream.addPositions(request.Positions); err != nil {
+		return err
+	}
+	return stream.servePositions()
+}
+
+func (t *tailStream) cancelWatches() {
+	for _, cancelWatch := range t.cancelByName {
+		cancelWatch()
+	}
+}
+
+func validatePositions(positions []*fairlogv1.TailPosition) *fairlogv1.Failure {
+	if len(positions) == 0 || len(positions) > maxPositionsPerTail {
+		return newInvalidArgument("positions has %d elements: expected 1 to %d", len(positions), maxPositionsPerTail)
+	}
+	names := make(map[string]bool, len(positions))
+	for _, position := range positions {
+		if names[position.Tenant] {
+			return newInvalidArgument("positions has tenant %.128q twice", position.Tenant)
+		}
+		names[position.Tenant] = true
+	}
+	return nil
+}
+
+// addPositions queues the positions that the caller may read, and sends the failures of the others.
+func (t *tailStream) addPositions(positions []*fairlogv1.TailPosition) error {
+	syncMetadata := sync.OnceValue(func() *fairlogv1.Failure { return t.server.syncMetadata(t.ctx) })
+	for _, position := range positions {
+		tenant, failure := t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId)
+		if isTenantMissing(failure) {
+			if failure = syncMetadata(); failure == nil {
+				tenant, failure = t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId)
+			}
+		}
+		if failure != nil {
+			if err := t.call.SendMsg(&fairlogv1.TailResponse{Tenant: position.Tenant, NextOffset: position.Offset, Failure: failure}); err != nil {
+				return err
+			}
+			continue
+		}
+		t.activeCount++
+		t.watchPosition(&tailPosition{name: tenant.Name, tenantID: tenant.Id, offset: position.Offset, readBytes: smallResponseBytes})
+	}
+	return nil
+}
+
+func (t *tailStream) servePositions() error {
+	ticker := time.NewTicker(tokenCheckInterval)
+	defer ticker.Stop()
+	for t.activeCount > 0 {
+		select {
+		case <-t.wakeup:
+		case <-ticker.C:
+		case <-t.server.stopping.Done():
+		case <-t.ctx.Done():
+			return t.ctx.Err()
+		}
+		if failure := t.server.checkStream(t.caller); failure != nil {
+			return newStatusError(failure)
+		}
+		if position := t.takeReady(); position != nil {
+			if err := t.servePosition(position); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *tailStream) markReady(position *tailPosition) {
+	t.mutex.Lock()
+	t.ready = append(t.ready, position)
+	t.mutex.Unlock()
+	signal(t.wakeup)
+}
+
+func (t *tailStream) takeReady() *tailPosition {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.ready) == 0 {
+		return nil
+	}
+	position := t.ready[0]
+	if t.ready = t.ready[1:]; len(t.ready) > 0 {
+		signal(t.wakeup)
+	}
+	return position
+}
+
+// servePosition sends at most one response, and then queues, watches or ends position.
+func (t *tailStream) servePosition(position *tailPosition) error {
+	if t.caller.watchOnly {
+		// The watch also ends on a node that does not lead the tenant, which the usage query tells apart.
+		t.activeCount--
+		_, failure := t.server.getLocalUsage(t.ctx, position.tenantID)
+		return newStatusError(failure)
+	}
+	if !t.server.responseBytes.hasHeadroom(position.tenantID) {
+		position.readBytes = smallResponseBytes
+	}
+	request := &fairlogv1.ReadRequest{
+		Tenant: position.name, TenantId: position.tenantID, Offset: position.offset, MaxBytes: min(position.readBytes, t.maxBytes),
+	}
+	result, failure := t.server.readPage(t.ctx, request, true)
+	if failure != nil {
+		return t.handleFailure(position, failure)
+	}
+	position.offset, position.isRemote = result.NextOffset, result.isForwarded
+	isBehind := result.NextOffset < result.EndOffset
+	if len(result.Records) == 0 {
+		result.release()
+		time.AfterFunc(emptyReadDelay, func() { t.watchPosition(position) })
+		return nil
+	}
+	if err := sendPage(t.call, result, &fairlogv1.TailResponse{Tenant: position.name, Records: result.Records, NextOffset: position.offset}); err != nil {
+		return err
+	}
+	if isBehind {
+		position.readBytes = min(2*position.readBytes, maxReadBytes)
+		t.markReady(position)
+	} else {
+		t.watchPosition(position)
+	}
+	return nil
+}
+
+// handleFailure retries a temporary failure, and otherwise ends the tenant's part of the stream.
+func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Failure) error {
+	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT
+	if isBusy || isMisrouted(failure) && t.caller.mayForward {
+		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryGap), func() { t.markReady(position) })
+		return nil
+	}
+	t.activeCount--
+	return t.call.SendMsg(&fairlogv1.TailResponse{Tenant: position.name, NextOffset: position.offset, Failure: failure})
+}
+
+// watchPosition queues position once a read at its offset would return records or fail.
+func (t *tailStream) watchPosition(position *tailPosition) {
+	s := t.server
+	switch {
+	case !position.isRemote:
+		s.loop.Post(func() {
+			if t.ctx.Err() != nil {
+				return
+			}
+			isNotified := false
+			cancelWatch := s.engine.Watch(position.tenantID, position.offset, func() {
+				isNotified = true
+				delete(t.cancelByName, position.name)
+				t.markReady(position)
+			})
+			if !isNotified {
+				t.cancelByName[position.name] = cancelWatch
+			}
+		})
+	case s.remoteWatches.tryAcquire(position.tenantID, 1):
+		go func() {
+			s.watchRemoteTenant(t.ctx, &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset})
+			s.remoteWatches.release(position.tenantID, 1)
+			t.markReady(position)
+		}()
+	default:
+		time.AfterFunc(tailPollInterval, func() { t.markReady(position) })
+	}
+}

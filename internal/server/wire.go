@@ -1,0 +1,109 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+// messageReader reads the messages of a gRPC call in two steps, unlike RecvMsg, so that a handler
+// can check a message's size and reserve its memory before it is buffered.
+type messageReader struct {
+	stream transportStream
+	header [5]byte // Compression flag, and big-endian size.
+}
+
+// transportStream is implemented by grpc-go's grpc.ServerTransportStream.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+}
+
+func newMessageReader(ctx context.Context) *messageReader {
+	return &messageReader{stream: grpc.ServerTransportStreamFromContext(ctx).(transportStream)}
+}
+
+// readSize returns the size of the next message, or io.EOF after the last one.
+func (r *messageReader) readSize(maxBytes int) (int, error) {
+	if err := r.stream.ReadMessageHeader(r.header[:]); err != nil {
+		return 0, err
+	}
+	if r.header[0] != 0 {
+		return 0, newStatusError(newInvalidArgument("compressed messages are not supported"))
+	}
+	sizeBytes := int(binary.BigEndian.Uint32(r.header[1:]))
+	if sizeBytes > maxBytes {
+		return 0, newStatusError(newTooLarge("message has %d bytes, above the limit of %d", sizeBytes, maxBytes))
+	}
+	return sizeBytes, nil
+}
+
+// appendBytes appends the next byteCount bytes of the message to buffer.
+func (r *messageReader) appendBytes(buffer []byte, byteCount int) ([]byte, error) {
+	if byteCount == 0 {
+		return buffer, nil
+	}
+	frames, err := r.stream.Read(byteCount)
+	if err == io.EOF { //nolint:errorlint // The transport returns it unwrapped.
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return nil, err
+	}
+	defer frames.Free()
+	buffer = slices.Grow(buffer, byteCount)
+	for _, frame := range frames {
+		buffer = append(buffer, frame.ReadOnlyData()...)
+	}
+	return buffer, nil
+}
+
+// readMessage returns the next message in a new buffer, or io.EOF after the last one.
+func (r *messageReader) readMessage(maxBytes int) ([]byte, error) {
+	sizeBytes, err := r.readSize(maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return r.appendBytes(nil, sizeBytes)
+}
+
+// convertReceiveError returns the refusal of a request that was not received completely.
+func convertReceiveError(err error) *fairlogv1.Failure {
+	if failure := client.GetFailure(err); failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+		return failure
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_CONNECTION_LOST, "the request was not received completely: %s", formatError(err))
+}
+
+// trackedMessage is an encoded message that reports when gRPC has written it. It is its own mem.BufferPool.
+type trackedMessage struct {
+	data    []byte
+	written chan struct{}
+}
+
+// Get implements mem.BufferPool.
+func (m *trackedMessage) Get(sizeBytes int) *[]byte { return new(make([]byte, sizeBytes)) }
+
+// Put implements mem.BufferPool.
+func (m *trackedMessage) Put(*[]byte) { signal(m.written) }
+
+// serverCodec adds trackedMessage to a codec.
+type serverCodec struct{ encoding.CodecV2 }
+
+func (c serverCodec) Marshal(message any) (mem.BufferSlice, error) {
+	tracked, ok := message.(*trackedMessage)
+	if !ok {
+		return c.CodecV2.Marshal(message)
+	}
+	if mem.IsBelowBufferPoolingThreshold(cap(tracked.data)) {
+		signal(tracked.written) // gRPC does not return small buffers.
+	}
+	return mem.BufferSlice{mem.NewBuffer(&tracked.data, tracked)}, nil
+}
