@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 	"path/filepath"
 
@@ -85,10 +86,11 @@ func (osFS) Lock(path string) (io.Closer, error) {
 	return nil, errors.Join(fmt.Errorf("lock %q: %w", path, err), file.Close())
 }
 
+// GetInode includes the creation time, because a file that replaces a deleted one often reuses its
+// inode number.
 func (osFS) GetInode(path string) (uint64, error) {
-	var stat unix.Stat_t
-	err := unix.Stat(path, &stat)
-	return stat.Ino, wrapPathError("stat", path, err)
+	number, creationNanoseconds, err := statInode(path)
+	return number ^ bits.Reverse64(uint64(creationNanoseconds)), wrapPathError("stat", path, err)
 }
 
 func (osFS) GetSpace(path string) (freeBytes, totalBytes uint64, err error) {

@@ -23,6 +23,26 @@ func (w *WAL) Flush() {
 	w.startJobs()
 }
 
+type durableWaiter struct {
+	position uint64
+	done     func()
+}
+
+// FlushAndNotify is like Flush, and calls done in a later event once the records appended so far
+// are durable. The caller bounds the number of its outstanding calls.
+func (w *WAL) FlushAndNotify(done func()) {
+	w.waiters = append(w.waiters, durableWaiter{w.endPosition, done})
+	w.notifyWaiters()
+	w.Flush()
+}
+
+func (w *WAL) notifyWaiters() {
+	for len(w.waiters) > 0 && w.waiters[0].position <= w.durablePosition {
+		w.loop.Post(w.waiters[0].done)
+		w.waiters = slices.Delete(w.waiters, 0, 1)
+	}
+}
+
 // startJobs starts a flush or a write-ahead job if one is due. A flush waits for the write-ahead
 // job, because a sync covers only completed writes.
 func (w *WAL) startJobs() {
@@ -112,6 +132,7 @@ func (w *WAL) startSyncJob(segment *segmentFile, frames []frame, targetPosition 
 func (w *WAL) finishFlush(position uint64) {
 	w.durablePosition = position
 	w.recordFlushEnd()
+	w.notifyWaiters()
 	w.startJobs()
 	w.cache.evictBuffers(position)
 	w.closeSyncedSegments()

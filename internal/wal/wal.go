@@ -123,6 +123,7 @@ type WAL struct {
 	flushStart     time.Duration
 	isWritingAhead bool
 	health         healthState
+	waiters        []durableWaiter // Ascending by position.
 
 	segments segmentSet
 	spares   sparePool

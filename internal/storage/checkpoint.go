@@ -1,0 +1,204 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/vfs"
+)
+
+const (
+	defaultCheckpointInterval = 3 * time.Second
+	maxTickInterval           = 100 * time.Millisecond
+	// maxTailSegments is the amount of WAL after the last checkpoint that starts the next one early.
+	// It bounds the time of Replay.
+	maxTailSegments = 12
+)
+
+// Capture is the engine's part of a checkpoint. The store keeps its slices.
+type Capture struct {
+	State []byte
+	// Metadata is nil if the metadata is unchanged since the last Capture. It is called in a job.
+	Metadata func() []byte
+	// ReplayPosition is where Replay starts: a wal.Location.Position or an earlier end position.
+	ReplayPosition uint64
+	// RetainPosition is at most ReplayPosition. While this checkpoint is the durable one, no segment
+	// from it on is reclaimed.
+	RetainPosition uint64
+}
+
+// Source is the engine, as checkpoints and reclamation see it. It is called on the loop.
+type Source interface {
+	CaptureState() Capture
+	// GetPinnedPosition returns the position from which segments should stay for lagging followers,
+	// or math.MaxUint64. It is ignored while space is low.
+	GetPinnedPosition() uint64
+}
+
+type checkpointState struct {
+	source    Source
+	isRunning bool
+	dueTime   time.Duration // Of the next periodic checkpoint.
+	retryTime time.Duration // No checkpoint starts earlier.
+	// isUnsettled asks for another checkpoint without new writes, because the last one failed or
+	// because the engine's RetainPosition was still advancing.
+	isUnsettled bool
+	requests    []func() // Waiting for the next capture.
+	count       uint64
+
+	unsavedMetadata    func() []byte
+	lastMetadataNumber uint64
+}
+
+// checkpointTask is one running checkpoint.
+type checkpointTask struct {
+	manifest     manifest
+	metadata     []byte
+	requests     []func()
+	pendingCount int
+	err          error
+}
+
+// RequestCheckpoint calls done, which may be nil, once a checkpoint that is captured after this
+// call is durable. Calls coalesce. The caller bounds the number of its outstanding calls.
+func (s *Store) RequestCheckpoint(done func()) {
+	if s.checkpoints.requests = append(s.checkpoints.requests, done); len(s.checkpoints.requests) == 1 {
+		s.loop.Post(s.startCheckpointIfDue)
+	}
+}
+
+// IsCheckpointBehind reports whether a memtable exceeds twice its budget. The engine then applies
+// no entries.
+func (s *Store) IsCheckpointBehind() bool { return s.Logs.IsFlushBehind() || s.Keys.IsFlushBehind() }
+
+// GetCheckpointCount returns the number of checkpoints since Open.
+func (s *Store) GetCheckpointCount() uint64 { return s.checkpoints.count }
+
+func (s *Store) scheduleNextCheckpoint() {
+	jitter := 0.75 + s.options.Random.Float64()/2
+	s.checkpoints.dueTime = s.loop.Now() + time.Duration(jitter*float64(s.options.CheckpointInterval))
+}
+
+func (s *Store) startCheckpointIfDue() {
+	state, now := &s.checkpoints, s.loop.Now()
+	if s.isStopped || state.source == nil || state.isRunning || now < state.retryTime {
+		return
+	}
+	tailBytes := s.WAL.GetEndPosition() - s.durable.endPosition
+	switch {
+	case len(state.requests) > 0 || s.Logs.NeedsFlush() || s.Keys.NeedsFlush() || tailBytes > maxTailSegments*s.history.segmentBytes:
+		s.startCheckpoint()
+	case now < state.dueTime:
+	case tailBytes > 0 || state.isUnsettled || s.Logs.HasChanges() || s.Keys.GetStats().MemtableKeyCount > 0:
+		s.startCheckpoint()
+	default:
+		s.scheduleNextCheckpoint()
+		s.reclaimSegments()
+	}
+}
+
+// startCheckpoint captures the engine and both indexes in one event.
+func (s *Store) startCheckpoint() {
+	state := &s.checkpoints
+	state.isRunning = true
+	s.scheduleNextCheckpoint()
+	task := &checkpointTask{requests: state.requests, metadata: s.metadata, pendingCount: 3}
+	state.requests = nil
+	capture := state.source.CaptureState()
+	if capture.Metadata != nil {
+		state.unsavedMetadata = capture.Metadata
+	}
+	first, end := s.WAL.GetFirstPosition(), s.WAL.GetEndPosition()
+	isReclaimed := first > s.history.segmentBytes && capture.ReplayPosition < first
+	if capture.RetainPosition > capture.ReplayPosition || capture.ReplayPosition > end || isReclaimed {
+		panic(fmt.Sprintf("checkpoint has RetainPosition=%d and ReplayPosition=%d, but the WAL spans %d to %d",
+			capture.RetainPosition, capture.ReplayPosition, first, end))
+	}
+	task.manifest = manifest{
+		retainPosition: max(capture.RetainPosition, first), replayPosition: max(capture.ReplayPosition, first), endPosition: end,
+		metadataNumber: s.durable.metadataNumber, engineState: capture.State,
+	}
+	finishPart := func(err error) {
+		// A fatal error must not be hidden by the other index's ENOSPC.
+		if err != nil && (task.err == nil || vfs.IsNoSpace(task.err)) {
+			task.err = err
+		}
+		if task.pendingCount--; task.pendingCount == 0 {
+			s.writeCheckpoint(task)
+		}
+	}
+	s.Logs.Flush(func(manifest []byte, err error) { task.manifest.logsManifest = manifest; finishPart(err) })
+	s.Keys.Flush(func(manifest []byte, err error) { task.manifest.keysManifest = manifest; finishPart(err) })
+	s.WAL.FlushAndNotify(func() { finishPart(nil) })
+}
+
+func (s *Store) writeCheckpoint(task *checkpointTask) {
+	if s.isStopped || task.err != nil {
+		s.finishCheckpoint(task)
+		return
+	}
+	costBytes, encodeMetadata := len(task.manifest.engineState), s.checkpoints.unsavedMetadata
+	if encodeMetadata != nil {
+		s.checkpoints.lastMetadataNumber++
+		task.manifest.metadataNumber = s.checkpoints.lastMetadataNumber
+		costBytes += len(s.metadata)
+	}
+	s.pacer.Go(pacer.Checkpoint, costBytes, func() {
+		number := task.manifest.metadataNumber
+		if encodeMetadata != nil {
+			task.metadata = encodeMetadata()
+			if task.err = s.directory.writeFile(formatMetadataName(number), metadataMagic, task.metadata); task.err != nil {
+				return
+			}
+		}
+		task.err = s.directory.writeFile(checkpointName, checkpointMagic, task.manifest.encodeBody())
+		if task.err == nil && encodeMetadata != nil {
+			task.err = s.directory.removeOtherMetadata(number)
+		}
+	}, func() { s.finishCheckpoint(task) })
+}
+
+func (s *Store) finishCheckpoint(task *checkpointTask) {
+	state := &s.checkpoints
+	state.isRunning = false
+	switch {
+	case s.isStopped:
+	case task.err == nil:
+		s.commitCheckpoint(task)
+	case vfs.IsNoSpace(task.err) && !errors.Is(task.err, vfs.ErrCorrupt):
+		state.requests, state.isUnsettled = append(task.requests, state.requests...), true
+		state.retryTime = s.loop.Now() + s.options.CheckpointInterval/4
+		s.recordNoSpace(true)
+	default:
+		s.stopWithError(fmt.Errorf("checkpoint at WAL position %d: %w", task.manifest.endPosition, task.err))
+	}
+}
+
+func (s *Store) commitCheckpoint(task *checkpointTask) {
+	state, previous, current := &s.checkpoints, s.durable, task.manifest
+	state.isUnsettled = current.retainPosition < current.endPosition &&
+		(current.retainPosition != previous.retainPosition || current.endPosition != previous.endPosition)
+	state.unsavedMetadata = nil
+	state.count++
+	s.durable, s.metadata = current, task.metadata
+	s.Logs.CommitManifest()
+	s.Keys.CommitManifest()
+	s.reclaimSegments()
+	for _, done := range task.requests {
+		if done != nil {
+			done()
+		}
+	}
+	s.loop.Post(s.startCheckpointIfDue)
+}
+
+// reclaimSegments must not run during a checkpoint, whose RetainPosition may be below the durable one's.
+func (s *Store) reclaimSegments() {
+	retainPosition := s.durable.retainPosition
+	if s.space.Level == SpaceAvailable {
+		retainPosition = min(retainPosition, s.checkpoints.source.GetPinnedPosition())
+	}
+	s.WAL.Reclaim(retainPosition, s.Logs.IsRangeLive)
+}

@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/hollowmere/fairlog/internal/codec"
+	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/wal"
+)
+
+const (
+	formatVersion = 1
+
+	identityMagic   = "FLID"
+	bootsMagic      = "FLBT"
+	checkpointMagic = "FLCP"
+	metadataMagic   = "FLMD"
+
+	envelopeHeaderBytes = 8
+	checksumBytes       = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func encodeEnvelope(magic string, body []byte) []byte {
+	data := append(make([]byte, 0, envelopeHeaderBytes+len(body)+checksumBytes), magic...)
+	data = append(binary.LittleEndian.AppendUint32(data, formatVersion), body...)
+	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+// decodeEnvelope verifies data and passes its body to decodeBody, which must consume all of it.
+// An intact file of another version is an error, but not corruption.
+func decodeEnvelope(magic string, data []byte, decodeBody func(*codec.Reader)) error {
+	end := len(data) - checksumBytes
+	if end < envelopeHeaderBytes || !bytes.HasPrefix(data, []byte(magic)) ||
+		binary.LittleEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+		return fmt.Errorf("%w: content of %d bytes fails its checksum", vfs.ErrCorrupt, len(data))
+	}
+	if version := binary.LittleEndian.Uint32(data[len(magic):]); version != formatVersion {
+		return fmt.Errorf("format version is %d, but this program supports only %d", version, formatVersion)
+	}
+	reader := codec.NewReader(data[envelopeHeaderBytes:end])
+	if decodeBody(&reader); reader.Err() != nil || reader.Len() > 0 {
+		return fmt.Errorf("%w: content of %d bytes is malformed", vfs.ErrCorrupt, len(data))
+	}
+	return nil
+}
+
+// Identity says whose data a directory holds. It never changes.
+type Identity struct {
+	ClusterID [16]byte
+	NodeID    uint32
+	DiskID    uint64
+}
+
+func (i *Identity) encodeBody() []byte {
+	return codec.AppendUvarints(bytes.Clone(i.ClusterID[:]), uint64(i.NodeID), i.DiskID)
+}
+
+func (i *Identity) decodeBody(reader *codec.Reader) {
+	copy(i.ClusterID[:], reader.ReadRaw(uint64(len(i.ClusterID))))
+	i.NodeID, i.DiskID = uint32(reader.ReadUvarint()), reader.ReadUvarint()
+}
+
+// bootRecord is one Open of a directory, and the WAL epoch that it began.
+type bootRecord struct {
+	id, number uint64
+	epoch      wal.Epoch
+}
+
+// bootHistory is the content of the boots file.
+type bootHistory struct {
+	identityInode uint64 // Zero while the directory is an unconfirmed copy.
+	segmentBytes  uint64 // Zero before the first boot.
+	boots         []bootRecord
+}
+
+func (h *bootHistory) encodeBody() []byte {
+	body := codec.AppendUvarints(nil, h.identityInode, h.segmentBytes)
+	for _, boot := range h.boots {
+		body = codec.AppendUvarints(body, boot.id, boot.number, boot.epoch.Salt, boot.epoch.StartPosition, boot.epoch.EndPosition)
+	}
+	return body
+}
+
+func (h *bootHistory) decodeBody(reader *codec.Reader) {
+	h.identityInode, h.segmentBytes = reader.ReadUvarint(), reader.ReadUvarint()
+	for reader.Len() > 0 {
+		h.boots = append(h.boots, bootRecord{
+			id: reader.ReadUvarint(), number: reader.ReadUvarint(),
+			epoch: wal.Epoch{Salt: reader.ReadUvarint(), StartPosition: reader.ReadUvarint(), EndPosition: reader.ReadUvarint()},
+		})
+	}
+}
+
+// manifest is the content of the checkpoint file.
+type manifest struct {
+	// Invariant: retainPosition <= replayPosition <= endPosition, which is durable in the WAL.
+	retainPosition, replayPosition, endPosition uint64
+	metadataNumber                              uint64 // Names the metadata file; zero for none.
+	engineState, logsManifest, keysManifest     []byte
+}
+
+func (m *manifest) encodeBody() []byte {
+	body := codec.AppendUvarints(nil, m.retainPosition, m.replayPosition, m.endPosition, m.metadataNumber)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(body, m.engineState), m.logsManifest), m.keysManifest)
+}
+
+func (m *manifest) decodeBody(reader *codec.Reader) {
+	m.retainPosition, m.replayPosition, m.endPosition = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	m.metadataNumber = reader.ReadUvarint()
+	for _, field := range []*[]byte{&m.engineState, &m.logsManifest, &m.keysManifest} {
+		if data := reader.ReadBytes(); len(data) > 0 {
+			*field = data
+		}
+	}
+}

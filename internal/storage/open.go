@@ -1,0 +1,197 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/codec"
+	"github.com/hollowmere/fairlog/internal/keyindex"
+	"github.com/hollowmere/fairlog/internal/logstore"
+	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/wal"
+)
+
+const (
+	minBootCount = 1000
+	// minRandomID keeps random disk IDs apart from those given to Initialize.
+	minRandomID = 1 << 32
+)
+
+// Open locks and recovers a data directory, and durably records a new boot. It blocks.
+//
+// An empty directory gets a random disk ID and no state. A directory that is damaged or marked by
+// Quarantine has its content moved aside, and then counts as empty.
+func Open(options Options) (*Store, error) {
+	if options.Loop == nil || options.FS == nil || options.Directory == "" || options.Random == nil || options.OnFatal == nil {
+		return nil, errors.New("open data directory: the options Loop, FS, Directory, Random and OnFatal are required")
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, wal.DefaultSegmentBytes)
+	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, defaultCheckpointInterval)
+	if err := wal.ValidateSegmentBytes(options.SegmentBytes); err != nil {
+		return nil, err
+	}
+	directory := dataDirectory{options.FS, options.Directory}
+	lock, names, err := directory.acquireLock()
+	if err != nil {
+		return nil, err
+	}
+	store, err := openContent(options, names)
+	if errors.Is(err, vfs.ErrCorrupt) {
+		store, err = quarantineAndOpen(options, slices.Contains(names, markerName), err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	store.lock = lock
+	return store, nil
+}
+
+func quarantineAndOpen(options Options, isMarked bool, cause error) (*Store, error) {
+	if !isMarked {
+		if err := Quarantine(options.FS, options.Directory, cause.Error()); err != nil {
+			return nil, err
+		}
+	}
+	destination, err := dataDirectory{options.FS, options.Directory}.moveContentAside()
+	if err != nil {
+		return nil, fmt.Errorf("quarantine data directory %q: %w", options.Directory, err)
+	}
+	options.Logger.Error("data directory quarantined; the node refills from its peers", "cause", cause, "moved_to", destination)
+	return openContent(options, []string{quarantinedName})
+}
+
+// openContent opens a locked directory that holds names.
+func openContent(options Options, names []string) (*Store, error) {
+	store := &Store{
+		options:        options,
+		loop:           options.Loop,
+		pacer:          pacer.New(options.Loop),
+		directory:      dataDirectory{options.FS, options.Directory},
+		hasQuarantined: slices.Contains(names, quarantinedName),
+	}
+	err := store.loadIdentity(names)
+	for _, step := range []func() error{store.loadFiles, store.openWAL, store.openIndexes, store.recordBoot, store.initializeSpace} {
+		if err == nil {
+			err = step()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.closeContent())
+	}
+	return store, nil
+}
+
+func (s *Store) drawRandomID() uint64 {
+	return minRandomID + s.options.Random.Uint64N(math.MaxUint64-minRandomID)
+}
+
+func (s *Store) loadIdentity(names []string) error {
+	options, isMarked := &s.options, slices.Contains(names, markerName)
+	if !isMarked && !slices.ContainsFunc(names, isContentName) {
+		s.identity = Identity{ClusterID: options.ClusterID, NodeID: options.NodeID, DiskID: s.drawRandomID()}
+		return s.directory.createContent(s.identity, nil)
+	}
+	err := s.directory.readFile(identityName, identityMagic, s.identity.decodeBody)
+	switch {
+	case err != nil:
+		return err
+	case s.identity.ClusterID != options.ClusterID:
+		return fmt.Errorf("data directory %q belongs to cluster %x, but the cluster key is that of cluster %x",
+			options.Directory, s.identity.ClusterID, options.ClusterID)
+	case s.identity.NodeID != options.NodeID:
+		return fmt.Errorf("data directory %q belongs to node %d, not node %d", options.Directory, s.identity.NodeID, options.NodeID)
+	case isMarked:
+		reason, err := vfs.ReadFile(options.FS, s.directory.getPath(markerName))
+		return errors.Join(fmt.Errorf("%w: marked for quarantine: %.1000q", vfs.ErrCorrupt, reason), err)
+	}
+	return nil
+}
+
+func (s *Store) loadFiles() error {
+	if err := s.directory.readFile(bootsName, bootsMagic, s.history.decodeBody); err != nil {
+		return err
+	}
+	inode, err := s.directory.fs.GetInode(s.directory.getPath(identityName))
+	if err != nil {
+		return err
+	}
+	if s.isCopy = inode != s.history.identityInode; s.isCopy {
+		s.history.identityInode = 0
+	}
+	s.history.segmentBytes = cmp.Or(s.history.segmentBytes, s.options.SegmentBytes)
+	if err := s.directory.readFile(checkpointName, checkpointMagic, s.durable.decodeBody); err != nil {
+		return err
+	}
+	number := s.durable.metadataNumber
+	if s.checkpoints.lastMetadataNumber = number; number == 0 {
+		return nil
+	}
+	return s.directory.readFile(formatMetadataName(number), metadataMagic, func(reader *codec.Reader) {
+		s.metadata = reader.ReadRaw(uint64(reader.Len()))
+	})
+}
+
+func (s *Store) openWAL() (err error) {
+	epochs := make([]wal.Epoch, len(s.history.boots))
+	for index, boot := range s.history.boots {
+		epochs[index] = boot.epoch
+	}
+	s.WAL, err = wal.Open(wal.Options{
+		Loop: s.loop, Pacer: s.pacer, FS: s.directory.fs, Directory: s.directory.getPath(walName),
+		SegmentBytes:   s.history.segmentBytes,
+		Salt:           s.drawRandomID(),
+		Epochs:         epochs,
+		RetainPosition: s.durable.retainPosition,
+		SyncedPosition: s.durable.endPosition,
+		OnFatal:        s.stopWithError,
+		OnNoSpace:      s.recordNoSpace,
+	})
+	return err
+}
+
+func (s *Store) openIndexes() (err error) {
+	logs, keys := s.options.Logs, s.options.Keys
+	logs.WAL, logs.Random, logs.Logger = s.WAL, s.options.Random, s.options.Logger
+	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
+	if s.Logs, err = logstore.Open(s.loop, s.pacer, s.directory.fs, s.directory.getPath(logsName), s.durable.logsManifest, logs); err != nil {
+		return err
+	}
+	for start, end := range s.WAL.IterateMissingRanges() {
+		if s.Logs.IsRangeLive(start, end) {
+			return fmt.Errorf("%w: the offset index refers to WAL positions between %d and %d, whose segments are missing", vfs.ErrCorrupt, start, end)
+		}
+	}
+	s.Keys, err = keyindex.Open(s.loop, s.pacer, s.directory.fs, s.directory.getPath(keysName), s.durable.keysManifest, keys)
+	return err
+}
+
+// recordBoot stores the recovered end of the previous boot and the start of this one.
+func (s *Store) recordBoot() error {
+	boots, number := s.history.boots, uint64(1)
+	if len(boots) > 0 {
+		number += boots[len(boots)-1].number
+	}
+	boots = append(boots, bootRecord{id: s.drawRandomID(), number: number})
+	for index, epoch := range s.WAL.GetEpochs() {
+		boots[index].epoch = epoch
+	}
+	for len(boots) > minBootCount && boots[0].epoch.EndPosition <= max(s.durable.retainPosition, boots[0].epoch.StartPosition) {
+		boots = boots[1:]
+	}
+	s.history.boots = boots
+	err := s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody())
+	for _, name := range []string{restartReserveName, reserveName} {
+		if vfs.IsNoSpace(err) {
+			if err = s.directory.fs.Remove(s.directory.getPath(name)); err == nil {
+				err = s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody())
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/vfs"
+)
+
+// Quarantine durably marks directory, so that the next Open moves its content aside and continues
+// as an empty node. It blocks, and may be called from any goroutine.
+func Quarantine(filesystem vfs.FS, directory, reason string) error {
+	file, err := filesystem.Open(filepath.Join(directory, markerName), vfs.Create)
+	if err == nil {
+		// The marker's existence is what counts, so a full disk does not prevent it.
+		if _, err = file.WriteAt([]byte(reason+"\n"), 0); err == nil || vfs.IsNoSpace(err) {
+			err = file.Sync()
+		}
+		err = errors.Join(err, file.Close(), filesystem.SyncDirectory(directory))
+	}
+	if err != nil {
+		return fmt.Errorf("mark data directory %q for quarantine: %w", directory, err)
+	}
+	return nil
+}
+
+// moveContentAside moves the content, and then the marker, to quarantined/N. N is the lowest
+// number without a marker, so a later call completes an interrupted one.
+func (d dataDirectory) moveContentAside() (destination string, err error) {
+	if err := d.fs.Remove(d.getPath(reserveName)); err != nil {
+		return "", err
+	}
+	for number := 1; ; number++ {
+		destination = filepath.Join(d.getPath(quarantinedName), strconv.Itoa(number))
+		if err := d.fs.MakeDirectory(destination); err != nil {
+			return "", err
+		}
+		names, err := d.fs.List(destination)
+		if err != nil {
+			return "", err
+		}
+		if !slices.Contains(names, markerName) {
+			break
+		}
+	}
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return "", err
+	}
+	content := slices.DeleteFunc(names, func(name string) bool { return !isContentName(name) })
+	for _, batch := range [][]string{content, {markerName}} {
+		for _, name := range batch {
+			target := filepath.Join(destination, name)
+			if err := errors.Join(d.fs.Remove(target), d.fs.Rename(d.getPath(name), target)); err != nil {
+				return "", err
+			}
+		}
+		if err := errors.Join(d.fs.SyncDirectory(destination), d.fs.SyncDirectory(d.path)); err != nil {
+			return "", err
+		}
+	}
+	return destination, nil
+}
+
+// HasQuarantined reports whether the directory holds content that was moved aside.
+func (s *Store) HasQuarantined() bool { return s.hasQuarantined }
+
+// DeleteQuarantined removes, in the background, the content that was moved aside, if any.
+func (s *Store) DeleteQuarantined() {
+	if !s.hasQuarantined || s.isStopped {
+		return
+	}
+	s.hasQuarantined = false
+	path := s.directory.getPath(quarantinedName)
+	var err error
+	s.pacer.Go(pacer.Maintenance, vfs.BlockBytes, func() { err = s.directory.fs.Remove(path) }, func() {
+		if err != nil {
+			s.options.Logger.Warn("cannot delete quarantined data", "path", path, "error", err)
+		}
+	})
+}

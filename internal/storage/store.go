@@ -1,0 +1,186 @@
+// Package storage owns one data directory: its identity, boot history, checkpoints, quarantine and
+// free space, and the WAL, offset index and key index in it.
+//
+// Its own files (identity, boots, checkpoint, metadata-N) are replaced atomically, so any mismatch
+// in them is corruption. Format version 1, little-endian:
+//
+//	magic     4 bytes
+//	version   4 bytes
+//	body      see docs/formats/data-directory.md
+//	checksum  4 bytes  CRC-32C of all before it
+//
+// All methods of Store run on the event loop.
+package storage
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/eventloop"
+	"github.com/hollowmere/fairlog/internal/keyindex"
+	"github.com/hollowmere/fairlog/internal/logstore"
+	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/wal"
+)
+
+// Options configures Open. Loop, FS, Directory, Random and OnFatal are required. Zero sizes and
+// durations select the defaults.
+type Options struct {
+	Loop      eventloop.Loop
+	FS        vfs.FS
+	Directory string
+	ClusterID [16]byte
+	NodeID    uint32
+	// Random supplies disk IDs, boot IDs and WAL salts, so it must differ between boots.
+	Random *rand.Rand
+	Logger *slog.Logger
+	// OnFatal is called once on the loop, for a failed write or sync or for damage, which wraps
+	// vfs.ErrCorrupt.
+	OnFatal func(error)
+
+	// SegmentBytes is the WAL segment size of a new directory. Default 32 MiB, at least 16 KiB. The
+	// reserve and the WAL's buffers scale with it.
+	SegmentBytes uint64
+	// CheckpointInterval is the mean time between checkpoints while there are changes. Default 3 s.
+	CheckpointInterval time.Duration
+	// Logs and Keys hold the sizes of the indexes. Open sets their other fields.
+	Logs logstore.Options
+	Keys keyindex.Options
+}
+
+// Boot is one Open of a directory.
+type Boot struct {
+	ID     uint64 // Random, never zero.
+	Number uint64 // Counts up from 1.
+	// EndPosition is the durable WAL end that the next boot recovered. For the current boot it is
+	// the durable position now.
+	EndPosition uint64
+}
+
+// Store is an open data directory.
+type Store struct {
+	WAL  *wal.WAL
+	Logs *logstore.Store
+	Keys *keyindex.Index
+
+	options   Options
+	loop      eventloop.Loop
+	pacer     *pacer.Pacer
+	directory dataDirectory
+	lock      io.Closer
+	isStopped bool // Closed or failed.
+
+	identity       Identity
+	history        bootHistory
+	isCopy         bool
+	hasQuarantined bool
+
+	durable     manifest // The last durable checkpoint.
+	metadata    []byte   // Of that checkpoint.
+	checkpoints checkpointState
+	space       spaceState
+}
+
+// GetPacer returns the budget for background I/O on this disk.
+func (s *Store) GetPacer() *pacer.Pacer { return s.pacer }
+
+// GetDiskID returns the ID of the directory's content.
+func (s *Store) GetDiskID() uint64 { return s.identity.DiskID }
+
+// IsCopy reports whether the directory is a file-level copy that ConfirmCopy has not accepted.
+func (s *Store) IsCopy() bool { return s.isCopy }
+
+// ConfirmCopy makes IsCopy false, and stores that in the background.
+func (s *Store) ConfirmCopy() {
+	if !s.isCopy || s.isStopped {
+		return
+	}
+	s.isCopy = false
+	history := s.history
+	var err error
+	s.loop.Go(func() {
+		if history.identityInode, err = s.directory.fs.GetInode(s.directory.getPath(identityName)); err == nil {
+			err = s.directory.writeFile(bootsName, bootsMagic, history.encodeBody())
+		}
+	}, func() {
+		if err != nil && !vfs.IsNoSpace(err) { // Without space, the next boot confirms again.
+			s.stopWithError(err)
+		}
+	})
+}
+
+// GetBoots returns at least the last 1,000 boots, oldest first and the current one last.
+func (s *Store) GetBoots() []Boot {
+	boots := make([]Boot, len(s.history.boots))
+	for index, boot := range s.history.boots {
+		boots[index] = Boot{ID: boot.id, Number: boot.number, EndPosition: boot.epoch.EndPosition}
+	}
+	boots[len(boots)-1].EndPosition = s.WAL.GetDurablePosition()
+	return boots
+}
+
+// GetCheckpoint returns the parts of the last durable checkpoint. A part that was never stored is nil.
+func (s *Store) GetCheckpoint() (engineState, metadata []byte) {
+	return s.durable.engineState, s.metadata
+}
+
+// Replay calls visit for each WAL record from the checkpoint's ReplayPosition on. visit owns
+// payload. Replay blocks, and is called once, between Open and Start. After an error that wraps
+// vfs.ErrCorrupt, the caller closes the store, calls Quarantine and opens it again.
+func (s *Store) Replay(visit func(payload []byte, location wal.Location) error) error {
+	return s.WAL.Replay(s.durable.replayPosition, visit)
+}
+
+// Start begins checkpoints, reclamation and the other background work.
+func (s *Store) Start(source Source) {
+	s.checkpoints.source = source
+	s.scheduleNextCheckpoint()
+	s.WAL.Start()
+	s.Logs.Start()
+	s.runTick()
+}
+
+// runTick polls the free space and the reasons for a checkpoint.
+func (s *Store) runTick() {
+	if s.isStopped {
+		return
+	}
+	s.refreshSpace()
+	s.startCheckpointIfDue()
+	s.loop.After(min(maxTickInterval, s.options.CheckpointInterval/4), s.runTick)
+}
+
+func (s *Store) stopWithError(err error) {
+	if !s.isStopped {
+		s.isStopped = true
+		s.options.OnFatal(err)
+	}
+}
+
+// Close releases the files and the lock, and writes nothing. It may be called after the loop has
+// stopped. The directory must not be opened again while a job of that loop is running.
+func (s *Store) Close() error {
+	s.isStopped = true
+	err := s.closeContent()
+	if s.lock != nil {
+		err, s.lock = errors.Join(err, s.lock.Close()), nil
+	}
+	return err
+}
+
+func (s *Store) closeContent() (err error) {
+	if s.Logs != nil {
+		s.Logs.Close()
+	}
+	if s.Keys != nil {
+		err = s.Keys.Close()
+	}
+	if s.WAL != nil {
+		err = errors.Join(err, s.WAL.Close())
+	}
+	return err
+}
