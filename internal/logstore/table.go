@@ -182,37 +182,35 @@ func decodeDirectory(handle tableHandle, data []byte) (*table, error) {
 	return decoded, nil
 }
 
-// loadTable reads and verifies a table's directory, and verifies the sizes of its files.
+// loadTable reads and verifies a table's directory, and the size and header of each of its files.
 func loadTable(directory storeDirectory, handle tableHandle) (*table, error) {
 	name := getIndexFileName(handle.number)
-	if err := verifyFileSize(directory, name, handle.getFileBytes()); err != nil {
+	if err := verifyFile(directory, name, indexFileHeader, handle.getFileBytes()); err != nil {
 		return nil, err
 	}
 	files := fileCache{directory: directory}
 	defer files.closeFiles()
-	header, data := make([]byte, len(indexFileHeader)), make([]byte, handle.directoryBytes)
-	if err := files.readIndex(handle.number, 0, header); err != nil {
-		return nil, err
-	}
+	data := make([]byte, handle.directoryBytes)
 	if err := files.readIndex(handle.number, handle.directoryPosition, data); err != nil {
 		return nil, err
 	}
-	if string(header) != indexFileHeader || computeChecksum(data) != handle.directoryChecksum {
-		return nil, fmt.Errorf("%w: header or directory of %q fails verification", vfs.ErrCorrupt, directory.getPath(name))
+	if computeChecksum(data) != handle.directoryChecksum {
+		return nil, fmt.Errorf("%w: directory of %q fails its checksum", vfs.ErrCorrupt, directory.getPath(name))
 	}
 	loaded, err := decodeDirectory(handle, data)
 	if err != nil {
 		return nil, err
 	}
 	for _, file := range loaded.dataFiles {
-		if err := verifyFileSize(directory, getDataFileName(file.number), file.sizeBytes); err != nil {
+		if err := verifyFile(directory, getDataFileName(file.number), dataFileHeader, file.sizeBytes); err != nil {
 			return nil, err
 		}
 	}
 	return loaded, nil
 }
 
-func verifyFileSize(directory storeDirectory, name string, expectedBytes uint64) error {
+// verifyFile checks the size and header of a listed file.
+func verifyFile(directory storeDirectory, name, expectedHeader string, expectedBytes uint64) error {
 	file, err := directory.openListedFile(name, 0)
 	if err != nil {
 		return err
@@ -224,6 +222,13 @@ func verifyFileSize(directory storeDirectory, name string, expectedBytes uint64)
 	}
 	if uint64(sizeBytes) != expectedBytes {
 		return fmt.Errorf("%w: file %q has %d bytes, expected %d", vfs.ErrCorrupt, directory.getPath(name), sizeBytes, expectedBytes)
+	}
+	header := make([]byte, len(expectedHeader))
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return fmt.Errorf("read header of %q: %w", directory.getPath(name), err)
+	}
+	if string(header) != expectedHeader {
+		return fmt.Errorf("%w: file %q has the header %q, expected %q", vfs.ErrCorrupt, directory.getPath(name), header, expectedHeader)
 	}
 	return nil
 }
