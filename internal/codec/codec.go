@@ -80,3 +80,35 @@ func (r *Reader) ReadUint64() uint64 {
 	}
 	return 0
 }
+
+// ReadCount reads the number of the items that follow, each of which takes at least one byte.
+func (r *Reader) ReadCount() int {
+	count := r.ReadUvarint()
+	if count > uint64(len(r.data)) {
+		r.data, r.err = nil, ErrTruncated
+		return 0
+	}
+	return int(count)
+}
+
+// AppendList appends the number of values, and then the values.
+func AppendList(buffer []byte, values []uint64) []byte {
+	return AppendUvarints(AppendUvarints(buffer, uint64(len(values))), values...)
+}
+
+// ReadList reads a field written by AppendList.
+func (r *Reader) ReadList() []uint64 {
+	var values []uint64
+	for range r.ReadCount() {
+		values = append(values, r.ReadUvarint())
+	}
+	return values
+}
+
+// EncodeBool returns 1 for true and 0 for false.
+func EncodeBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -24,6 +24,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -51,6 +52,15 @@ type Append struct {
 
 // GetEndOffset returns the offset after the append's last record.
 func (a *Append) GetEndOffset() uint64 { return a.FirstOffset + uint64(a.RecordCount) }
+
+// GetStoredSize returns the size of the envelope and body.
+func (a *Append) GetStoredSize() int {
+	size := 20 + len(a.Key) + len(a.Headers) + int(a.BodyBytes)
+	for _, value := range [...]uint64{a.FirstOffset, a.FirstByte, uint64(a.RecordCount), uint64(a.BodyBytes), uint64(len(a.Key)), uint64(len(a.Headers))} {
+		size += (bits.Len64(value|1) + 6) / 7
+	}
+	return size
+}
 
 // EncodeEnvelope appends the envelope of a to buffer.
 func (a *Append) EncodeEnvelope(buffer []byte) []byte {
@@ -97,6 +107,24 @@ func Decode(data []byte) (Append, int, error) {
 	}
 	decoded.Body = data[size:end:end]
 	return decoded, end, nil
+}
+
+// SplitVerified decodes consecutive stored appends whose bodies have already been verified.
+func SplitVerified(data []byte) ([]Append, error) {
+	var appends []Append
+	for len(data) > 0 {
+		decoded, size, err := DecodeEnvelope(data)
+		if err != nil {
+			return nil, err
+		}
+		end := size + int(decoded.BodyBytes)
+		if end > len(data) {
+			return nil, fmt.Errorf("%w: body at offset %d is truncated", ErrCorrupt, decoded.FirstOffset)
+		}
+		decoded.Body = data[size:end:end]
+		appends, data = append(appends, decoded), data[end:]
+	}
+	return appends, nil
 }
 
 // EncodeBody appends the body that holds records to buffer.

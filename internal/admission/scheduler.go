@@ -1,0 +1,205 @@
+// Package admission decides which waiting writes a node's leaders propose next. It has no I/O and no clock.
+//
+// Work is served in three bands. Point writes of tenants within their share never wait for a window.
+// Other point writes and bulk chunks are elastic: each band is a weighted fair queue, and is served
+// only while the Window of each replica's disk has room. Whatever is already in a socket, the Raft
+// log or a flush is ahead of every later write, so the windows keep that queue short.
+package admission
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Policy selects the admission algorithm.
+type Policy uint8
+
+const (
+	// Fair is the default.
+	Fair Policy = iota
+	// None proposes all work on arrival. It gains import and flood throughput and loses isolation,
+	// so it is off; turn it on only to measure what Fair gains. See journal/scheduler.md.
+	None
+)
+
+// ParsePolicy returns the policy called name.
+func ParsePolicy(name string) (Policy, error) {
+	index := slices.Index([]string{Fair: "fair", None: "none"}, name)
+	if index < 0 {
+		return Fair, fmt.Errorf(`admission policy is %q, expected "fair" or "none"`, name)
+	}
+	return Policy(index), nil
+}
+
+// Band is a priority level.
+type Band uint8
+
+// The bands.
+const (
+	InShare Band = iota
+	OverShare
+	Bulk
+	bandCount
+)
+
+// elasticClass is a claim on a Window. The classes are served in this order.
+type elasticClass uint8
+
+const (
+	bulkFloor      elasticClass = iota // A quarter of the window, so that floods do not starve imports.
+	overSharePoint                     // The rest of the window.
+	bulkRemainder                      // What point writes leave of it.
+)
+
+// minPointLimit is the least value of Scheduler.pointLimit.
+const minPointLimit = 384 << 10
+
+// Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
+type Scheduler struct {
+	policy Policy
+	groups []*Group
+
+	virtualTimes [bandCount]float64
+	uploadTime   float64 // Virtual time of the upload queues.
+	hasBacklog   bool    // The last Dispatch left point writes waiting for a window.
+
+	// pointBytes is the uncommitted in-share cost of the groups that commit on time. Above pointLimit,
+	// which is a multiple of its usual value, a burst is building a queue that no delay shows yet.
+	pointBytes, pointLimit int
+	usualPointBytes        float64
+}
+
+// NewScheduler returns a scheduler without groups.
+func NewScheduler(policy Policy) *Scheduler {
+	return &Scheduler{policy: policy, pointLimit: minPointLimit}
+}
+
+// AddGroup adds a group whose log is committed up to its last index.
+func (s *Scheduler) AddGroup(source Source, lastIndex uint64) *Group {
+	g := &Group{scheduler: s, source: source, ledger: []ledgerEntry{{index: lastIndex}}, committedCount: 1}
+	g.elastic[OverShare].virtualTime, g.elastic[Bulk].virtualTime = &s.virtualTimes[OverShare], &s.virtualTimes[Bulk]
+	g.uploads.virtualTime = &s.uploadTime
+	s.groups = append(s.groups, g)
+	return g
+}
+
+// RemoveGroup drops a group with its queues and all that it has outstanding.
+func (s *Scheduler) RemoveGroup(g *Group) {
+	s.groups = slices.DeleteFunc(s.groups, func(other *Group) bool { return other == g })
+	for _, member := range g.members {
+		member.Window.outstanding = [bandCount]int{} // The next Dispatch derives it again.
+	}
+}
+
+// HasQueuedItems reports whether Dispatch may have work.
+func (s *Scheduler) HasQueuedItems() bool {
+	return slices.ContainsFunc(s.groups, func(g *Group) bool {
+		return !g.inShare.isEmpty() || g.elastic[OverShare].Len() > 0 || g.elastic[Bulk].Len() > 0
+	})
+}
+
+// Dispatch passes every item that may be proposed now to its group's Source.Admit, which can queue further items.
+func (s *Scheduler) Dispatch(now time.Duration) {
+	for _, g := range s.groups {
+		g.blocked = g.source.IsBlocked()
+		g.members = g.source.AppendMembers(g.members[:0])
+		for _, member := range g.members {
+			member.Window.outstanding = [bandCount]int{}
+		}
+	}
+	for _, g := range s.groups {
+		g.refreshMembers(now)
+	}
+	s.serveInShare()
+	for _, class := range []elasticClass{bulkFloor, overSharePoint, bulkRemainder} {
+		s.serveElastic(now, class)
+	}
+	s.serveInShare()
+	s.hasBacklog = slices.ContainsFunc(s.groups, func(g *Group) bool {
+		return g.elastic[OverShare].peekFlow() != nil && !g.blocked && !g.isDelayed(now)
+	})
+}
+
+func (s *Scheduler) serveInShare() {
+	for _, g := range s.groups {
+		for !g.blocked && !g.inShare.isEmpty() {
+			g.admit(g.inShare.pop())
+		}
+	}
+}
+
+// serveElastic serves the band of class in tag order, and skips the groups without credit.
+func (s *Scheduler) serveElastic(now time.Duration, class elasticClass) {
+	band := Bulk
+	if class == overSharePoint {
+		band = OverShare
+	}
+	for _, g := range s.groups {
+		g.hasRoom = !g.blocked
+	}
+	for {
+		g, first := s.findNextFlow(func(g *Group) *fairQueue { return &g.elastic[band] })
+		if g == nil {
+			return
+		}
+		if g.hasRoom = g.checkRoom(class); !g.hasRoom {
+			continue
+		}
+		item := g.elastic[band].dequeue()
+		if band == OverShare {
+			first.tenant.drainRate.Add(now, item.Cost)
+		}
+		g.admit(item)
+	}
+}
+
+// findNextFlow returns the flow with the lowest start tag among the groups that have room.
+func (s *Scheduler) findNextFlow(getQueue func(*Group) *fairQueue) (bestGroup *Group, best *flow) {
+	for _, g := range s.groups {
+		if !g.hasRoom {
+			continue
+		}
+		if first := getQueue(g).peekFlow(); first != nil && (best == nil || first.startTag < best.startTag) {
+			bestGroup, best = g, first
+		}
+	}
+	return bestGroup, best
+}
+
+// DequeueUpload returns the next bulk append to start, in weighted fair order, or nil. It skips the
+// groups that accept rejects.
+func (s *Scheduler) DequeueUpload(accept func(Source) bool) *Item {
+	for _, g := range s.groups {
+		g.hasRoom = g.uploads.Len() > 0 && accept(g.source)
+	}
+	g, _ := s.findNextFlow(func(g *Group) *fairQueue { return &g.uploads })
+	if g == nil {
+		return nil
+	}
+	return g.uploads.dequeue()
+}
+
+// Refresh updates the congestion signal. The caller calls it after each batch of commits.
+func (s *Scheduler) Refresh(now time.Duration) {
+	s.pointBytes = 0
+	for _, g := range s.groups {
+		if !g.blocked && !g.isDelayed(now) {
+			s.pointBytes += g.countUncommittedPointBytes()
+		}
+	}
+}
+
+// Tick does the periodic work, and returns the weight of the tenants that have elastic work waiting.
+func (s *Scheduler) Tick(now, period time.Duration) (backloggedWeight uint64) {
+	weight := 0.0
+	for _, g := range s.groups {
+		weight += g.tick(now, period)
+	}
+	// Under a backlog, pointBytes can stand at the limit, and must not raise it.
+	if sample := float64(s.pointBytes); !s.hasBacklog || sample < s.usualPointBytes {
+		s.usualPointBytes += (sample - s.usualPointBytes) / 20
+	}
+	s.pointLimit = max(minPointLimit, int(2.5*s.usualPointBytes))
+	return uint64(weight)
+}

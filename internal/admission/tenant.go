@@ -1,0 +1,117 @@
+package admission
+
+import "time"
+
+const (
+	// burstBytes and burstTime size the burst that a tenant may send within its share when the node is congested.
+	burstBytes = 32 << 10
+	burstTime  = 5 * time.Millisecond
+	// leadBytes is how far a tenant may be ahead of the backlogged tenants' service, per unit of its
+	// weight and in total, and still count as within its max-min share.
+	leadBytes = 32 << 10
+	// limitBurstTime sizes the burst of limit_rate.
+	limitBurstTime = 250 * time.Millisecond
+)
+
+// Share is a tenant's configuration, with rates in cost per second.
+type Share struct {
+	Weight         uint32
+	GuaranteedRate uint64
+	LimitRate      uint64 // Of each class; 0 for none.
+}
+
+// Tenant is the admission state of one tenant in a Group.
+type Tenant struct {
+	group                             *Group
+	weight, guaranteedRate, limitRate float64
+
+	shareBucket Bucket
+	// uncontendedRate is what the tenant has been sending without congesting the node or passing its
+	// max-min share. It refills shareBucket during a short congestion, and decays during a long one.
+	uncontendedRate Rate
+	drainRate       Rate // Of overShare.
+	pointLimit      Bucket
+	bulkLimit       Bucket
+
+	overShare, chunks, uploads flow
+}
+
+// AddTenant returns the state of a new tenant of g.
+func (g *Group) AddTenant(share Share) *Tenant {
+	t := &Tenant{group: g}
+	t.overShare.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
+	t.SetShare(share)
+	return t
+}
+
+// SetShare changes the tenant's share, also for its queued items.
+func (t *Tenant) SetShare(share Share) {
+	t.weight, t.guaranteedRate, t.limitRate = float64(max(share.Weight, 1)), float64(share.GuaranteedRate), float64(share.LimitRate)
+}
+
+// ChargeLimit charges an append to limit_rate. A positive result refuses it, and is its retry hint.
+func (t *Tenant) ChargeLimit(now time.Duration, cost int, isBulk bool) time.Duration {
+	if t.limitRate == 0 {
+		return 0
+	}
+	bucket := &t.pointLimit
+	if isBulk {
+		bucket = &t.bulkLimit
+	}
+	return bucket.Take(now, cost, t.limitRate, t.limitRate*limitBurstTime.Seconds())
+}
+
+// IsBacklogged reports whether the tenant has point writes waiting in the over-share band.
+func (t *Tenant) IsBacklogged() bool { return !t.overShare.isEmpty() }
+
+// EstimateDrainTime returns how long backlogBytes of the tenant's point writes will wait.
+func (t *Tenant) EstimateDrainTime(now time.Duration, backlogBytes int) time.Duration {
+	rate := max(t.drainRate.Get(now)+t.uncontendedRate.Get(now), t.guaranteedRate, 1)
+	return time.Duration(min(float64(backlogBytes)/rate, 3600) * float64(time.Second))
+}
+
+// EnqueuePoint queues a point write behind the tenant's earlier ones, in the band that its share decides.
+func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
+	g := t.group
+	if g.scheduler.policy == None || t.claimShare(now, item.Cost) {
+		g.pushInShare(item)
+		return
+	}
+	g.elastic[OverShare].enqueue(&t.overShare, item, OverShare)
+}
+
+// claimShare reports whether a write of cost is within the tenant's share, and if so charges it.
+func (t *Tenant) claimShare(now time.Duration, cost int) bool {
+	g, s := t.group, t.group.scheduler
+	if t.IsBacklogged() || g.countUncommittedPointBytes() > maxInShareBytes {
+		return false
+	}
+	// While others are backlogged, the virtual time is the service that they get per unit of weight.
+	virtualTime := s.virtualTimes[OverShare]
+	tag := max(t.overShare.startTag, virtualTime)
+	if !s.hasBacklog {
+		tag = virtualTime
+	}
+	if tag-virtualTime <= leadBytes && !g.isCongested(now) {
+		t.uncontendedRate.Add(now, cost)
+	} else {
+		rate := max(t.guaranteedRate, t.uncontendedRate.Get(now))
+		if t.shareBucket.Take(now, cost, rate, burstBytes+rate*burstTime.Seconds()) > 0 {
+			return false
+		}
+	}
+	t.overShare.startTag = tag + float64(cost)/t.weight
+	return true
+}
+
+// EnqueueChunk queues bulk work behind the tenant's earlier bulk work.
+func (t *Tenant) EnqueueChunk(item *Item) {
+	if t.group.scheduler.policy == None {
+		t.group.pushInShare(item)
+		return
+	}
+	t.group.elastic[Bulk].enqueue(&t.chunks, item, Bulk)
+}
+
+// EnqueueUpload queues a whole bulk append for Scheduler.DequeueUpload.
+func (t *Tenant) EnqueueUpload(item *Item) { t.group.uploads.enqueue(&t.uploads, item, Bulk) }

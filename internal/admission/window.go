@@ -1,0 +1,113 @@
+package admission
+
+import "time"
+
+const (
+	minWindowBytes = 64 << 10
+	maxWindowBytes = 8 << 20
+	// minOverShareBytes is the floor of the over-share band, which drains a tenant that a stall of
+	// the disks has pushed out of the in-share band.
+	minOverShareBytes = 96 << 10
+	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
+	increaseBytes = 48 << 10
+	// targetQueueDelay is the delay above the baseline that elastic work may cause.
+	targetQueueDelay = 2500 * time.Microsecond
+	// baselinePeriod is how long a baseline holds before a higher one can replace it.
+	baselinePeriod = 5 * time.Second
+)
+
+// Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
+// the delay from proposal to durable acknowledgment, which covers the network, CPU and disk queues.
+type Window struct {
+	// Slow is set while the disk's fsync service time is far above normal.
+	Slow bool
+	// WeightShare is this node's fraction of the backlogged weight that feeds the disk. It scales the
+	// additive increase, so the leaders' windows converge to the ratio of their weights.
+	WeightShare float64
+
+	sizeBytes   float64
+	outstanding [bandCount]int // Derived from log positions at each Dispatch.
+	limited     bool           // The window has held back work in this round.
+
+	baseline      time.Duration
+	nextBaseline  time.Duration // Lowest delay of this period with almost no elastic work outstanding.
+	periodEnd     time.Duration
+	roundStart    time.Duration
+	roundDelaySum time.Duration
+	roundSamples  int
+	delay         time.Duration // Mean of the last round.
+}
+
+// NewWindow returns a window at its floor.
+func NewWindow() *Window { return &Window{sizeBytes: minWindowBytes, WeightShare: 1} }
+
+// GetSize returns the window in bytes of cost.
+func (w *Window) GetSize() int { return int(w.sizeBytes) }
+
+// GetDelays returns the recent delay and its baseline.
+func (w *Window) GetDelays() (delay, baseline time.Duration) { return w.delay, w.baseline }
+
+func (w *Window) countElasticBytes() int { return w.outstanding[OverShare] + w.outstanding[Bulk] }
+
+// recordDelay adjusts the window once per round trip: at the first acknowledgment of an entry that
+// was proposed after the last adjustment.
+func (w *Window) recordDelay(now, proposedAt time.Duration) {
+	delay := max(now-proposedAt, 1)
+	w.updateBaseline(now, delay)
+	w.roundDelaySum += delay
+	w.roundSamples++
+	if proposedAt < w.roundStart {
+		return
+	}
+	w.delay = w.roundDelaySum / time.Duration(w.roundSamples)
+	allowance := max(targetQueueDelay, w.baseline*3/4)
+	switch excess := w.delay - w.baseline - allowance; {
+	case excess > 0:
+		w.sizeBytes *= max(0.5, 1-0.8*float64(excess)/float64(w.delay))
+	case w.limited && excess < -allowance/2:
+		w.sizeBytes += w.WeightShare * (increaseBytes + w.sizeBytes/8)
+	case w.limited:
+		w.sizeBytes += w.WeightShare * increaseBytes
+	}
+	w.sizeBytes = min(max(w.sizeBytes, minWindowBytes), maxWindowBytes)
+	w.roundStart, w.roundDelaySum, w.roundSamples, w.limited = now, 0, 0, false
+}
+
+// updateBaseline lets the baseline fall at once. It rises only on samples without an elastic queue,
+// or the window would follow the queue that it builds.
+func (w *Window) updateBaseline(now, delay time.Duration) {
+	if w.baseline == 0 || delay < w.baseline {
+		w.baseline, w.nextBaseline = delay, delay
+	}
+	isUnloaded := w.outstanding[OverShare] <= minOverShareBytes+minWindowBytes && w.outstanding[Bulk] <= 2*minWindowBytes && w.sizeBytes < 2*minWindowBytes ||
+		w.countElasticBytes() == 0
+	if isUnloaded && (w.nextBaseline == 0 || delay < w.nextBaseline) {
+		w.nextBaseline = delay
+	}
+	if now >= w.periodEnd {
+		if w.nextBaseline > 0 {
+			w.baseline = min(w.nextBaseline, 2*w.baseline+time.Millisecond)
+		}
+		w.nextBaseline, w.periodEnd = 0, now+baselinePeriod
+	}
+}
+
+// hasRoom reports whether one more item of class fits. atFloor sizes the window at its minimum.
+func (w *Window) hasRoom(class elasticClass, atFloor bool) bool {
+	size := int(w.sizeBytes)
+	if atFloor {
+		size = minWindowBytes
+	}
+	overShare, bulk := w.outstanding[OverShare], w.outstanding[Bulk]
+	var hasRoom bool
+	switch class {
+	case bulkFloor:
+		return bulk < size/4
+	case overSharePoint:
+		hasRoom = overShare < max(size-min(bulk, size/4), minOverShareBytes)
+	case bulkRemainder:
+		hasRoom = overShare+bulk < size
+	}
+	w.limited = w.limited || !hasRoom && !atFloor
+	return hasRoom
+}

@@ -1,0 +1,144 @@
+package groupstate
+
+import (
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/codec"
+	"github.com/hollowmere/fairlog/internal/keyindex"
+	"github.com/hollowmere/fairlog/internal/logstore"
+	"github.com/hollowmere/fairlog/internal/record"
+	"github.com/hollowmere/fairlog/internal/wal"
+)
+
+// Indexes is where all groups of a node record what they apply.
+type Indexes struct {
+	Logs   *logstore.Store
+	Keys   *keyindex.Index
+	Hasher keyindex.Hasher
+	// ApplyMetadata applies an encoded metadatapb.Command, which was committed at index.
+	ApplyMetadata func(index uint64, command []byte)
+}
+
+// DropLog frees the records and keys of a log.
+func (x *Indexes) DropLog(logID uint64) {
+	x.Logs.Drop(logID)
+	x.Keys.Drop(logID)
+}
+
+// Apply applies the payload of the committed entry at index, which is stored at location.
+func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, location wal.Location) {
+	if term != s.stagedTerm { // The uploads of an earlier leader can no longer be published.
+		s.stagedTerm = term
+		clear(s.staged)
+	}
+	reader := codec.NewReader(payload)
+	// locateLast returns the location of the size bytes that were read last.
+	locateLast := func(size int) wal.Location { return location.Slice(len(payload)-reader.Len()-size, size) }
+	for reader.Len() > 0 {
+		switch kind, subject := reader.ReadUvarint(), reader.ReadUvarint(); kind {
+		case commandAppend:
+			envelope, envelopeBytes := readEnvelope(&reader)
+			reader.ReadRaw(uint64(envelope.BodyBytes))
+			pieces := [1]wal.Location{locateLast(envelopeBytes + int(envelope.BodyBytes))}
+			s.applyAppend(indexes, subject, &envelope, envelopeBytes, pieces[:])
+		case commandChunk:
+			s.staged[subject] = append(s.staged[subject], locateLast(len(reader.ReadBytes())))
+		case commandPublish:
+			uploadID := reader.ReadUvarint()
+			envelope, envelopeBytes := readEnvelope(&reader)
+			s.applyAppend(indexes, subject, &envelope, envelopeBytes, append([]wal.Location{locateLast(envelopeBytes)}, s.staged[uploadID]...))
+			delete(s.staged, uploadID)
+		case commandAbort:
+			delete(s.staged, subject)
+		case commandCreateLog:
+			s.Logs[subject] = &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())}
+		case commandDropLog:
+			delete(s.Logs, subject)
+			indexes.DropLog(subject)
+		case commandRequireMetadata:
+			s.MetadataVersion = max(s.MetadataVersion, subject)
+		case commandMetadata:
+			s.MetadataVersion = index
+			indexes.ApplyMetadata(index, reader.ReadBytes())
+		default:
+			s.applyLogCommand(indexes, kind, subject, &reader)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		panic(fmt.Sprintf("committed entry at index=%d, term=%d: %v", index, term, err))
+	}
+}
+
+func readEnvelope(reader *codec.Reader) (record.Append, int) {
+	envelope, size, err := record.DecodeEnvelope(reader.PeekRest())
+	if err != nil {
+		panic(fmt.Sprintf("committed append: %v", err))
+	}
+	reader.ReadRaw(uint64(size))
+	return envelope, size
+}
+
+func (s *State) getLog(logID uint64) *Log {
+	log := s.Logs[logID]
+	if log == nil {
+		panic(fmt.Sprintf("committed command for logID=%d, which does not exist", logID))
+	}
+	return log
+}
+
+func (s *State) advanceTime(log *Log, commitTime int64) {
+	if log.FirstTime == 0 {
+		log.FirstTime = commitTime
+	}
+	log.LastTime, s.LastTime = max(log.LastTime, commitTime), max(s.LastTime, commitTime)
+}
+
+func (s *State) applyAppend(indexes *Indexes, logID uint64, envelope *record.Append, envelopeBytes int, pieces []wal.Location) {
+	log := s.getLog(logID)
+	storedBytes := 0
+	for _, piece := range pieces {
+		storedBytes += int(piece.Length)
+	}
+	if envelope.FirstOffset != log.EndOffset || envelope.FirstByte != log.EndByte || log.Phase == Sealed ||
+		storedBytes != envelopeBytes+int(envelope.BodyBytes) {
+		panic(fmt.Sprintf("log %d: append with firstOffset=%d, firstByte=%d, bodyBytes=%d, storedBytes=%d does not continue %+v",
+			logID, envelope.FirstOffset, envelope.FirstByte, envelope.BodyBytes, storedBytes, *log))
+	}
+	log.EndOffset, log.EndByte = envelope.GetEndOffset(), log.EndByte+uint64(storedBytes)
+	s.advanceTime(log, envelope.CommitTime)
+	indexes.Logs.Add(logID, envelope, pieces)
+	indexes.Keys.Put(logID, indexes.Hasher.MakeKey(log.TenantID, envelope.Key), keyindex.Value{
+		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.Digest, RecordCount: envelope.RecordCount,
+	})
+}
+
+func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *codec.Reader) {
+	log := s.getLog(logID)
+	switch kind {
+	case commandFence:
+		commitTime := int64(reader.ReadUvarint())
+		s.advanceTime(log, commitTime)
+		indexes.Keys.Put(logID, indexes.Hasher.MakeKey(log.TenantID, reader.ReadBytes()), keyindex.Value{CommitTime: commitTime})
+	case commandTrim:
+		if start := readBoundary(reader); start.Offset > log.Start.Offset {
+			log.Start, log.EndOffset, log.EndByte = start, max(log.EndOffset, start.Offset), max(log.EndByte, start.Byte)
+			indexes.Logs.Trim(logID, start.Offset)
+		}
+	case commandSetHorizon:
+		log.KeyHorizon = max(log.KeyHorizon, int64(reader.ReadUvarint()))
+		indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+	case commandSeal:
+		log.Phase = Sealed
+	case commandImportKeys:
+		if err := indexes.Keys.Import(logID, reader.ReadBytes()); err != nil {
+			panic(fmt.Sprintf("log %d: committed page of keys: %v", logID, err))
+		}
+	case commandActivate:
+		log.FirstTime = int64(reader.ReadUvarint())
+		s.advanceTime(log, int64(reader.ReadUvarint()))
+		log.Phase, log.KeyHorizon = Active, int64(reader.ReadUvarint())
+		indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+	default:
+		panic(fmt.Sprintf("log %d: committed command of unknown kind=%d", logID, kind))
+	}
+}

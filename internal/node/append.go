@@ -1,0 +1,201 @@
+package node
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/keyindex"
+	"github.com/hollowmere/fairlog/internal/nodeapi"
+	"github.com/hollowmere/fairlog/internal/record"
+)
+
+// SubmitAppend implements nodeapi.Engine.
+func (n *Node) SubmitAppend(request *nodeapi.Append) {
+	now := n.loop.Now()
+	op := &operation{node: n, request: request, arrivedAt: now, deadline: now + maxQueueTime}
+	// The body has a length prefix of at least one byte for each record.
+	op.item.Owner, op.item.Cost = op, fairlogv1.ComputeCost(int(request.BodyBytes-request.RecordCount)+len(request.Headers), int(request.RecordCount))
+	if request.Records == nil {
+		op.upload, op.deadline = &upload{}, now+maxUploadQueueTime
+		n.uploads.byRequest[request] = op
+	}
+	op.limitDeadline()
+	if t := n.tenants[request.TenantID]; t != nil {
+		op.start(t, nil)
+	} else {
+		n.routeRequest(request.TenantID, op.start)
+	}
+}
+
+// limitDeadline applies the request's own timeout.
+func (op *operation) limitDeadline() {
+	if timeout := op.request.Timeout; timeout > 0 {
+		op.deadline = min(op.deadline, op.arrivedAt+timeout)
+	}
+}
+
+func (op *operation) reportResult(result nodeapi.AppendResult) {
+	op.answered = true
+	request := op.request
+	if op.upload != nil {
+		delete(op.node.uploads.byRequest, request)
+	}
+	request.Sink.CompleteAppend(request, result)
+}
+
+func refuseAsFenced() *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_KEY_FENCED, "ResolveKey has fenced the key; a new attempt needs the newest fence_token")
+}
+
+// checkKey decides from the key's applied state whether the append may proceed. It comes before all
+// throttling, so the retry of a stored append gets the original's result.
+func (op *operation) checkKey(value keyindex.Value, found bool) {
+	request := op.request
+	switch isStored := found && value.RecordCount > 0; {
+	case isStored && value.Digest == request.Digest && value.RecordCount == request.RecordCount:
+		op.endUnproposed(func() {
+			op.reportResult(nodeapi.AppendResult{FirstOffset: value.FirstOffset, RecordCount: value.RecordCount, Duplicate: true})
+		})
+	case isStored:
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "the key is stored at offset %d with different records", value.FirstOffset)
+		failure.FirstOffset, failure.RecordCount = value.FirstOffset, value.RecordCount
+		op.refuse(failure)
+	case op.tenant.isKeyExpired(request.FirstSentTime):
+		op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_KEY_EXPIRED,
+			"first_sent_time is older than the keys that are still held, so an earlier attempt may have been stored"))
+	case found && request.FenceToken != uint64(value.CommitTime):
+		op.refuseConfirmed(refuseAsFenced())
+	default:
+		if failure := op.checkLimits(); failure != nil {
+			op.refuse(failure)
+			return
+		}
+		op.stage = stageWaiting
+		op.checkPredecessor()
+	}
+}
+
+// checkLimits refuses an append that its tenant's queue or limit_rate cannot take.
+func (op *operation) checkLimits() *fairlogv1.Failure {
+	t, now := op.tenant, op.arrivedAt
+	if failure := t.checkSpace(op); failure != nil {
+		return failure
+	}
+	if op.upload != nil {
+		if t.pendingUploadCount >= maxTenantUploads {
+			return t.refuseAsThrottled(250*time.Millisecond, "the tenant has too many bulk appends waiting")
+		}
+	} else if t.pendingBytes > minTenantQueueBytes+op.item.Cost {
+		now = t.node.loop.Now()
+		if t.pendingBytes > maxTenantQueueBytes || t.node.queuedBytes > maxNodeQueueBytes ||
+			t.share.IsBacklogged() && t.share.EstimateDrainTime(now, t.pendingBytes) > maxQueueTime*3/4 {
+			return t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and its queue is full")
+		}
+	}
+	if t.record.LimitRate > 0 {
+		if delay := t.share.ChargeLimit(t.node.loop.Now(), op.item.Cost, op.upload != nil); delay > 0 {
+			return t.refuseAsThrottled(delay, "the tenant is over its limit_rate")
+		}
+	}
+	if op.upload != nil {
+		op.upload.counted = true
+		t.pendingUploadCount++
+	}
+	return nil
+}
+
+// checkPredecessor queues the append for admission once its after_key is proposed or stored.
+func (op *operation) checkPredecessor() {
+	t := op.tenant
+	switch {
+	case op.stage != stageWaiting:
+		return
+	case t.closed != nil:
+		op.refuse(t.closed)
+		return
+	case len(op.request.AfterKey) == 0:
+		op.enqueue()
+		return
+	}
+	key := t.node.indexes.Hasher.MakeKey(t.record.Id, op.request.AfterKey)
+	if predecessor := t.locks[key.Hash]; predecessor != nil && predecessor != op {
+		if predecessor.stage == stageProposed && predecessor.request != nil {
+			op.enqueue()
+		} else {
+			predecessor.successors = appendLive(predecessor.successors, op)
+		}
+		return
+	}
+	if value, found, final := t.node.store.Keys.Get(t.logID, key); final {
+		op.handlePredecessorState(value, found)
+	} else {
+		op.loadKey(key, op.handlePredecessorState)
+	}
+}
+
+func (op *operation) handlePredecessorState(value keyindex.Value, found bool) {
+	if found && value.RecordCount > 0 {
+		op.enqueue()
+		return
+	}
+	op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_key is neither stored nor queued ahead of the append"))
+}
+
+func (op *operation) enqueue() {
+	if op.upload != nil {
+		op.tenant.share.EnqueueUpload(&op.item)
+	} else {
+		op.tenant.share.EnqueuePoint(op.node.loop.Now(), &op.item)
+	}
+}
+
+// addToBatch implements admittable for a point append.
+func (op *operation) addToBatch() bool {
+	if !op.checkConditions() {
+		return false
+	}
+	t, l := op.tenant, op.tenant.leadership
+	envelope := op.assignOffsets()
+	l.batch = l.batch.AppendRecords(t.logID, &envelope, op.request.Records)
+	op.finishProposal()
+	return true
+}
+
+// checkConditions makes the checks that must be atomic with the proposal, and refuses op if one fails.
+func (op *operation) checkConditions() bool {
+	t, request := op.tenant, op.request
+	if now := t.node.loop.Now(); now >= op.deadline {
+		op.refuseAsExpired(now)
+		return false
+	}
+	if request.HasExpectedOffset && request.ExpectedOffset != t.endOffset {
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_MISMATCH, "expected_offset is %d, but the end offset is %d", request.ExpectedOffset, t.endOffset)
+		failure.EndOffset = t.endOffset
+		op.refuseConfirmed(failure)
+		return false
+	}
+	if failure := t.checkSpace(op); failure != nil {
+		op.refuse(failure)
+		return false
+	}
+	return true
+}
+
+// assignOffsets returns the envelope of the append at the end of its log.
+func (op *operation) assignOffsets() record.Append {
+	t, request := op.tenant, op.request
+	t.ensureLog()
+	op.firstOffset = t.endOffset
+	envelope := record.Append{
+		CommitTime: t.leadership.getBatchTime(), Digest: request.Digest, FirstOffset: op.firstOffset, FirstByte: t.endByte,
+		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
+	}
+	t.advanceEnd(&envelope)
+	return envelope
+}
+
+// finishProposal records that the batch holds the append. From here on it cannot be refused.
+func (op *operation) finishProposal() {
+	op.markProposed()
+	op.resumeSuccessors()
+}

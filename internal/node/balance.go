@@ -1,0 +1,131 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/placement"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+const (
+	// slowHandoffTime is how long a disk is slow before its leaders hand off. They commit through
+	// their two followers meanwhile, so a short stall is not worth a transfer.
+	slowHandoffTime = 500 * time.Millisecond
+	// returnTime is how long a node must be fit and ready before it is given leaderships for balance.
+	returnTime = 8 * time.Second
+	// settleTime is the wait after a change of leaderships or a failed transfer, in which loads are measured anew.
+	settleTime      = 1500 * time.Millisecond
+	shutdownTimeout = 5 * time.Second
+	// shutdownGrace leaves time for the last votes and redirects after the last handoff.
+	shutdownGrace = 200 * time.Millisecond
+)
+
+// balancer decides when this node gives leaderships away: at once when it is unfit, slowly for balance.
+type balancer struct {
+	fitAt     time.Duration // When the node was last fit to lead.
+	unfitAt   time.Duration // When it was last unfit, or not ready.
+	changedAt time.Duration
+	failedAt  time.Duration
+
+	shutdownDeadline time.Duration
+	shutdownDone     []func()
+}
+
+func (n *Node) isUnfitToLead() bool {
+	return n.self.status.Stopping || n.store.WAL.GetSlowDuration() > slowHandoffTime || n.self.getSpaceLevel() == storage.SpaceFull
+}
+
+// Shutdown implements nodeapi.Engine.
+func (n *Node) Shutdown(done func()) {
+	if n.failed {
+		done()
+		return
+	}
+	n.self.status.Stopping = true
+	n.balance.shutdownDeadline = n.loop.Now() + shutdownTimeout
+	n.balance.shutdownDone = append(n.balance.shutdownDone, done)
+}
+
+func (n *Node) listLeaderships() []*leadership {
+	var leaderships []*leadership
+	for _, g := range n.groups {
+		if g.leadership != nil {
+			leaderships = append(leaderships, g.leadership)
+		}
+	}
+	return leaderships
+}
+
+func (n *Node) tickBalance(now time.Duration) {
+	b, status := &n.balance, n.self.status
+	leaderships := n.listLeaderships()
+	status.Load, status.LeaderCount = 0, uint32(len(leaderships))
+	for _, l := range leaderships {
+		status.Load += uint64(l.pointRate.Get(now))
+	}
+	isUnfit := n.isUnfitToLead()
+	if !isUnfit {
+		b.fitAt = now
+	}
+	if isUnfit || n.isTickDue(ticksPerSecond, 0) && !n.isReady() || n.tickCount == 1 {
+		b.unfitAt = now
+	}
+	status.Stable = now-b.unfitAt > returnTime && now-b.changedAt > settleTime
+	if b.failedAt == 0 || now-b.failedAt > settleTime {
+		for _, l := range leaderships {
+			isLeaving := !slices.Contains(n.metadata.GetGroup(l.group.id).GetDesiredReplicas(), l.group.replica.GetID())
+			// A node with a slow disk cannot be in the successor's quorum, so the other follower must be fit too.
+			isUseful := !status.Slow || status.Stopping || len(l.listSuccessors()) > len(l.group.replica.GetConfiguration().Voters)/2
+			if (isUnfit || isLeaving) && isUseful && l.transferToBest(nil) && !status.Stopping {
+				n.logger.Info("handing off leadership", "group", l.group.id, "slow_disk", status.Slow, "leaving", isLeaving)
+				break // One at a time, so that the elections do not queue behind each other.
+			}
+		}
+		if !isUnfit && n.isTickDue(ticksPerSecond, n.id) && now-b.changedAt > settleTime {
+			n.balanceLoad(now, leaderships)
+		}
+	}
+	n.finishShutdown(now, leaderships)
+}
+
+func (n *Node) balanceLoad(now time.Duration, leaderships []*leadership) {
+	describeLoad := func(p *peer) placement.NodeLoad {
+		return placement.NodeLoad{NodeID: p.id, Load: p.status.Load, LeaderCount: int(p.status.LeaderCount)}
+	}
+	var groups []placement.GroupLoad
+	for _, l := range leaderships {
+		group := placement.GroupLoad{GroupID: l.group.id, Load: uint64(l.pointRate.Get(now))}
+		for _, follower := range l.listSuccessors() {
+			if p := n.getPeer(metadata.GetNodeID(follower.ID)); p.status.Stable && now-l.startedAt > returnTime {
+				group.Candidates = append(group.Candidates, describeLoad(p))
+			}
+		}
+		groups = append(groups, group)
+	}
+	if groupID, nodeID, ok := placement.ChooseLeaderTransfer(describeLoad(n.self), groups); ok {
+		n.logger.Info("handing off leadership for balance", "group", groupID, "to", nodeID)
+		n.groupsByID[groupID].leadership.transferToNode(nodeID, nil)
+	}
+}
+
+func (n *Node) finishShutdown(now time.Duration, leaderships []*leadership) {
+	b := &n.balance
+	// A group whose followers are gone or stopping too has nobody to hand off to.
+	canHandOff := slices.ContainsFunc(leaderships, func(l *leadership) bool {
+		for _, follower := range l.group.replica.GetFollowers() {
+			if follower.IsReachable() && !n.getPeer(metadata.GetNodeID(follower.ID)).status.Stopping {
+				return true
+			}
+		}
+		return false
+	})
+	if canHandOff && now < b.shutdownDeadline {
+		return
+	}
+	for _, done := range b.shutdownDone {
+		n.loop.After(shutdownGrace, done)
+	}
+	b.shutdownDone = nil
+}

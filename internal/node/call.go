@@ -1,0 +1,141 @@
+package node
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/transport"
+)
+
+// leaderRetryDelay is the wait before a call tries a group's next replica.
+const leaderRetryDelay = 20 * time.Millisecond
+
+// callTable holds this node's requests to other nodes.
+type callTable struct {
+	nextID      uint64
+	pending     map[uint64]*call
+	leaderHints map[uint32]uint32 // By group ID, for the groups that have no replica here.
+}
+
+type call struct {
+	deadline time.Duration
+	done     func(*peerpb.Response)
+}
+
+func getTransportClass(method peerpb.Request_Method) transport.Class {
+	switch method {
+	case peerpb.Request_GET_METADATA, peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS:
+		return transport.Bulk
+	default:
+		return transport.Control
+	}
+}
+
+// callNode sends request to a node, possibly this one. A timeout is a response with an UNKNOWN failure.
+func (n *Node) callNode(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
+	n.calls.nextID++
+	request = request.CloneVT()
+	request.Id = n.calls.nextID
+	n.calls.pending[request.Id] = &call{deadline: n.loop.Now() + timeout, done: done}
+	n.sendEnvelope(nodeID, getTransportClass(request.Method), &peerpb.Envelope{Request: request})
+}
+
+// callLeader sends request to the leader of request.GroupId. It tries other replicas until deadline
+// while they answer NOT_LEADER, but never repeats a request that may have taken effect.
+func (n *Node) callLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response)) {
+	now := n.loop.Now()
+	nodeID := n.chooseLeaderCandidate(request.GroupId, now)
+	if nodeID == 0 || now >= deadline {
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d has no reachable leader", request.GroupId)
+		done(0, &peerpb.Response{Failure: failure.WithRetryAfter(n.addJitter(200 * time.Millisecond))})
+		return
+	}
+	n.callNode(nodeID, request, deadline-now, func(response *peerpb.Response) {
+		switch failure := response.Failure; {
+		case failure.GetReason() == fairlogv1.Reason_NOT_LEADER:
+			n.calls.leaderHints[request.GroupId] = failure.LeaderNodeId
+			n.loop.After(leaderRetryDelay, func() { n.callLeader(request, deadline, done) })
+			return
+		case failure.GetOutcome() == fairlogv1.Outcome_UNKNOWN:
+			delete(n.calls.leaderHints, request.GroupId)
+		default:
+			n.calls.leaderHints[request.GroupId] = nodeID
+		}
+		done(nodeID, response)
+	})
+}
+
+// chooseLeaderCandidate returns the known leader of a group, or else one of its replicas, preferring those that answer.
+func (n *Node) chooseLeaderCandidate(groupID uint32, now time.Duration) uint32 {
+	if nodeID := n.GetLeader(groupID); nodeID != 0 {
+		return nodeID
+	}
+	hint := n.calls.leaderHints[groupID]
+	if hint != 0 && (groupID != metadata.GroupID || n.getPeer(hint).isHeard(now, contactTimeout/2)) {
+		return hint
+	}
+	var nodeID uint32
+	members := n.metadata.GetGroup(groupID).GetMemberReplicas()
+	for _, index := range n.random.Perm(len(members)) {
+		if nodeID = metadata.GetNodeID(members[index]); n.getPeer(nodeID).isHeard(now, contactTimeout/2) {
+			break
+		}
+	}
+	return nodeID
+}
+
+func (n *Node) handleResponse(response *peerpb.Response) {
+	if pending := n.calls.pending[response.Id]; pending != nil {
+		delete(n.calls.pending, response.Id)
+		pending.done(response)
+	}
+}
+
+func (n *Node) tickCalls(now time.Duration) {
+	for _, id := range listSortedKeys(n.calls.pending) {
+		if now >= n.calls.pending[id].deadline {
+			n.handleResponse(&peerpb.Response{Id: id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the node that was called did not answer in time")})
+		}
+	}
+}
+
+// responder answers a request, with either a response or a failure.
+type responder func(*peerpb.Response, *fairlogv1.Failure)
+
+func (n *Node) handleRequest(callerID uint32, request *peerpb.Request) {
+	respond := func(response *peerpb.Response, failure *fairlogv1.Failure) {
+		if response == nil {
+			response = &peerpb.Response{}
+		}
+		response.Id, response.Failure = request.Id, failure
+		n.sendEnvelope(callerID, getTransportClass(request.Method), &peerpb.Envelope{Response: response})
+	}
+	switch request.Method {
+	case peerpb.Request_GET_METADATA:
+		n.serveGetMetadata(request, respond)
+	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS:
+		n.serveFetch(request, respond)
+	default:
+		n.handleLeaderRequest(request, respond)
+	}
+}
+
+func (n *Node) handleLeaderRequest(request *peerpb.Request, respond responder) {
+	g := n.groupsByID[request.GroupId]
+	if g == nil || g.leadership == nil || g.leadership.transfer != nil {
+		respond(nil, n.refuseAsNotLeader(request.GroupId))
+		return
+	}
+	switch request.Method {
+	case peerpb.Request_GET_METADATA_VERSION:
+		g.leadership.serveGetMetadataVersion(respond)
+	case peerpb.Request_CHANGE_METADATA:
+		g.leadership.serveChangeMetadata(request, respond)
+	case peerpb.Request_PREPARE_MOVE:
+		g.leadership.servePrepareMove(request, respond)
+	default:
+		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "unknown peer method %d", request.Method))
+	}
+}

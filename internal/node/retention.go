@@ -1,0 +1,138 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/groupstate"
+	"github.com/hollowmere/fairlog/internal/logstore"
+	"github.com/hollowmere/fairlog/internal/metadata"
+)
+
+// horizonStep is the least advance of a key horizon that is worth an entry.
+const horizonStep = 10 * time.Minute
+
+// Trim implements nodeapi.Engine.
+func (n *Node) Trim(tenantID, offset uint64, done func(startOffset uint64, failure *fairlogv1.Failure)) {
+	runQuery(n, tenantID, done, func(t *tenant, done func(uint64, *fairlogv1.Failure)) {
+		t.confirmReads(func(failure *fairlogv1.Failure) {
+			switch log := t.getApplied(); {
+			case failure != nil:
+				done(0, failure)
+			case offset > log.EndOffset:
+				done(0, refuseOffset(offset, log))
+			case offset <= log.Start.Offset:
+				done(log.Start.Offset, nil)
+			default:
+				t.trimTo(logstore.BoundaryLimit{Offset: offset}, func(failure *fairlogv1.Failure) { done(t.getApplied().Start.Offset, failure) })
+			}
+		})
+	})
+}
+
+// trimTo drops the whole appends that limit selects.
+func (t *tenant) trimTo(limit logstore.BoundaryLimit, done func(*fairlogv1.Failure)) {
+	t.node.store.Logs.FindBoundary(t.logID, limit, func(start logstore.Boundary, err error) {
+		l := t.leadership
+		failure := t.checkStorageResult(err)
+		if failure == nil {
+			failure = l.checkCommitting()
+		}
+		if failure != nil || start.Offset <= t.getApplied().Start.Offset {
+			done(failure)
+			return
+		}
+		l.batch = l.batch.Trim(t.logID, start)
+		l.whenBatchApplied(done)
+	})
+}
+
+// publishRetention tells the log store which records are about to expire, so that it does not rewrite them.
+func (g *group) publishRetention() {
+	for _, logID := range g.state.ListLogIDs() {
+		if record := g.node.metadata.GetTenantByLog(logID); record != nil {
+			g.node.store.Logs.SetRetention(logID, time.Duration(record.RetentionAgeNs), record.RetentionBytes)
+		}
+	}
+}
+
+// getAgreedTime returns this node's wall clock, but no later than that of some follower, so that one
+// clock that jumps ahead does not expire records and keys.
+func (l *leadership) getAgreedTime() int64 {
+	n := l.node
+	followers := l.group.replica.GetFollowers()
+	if len(followers) == 0 {
+		return n.loop.UnixNano()
+	}
+	var latest int64
+	for _, follower := range followers {
+		latest = max(latest, n.getPeer(metadata.GetNodeID(follower.ID)).status.UnixNano)
+	}
+	return min(n.loop.UnixNano(), latest)
+}
+
+// maintainLogs drops the logs that the metadata no longer names, and applies each tenant's retention.
+func (l *leadership) maintainLogs() {
+	n, state := l.node, l.group.state
+	for _, t := range slices.Clone(l.tenants) {
+		if !t.exists && n.metadata.GetTenantByLog(t.logID) == nil {
+			l.dropLog(t.logID, t.record.Id)
+		}
+	}
+	var totalBytes uint64
+	for _, log := range state.Logs {
+		totalBytes += log.EndByte - log.Start.Byte
+	}
+	wallTime := l.getAgreedTime()
+	for _, logID := range state.ListLogIDs() {
+		log, record := state.Logs[logID], n.metadata.GetTenantByLog(logID)
+		switch {
+		case record == nil && logID < n.metadata.GetNextID():
+			l.dropLog(logID, log.TenantID)
+		case record != nil && log.Phase == groupstate.Active:
+			if t := l.getTenant(record, logID); t.closed == nil {
+				t.isLargest = (log.EndByte-log.Start.Byte)*uint64(len(state.Logs)) > totalBytes*3/2
+				t.applyRetention(log, wallTime)
+			}
+		}
+	}
+}
+
+// dropLog deletes the log of a tenant that has been deleted or has moved away.
+func (l *leadership) dropLog(logID, tenantID uint64) {
+	n := l.node
+	if t := l.tenantsByLog[logID]; t != nil {
+		failure := refuseAsUnknownTenant(tenantID)
+		if record := n.metadata.GetTenant(tenantID); record != nil {
+			failure = n.refuseAsNotLeader(record.GroupId)
+		}
+		l.removeTenant(t, failure)
+	}
+	if l.group.state.Logs[logID] != nil {
+		l.batch = l.batch.DropLog(logID).RequireMetadata(n.metadata.GetVersion())
+	}
+}
+
+func (t *tenant) applyRetention(log *groupstate.Log, wallTime int64) {
+	// A key outlives both its records and key_retention.
+	horizon := min(wallTime-t.record.KeyRetentionNs-int64(clockSkewMargin), log.Start.PreviousCommitTime)
+	if log.Start.Offset == log.EndOffset {
+		horizon = min(wallTime-t.record.KeyRetentionNs-int64(clockSkewMargin), log.LastTime+int64(horizonStep))
+	}
+	if horizon >= log.KeyHorizon+int64(horizonStep) && (log.KeyHorizon > 0 || horizon > log.FirstTime) {
+		t.leadership.batch = t.leadership.batch.SetHorizon(t.logID, horizon)
+	}
+
+	var limit logstore.BoundaryLimit
+	if age := t.record.RetentionAgeNs; age > 0 {
+		limit.CommitTime = max(0, wallTime-age)
+	}
+	if size := t.record.RetentionBytes; size > 0 && log.EndByte-log.Start.Byte > size {
+		limit.Byte = log.EndByte - size
+	}
+	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !t.trimming {
+		t.trimming = true
+		t.trimTo(limit, func(*fairlogv1.Failure) { t.trimming = false })
+	}
+}

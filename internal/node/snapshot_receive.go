@@ -1,0 +1,215 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/groupstate"
+	"github.com/hollowmere/fairlog/internal/logstore"
+	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/record"
+	"github.com/hollowmere/fairlog/internal/replica"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/wal"
+)
+
+const (
+	// A node copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each.
+	maxSnapshotCopies = 4
+	maxLogCopies      = 2
+	// copiedRecordBytes is the size of the WAL records that hold copied appends.
+	copiedRecordBytes = 64 << 10
+)
+
+// incomingSnapshot is a snapshot whose records and keys are being copied. Only what this replica
+// lacks is copied, and what has been copied is kept if the snapshot is abandoned.
+type incomingSnapshot struct {
+	group    *group
+	snapshot *replica.Snapshot
+	state    *groupstate.State
+	sourceID uint64
+
+	started      bool
+	remaining    []uint64 // IDs of the logs that are still to be copied.
+	runningCount int
+}
+
+func (g *group) receiveSnapshot(message *replica.Message) {
+	n := g.node
+	snapshot, err := replica.DecodeSnapshot(slices.Clone(message.Context))
+	var state *groupstate.State
+	if err == nil {
+		state, err = groupstate.Decode(snapshot.State)
+	}
+	switch {
+	case err != nil:
+		n.logger.Warn("discarded a malformed snapshot", "group", g.id, "error", err)
+	case snapshot.Index <= g.replica.GetAppliedIndex():
+		g.replica.StepSnapshot(message.From, message.Term, snapshot)
+		g.observeRole()
+	case !g.replica.IsLeader() && (g.incoming == nil || !g.incoming.started && snapshot.Index > g.incoming.snapshot.Index):
+		g.leaderCommit = max(g.leaderCommit, snapshot.Index)
+		g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: message.From}
+		g.incoming.freeTrimmed()
+		n.tickSnapshotCopies()
+	}
+}
+
+// freeTrimmed frees the records that the snapshot no longer has, which lets a full disk recover.
+func (s *incomingSnapshot) freeTrimmed() {
+	logs := s.group.node.store.Logs
+	for _, logID := range s.group.state.ListLogIDs() {
+		offset := logs.GetEndOffset(logID)
+		if log := s.state.Logs[logID]; log != nil {
+			offset = log.Start.Offset
+		}
+		logs.Trim(logID, offset)
+	}
+}
+
+// tickSnapshotCopies starts the waiting snapshots that the node has room for.
+func (n *Node) tickSnapshotCopies() {
+	runningCount := 0
+	for _, g := range n.groups {
+		if g.incoming != nil && g.incoming.started {
+			runningCount++
+		}
+	}
+	for _, g := range n.groups {
+		s := g.incoming
+		// The metadata group's snapshot names a metadata version, which arrives like any other.
+		if s == nil || s.started || runningCount >= maxSnapshotCopies || n.self.getSpaceLevel() == storage.SpaceFull ||
+			g.id == metadata.GroupID && n.metadata.GetVersion() < s.state.MetadataVersion {
+			continue
+		}
+		runningCount++
+		n.logger.Info("copying a snapshot", "group", g.id, "index", s.snapshot.Index, "from", metadata.GetNodeID(s.sourceID))
+		s.started, s.remaining, s.runningCount = true, s.state.ListLogIDs(), maxLogCopies
+		for range maxLogCopies {
+			s.copyNextLog()
+		}
+	}
+}
+
+func (s *incomingSnapshot) isActive() bool {
+	if s.group.incoming == s && s.group.node.self.getSpaceLevel() == storage.SpaceFull {
+		s.group.incoming = nil
+	}
+	return s.group.incoming == s
+}
+
+func (s *incomingSnapshot) copyNextLog() {
+	g, n := s.group, s.group.node
+	if len(s.remaining) == 0 {
+		if s.runningCount--; s.runningCount == 0 {
+			n.store.RequestCheckpoint(s.install)
+		}
+		return
+	}
+	logID := s.remaining[0]
+	s.remaining = s.remaining[1:]
+	target, sinceTime := s.state.Logs[logID], g.copiedLogs[logID]
+	g.copiedLogs[logID] = sinceTime
+	// A move fills a log out of time order, so the times of an importing log say nothing about its keys.
+	if applied := g.state.Logs[logID]; applied != nil && applied.Phase != groupstate.Importing {
+		sinceTime = max(sinceTime, applied.LastTime)
+	}
+	if target.Phase == groupstate.Importing {
+		sinceTime = -1
+	}
+	(&logCopy{
+		node: n, groupID: g.id, replicaID: s.sourceID, logID: logID, target: target,
+		offset: n.store.Logs.GetEndOffset(logID), sinceTime: sinceTime, sink: snapshotSink{s, logID},
+		done: func(ok, isDropped bool) {
+			switch {
+			case !s.isActive():
+				return
+			case isDropped: // An entry after the snapshot drops the log here too.
+				n.store.Logs.Trim(logID, target.EndOffset)
+			case !ok:
+				g.incoming = nil // The leader repeats its offer.
+				return
+			case target.Phase != groupstate.Importing:
+				g.copiedLogs[logID] = max(sinceTime, target.LastTime)
+			}
+			n.loop.Post(func() {
+				if s.isActive() {
+					s.copyNextLog()
+				}
+			})
+		},
+	}).copyRecords()
+}
+
+// install hands the snapshot to Raft, now that a checkpoint holds its records and keys.
+func (s *incomingSnapshot) install() {
+	g := s.group
+	if g.incoming != s {
+		return
+	}
+	g.incoming = nil
+	// The snapshot is committed, so it is valid under a later leader too.
+	if leaderID := g.replica.GetLeaderID(); leaderID != 0 && !g.replica.IsLeader() && g.replica.GetTerm() >= s.snapshot.Term {
+		g.replica.StepSnapshot(leaderID, g.replica.GetTerm(), s.snapshot)
+	}
+	g.node.tickSnapshotCopies()
+}
+
+// snapshotSink stores one log of a snapshot in this node's own WAL and indexes.
+type snapshotSink struct {
+	*incomingSnapshot
+	logID uint64
+}
+
+func (s snapshotSink) skipTo(start logstore.Boundary, done func(bool)) {
+	if s.isActive() {
+		s.group.node.store.Logs.Trim(s.logID, start.Offset)
+	}
+	done(s.isActive())
+}
+
+func (s snapshotSink) storeAppends(data []byte, appends []record.Append, done func(bool)) {
+	n := s.group.node
+	n.store.GetPacer().Go(pacer.Read, len(data), func() {}, func() {
+		if !s.isActive() {
+			done(false)
+			return
+		}
+		var blocks, pieces []wal.Location
+		for block := range slices.Chunk(data, copiedRecordBytes) {
+			location := n.appendRecord(nil, block, recordCopiedData)
+			blocks = append(blocks, location.Slice(int(location.Length)-len(block), len(block)))
+		}
+		position := 0
+		for index := range appends {
+			pieces = pieces[:0]
+			for end := position + appends[index].GetStoredSize(); position < end; {
+				start := position % copiedRecordBytes
+				size := min(end-position, copiedRecordBytes-start)
+				pieces = append(pieces, blocks[position/copiedRecordBytes].Slice(start, size))
+				position += size
+			}
+			n.store.Logs.Add(s.logID, &appends[index], pieces)
+		}
+		s.waitForDisk(done)
+	})
+}
+
+func (s snapshotSink) storeKeys(page []byte, done func(bool)) {
+	if !s.isActive() || s.group.node.store.Keys.Import(s.logID, page) != nil {
+		done(false)
+		return
+	}
+	s.waitForDisk(done)
+}
+
+// waitForDisk paces the copy by this node's own flushes and checkpoints.
+func (s snapshotSink) waitForDisk(done func(bool)) {
+	n := s.group.node
+	resume := func() { done(s.isActive()) }
+	if n.store.Keys.NeedsFlush() {
+		n.store.RequestCheckpoint(resume)
+	} else {
+		n.waitUntilDurable(resume)
+	}
+}

@@ -1,0 +1,185 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/codec"
+	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/transport"
+	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/witness"
+)
+
+const (
+	// contactTimeout is how long a node counts as a contact after its last status.
+	contactTimeout = 3 * time.Second
+	// receiveWindowBytes is the unsynced payload that a disk accepts from all its leaders together.
+	// Two flushes of a 150 ms disk fit at 300 MB/s.
+	receiveWindowBytes = 96 << 20
+	// witnessWait is how long a replica waits for its remaining witnesses once a majority has confirmed it.
+	witnessWait = 300 * time.Millisecond
+)
+
+func (p *peer) getSpaceLevel() storage.SpaceLevel { return storage.SpaceLevel(p.status.SpaceLevel) }
+
+// sendStatus tells p this node's condition, and the mark that this node holds of p.
+func (n *Node) sendStatus(p *peer, needsReply bool) {
+	status := n.self.status.CloneVT()
+	status.DiskId, status.BootId, status.UnixNano = n.mark.DiskID, n.mark.BootID, n.loop.UnixNano()
+	status.WitnessedBootId, status.WitnessedMark = p.status.BootId, n.marks.GetMark(p.id, p.status.DiskId).Encode(nil)
+	status.NeedsReply = needsReply || p.witnessDiskID == 0
+	if p.witnessDiskID != 0 {
+		status.Mark = n.mark.Encode(nil)
+	}
+	p.statusSentAt = n.loop.Now()
+	n.sendEnvelope(p.id, transport.Control, &peerpb.Envelope{Status: status})
+}
+
+func (n *Node) handleStatus(p *peer, status *peerpb.Status) {
+	now := n.loop.Now()
+	p.setStatus(now, status)
+	markReader, witnessedReader := codec.NewReader(status.Mark), codec.NewReader(status.WitnessedMark)
+	n.marks.Record(p.id, witness.DecodeMark(&markReader))
+	if status.WitnessedBootId == n.mark.BootID {
+		if mark := witness.DecodeMark(&witnessedReader); !mark.IsWithin(n.store.GetBoots()) {
+			n.stop(fmt.Errorf("%w: the data directory is an old copy or has lost synced writes: node %d witnessed position %d of boot %d",
+				vfs.ErrCorrupt, p.id, mark.Position, mark.BootNumber))
+			return
+		}
+		isNew := p.witnessDiskID == 0
+		p.witnessDiskID = status.DiskId
+		if isNew {
+			for _, g := range n.groups {
+				g.startIfConfirmed(now)
+			}
+		}
+	}
+	if status.NeedsReply {
+		n.sendStatus(p, false)
+	}
+	n.fetchMetadataIfNewer(p)
+}
+
+func (p *peer) setStatus(now time.Duration, status *peerpb.Status) {
+	p.status, p.heardAt, p.window.Slow = status, max(now, 1), status.Slow
+	if status.Slow {
+		p.lastSlowAt = now
+	}
+	ownWeight := p.node.self.status.BackloggedWeight
+	p.window.WeightShare = float64(ownWeight+1) / float64(max(ownWeight, status.FeedingWeight)+1)
+}
+
+// announceChanges sends a status at once if the disk has turned slow or fast, or the metadata has changed.
+func (n *Node) announceChanges(now time.Duration) {
+	status := n.self.status
+	isSlow, version := n.store.WAL.IsSlow(), n.metadata.GetVersion()
+	if isSlow == status.Slow && version == status.MetadataVersion {
+		return
+	}
+	isVersionNew := version != status.MetadataVersion
+	status.Slow, status.MetadataVersion = isSlow, version
+	n.self.setStatus(now, status)
+	for _, p := range n.peers {
+		if p != n.self && (p.sharesGroup || isVersionNew && p.isHeard(now, contactTimeout)) {
+			n.sendStatus(p, false)
+		}
+	}
+}
+
+// tickPeers sends the periodic statuses: often to the nodes that share a group, and once a second to
+// the metadata group, so that the cost does not grow with the cluster.
+func (n *Node) tickPeers(now time.Duration) {
+	status := n.self.status
+	status.SpaceLevel, status.FeedingWeight = uint32(n.store.GetSpace().Level), status.BackloggedWeight
+	feederCount := 0
+	for _, p := range n.peers {
+		if p != n.self && p.sharesGroup && p.isHeard(now, contactTimeout) {
+			status.FeedingWeight += p.status.BackloggedWeight
+			feederCount++
+		}
+	}
+	status.SendWindowBytes = receiveWindowBytes / uint64(max(feederCount, 1))
+	n.self.setStatus(now, status)
+	for _, p := range n.peers {
+		if p != n.self && p.sharesGroup && (n.isTickDue(2, 0) || p.witnessDiskID == 0) {
+			n.sendStatus(p, false)
+		}
+	}
+	if n.isTickDue(ticksPerSecond, n.id) || n.tickCount == 1 {
+		n.contactMetadataGroup(now)
+	}
+}
+
+func (n *Node) contactMetadataGroup(now time.Duration) {
+	isAnyHeard := false
+	for _, replicaID := range n.metadata.GetGroup(metadata.GroupID).GetDesiredReplicas() {
+		p := n.getPeer(metadata.GetNodeID(replicaID))
+		if p != n.self && !p.sharesGroup {
+			n.sendStatus(p, true)
+		}
+		isAnyHeard = isAnyHeard || p != n.self && p.isHeard(now, contactTimeout)
+	}
+	if isAnyHeard {
+		return
+	}
+	// The metadata group may have moved while this node was down, or this node has no metadata yet.
+	candidates := n.peers
+	if nodes := n.metadata.GetNodes(); len(nodes) > 0 {
+		candidates = []*peer{n.getPeer(nodes[n.random.IntN(len(nodes))].Id)}
+	}
+	for _, p := range candidates {
+		if p != n.self {
+			n.sendStatus(p, true)
+		}
+	}
+}
+
+// startIfConfirmed lets the replica vote and answer once enough of its group has confirmed that
+// this disk is not an old copy: a majority, or every surviving voter if the directory was copied.
+func (g *group) startIfConfirmed(now time.Duration) {
+	n := g.node
+	if g.replica.IsStarted() || !n.isMetadataCurrent() {
+		return
+	}
+	configuration := g.replica.GetConfiguration()
+	if len(configuration.Voters) == 0 {
+		configuration.Voters = n.metadata.GetGroup(g.id).GetDesiredReplicas()
+	}
+	// A node with a new disk has forgotten what it witnessed.
+	isLost := func(replicaID uint64) bool {
+		record := n.metadata.GetNode(metadata.GetNodeID(replicaID))
+		return replicaID < record.GetFirstReplicaId()
+	}
+	hasConfirmed := func(replicaID uint64) bool {
+		nodeID := metadata.GetNodeID(replicaID)
+		return nodeID == n.id || !isLost(replicaID) && n.getPeer(nodeID).witnessDiskID == n.metadata.GetNode(nodeID).GetDiskId()
+	}
+	// The applied configuration can be so old that its voters are gone. Then the desired ones are the witnesses.
+	if desired := n.metadata.GetGroup(g.id).GetDesiredReplicas(); !n.metadataListsAll(g.id, configuration.Voters) {
+		configuration.Voters, configuration.OutgoingVoters = desired, nil
+	}
+	if !configuration.HasQuorum(hasConfirmed) {
+		return
+	}
+	if g.quorumSince == 0 {
+		g.quorumSince = max(now, 1)
+	}
+	isAnyMissing := slices.ContainsFunc(configuration.Voters, func(replicaID uint64) bool { return !hasConfirmed(replicaID) && !isLost(replicaID) })
+	if isAnyMissing && (n.store.IsCopy() || now-g.quorumSince < witnessWait) {
+		return
+	}
+	g.replica.Start()
+	if g.isFirstChoice(0) {
+		g.replica.Campaign()
+	}
+}
+
+// metadataListsAll reports whether each of replicaIDs is still a member of the group.
+func (n *Node) metadataListsAll(groupID uint32, replicaIDs []uint64) bool {
+	members := n.metadata.GetGroup(groupID).GetMemberReplicas()
+	return !slices.ContainsFunc(replicaIDs, func(replicaID uint64) bool { return !slices.Contains(members, replicaID) })
+}

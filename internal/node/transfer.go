@@ -1,0 +1,108 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/replica"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+const (
+	// transferTimeout bounds how long a transfer holds admission.
+	transferTimeout = 250 * time.Millisecond
+	// minHealthyTime is how long a disk must have been fast before its replica is given a leadership.
+	minHealthyTime = 500 * time.Millisecond
+)
+
+// transfer hands a leadership over: hold admission, wait until the target has every entry, then let it campaign.
+type transfer struct {
+	targetID uint64
+	deadline time.Duration
+	started  bool
+	done     func(*fairlogv1.Failure) // May be nil.
+}
+
+// TransferLeader implements nodeapi.Engine.
+func (n *Node) TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure)) {
+	g := n.groupsByID[groupID]
+	switch {
+	case g == nil || g.leadership == nil || g.leadership.transfer != nil:
+		done(n.refuseAsNotLeader(groupID))
+	case nodeID == n.id:
+		done(nil)
+	case nodeID == 0 && g.leadership.transferToBest(done):
+	case nodeID != 0 && g.leadership.transferToNode(nodeID, done):
+	default:
+		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "group %d has no such healthy voter that is caught up", groupID))
+	}
+}
+
+// listSuccessors returns the followers that could lead now.
+func (l *leadership) listSuccessors() []*replica.Follower {
+	n, r := l.node, l.group.replica
+	now := n.loop.Now()
+	desired := n.metadata.GetGroup(l.group.id).GetDesiredReplicas()
+	return slices.DeleteFunc(slices.Clone(r.GetFollowers()), func(follower *replica.Follower) bool {
+		p := n.getPeer(metadata.GetNodeID(follower.ID))
+		isHealthy := p.isHeard(now, 5*tickPeriod) && !p.status.Slow && !p.status.Stopping && p.getSpaceLevel() != storage.SpaceFull &&
+			(p.lastSlowAt == 0 || now-p.lastSlowAt > minHealthyTime || n.self.status.Stopping)
+		return !isHealthy || !r.IsCurrent(follower.ID) || !slices.Contains(r.GetConfiguration().Voters, follower.ID) ||
+			!slices.Contains(desired, follower.ID) || l.credits.GetLag(now, follower.GetDurableIndex()) > transferTimeout/4
+	})
+}
+
+// transferToBest starts a transfer to the successor with the fewest leaderships, and reports whether there is one.
+func (l *leadership) transferToBest(done func(*fairlogv1.Failure)) bool {
+	var best *peer
+	for _, follower := range l.listSuccessors() {
+		if p := l.node.getPeer(metadata.GetNodeID(follower.ID)); best == nil || p.status.LeaderCount < best.status.LeaderCount {
+			best = p
+		}
+	}
+	return best != nil && l.transferToNode(best.id, done)
+}
+
+// transferToNode starts a transfer, and reports whether nodeID is a possible successor.
+func (l *leadership) transferToNode(nodeID uint32, done func(*fairlogv1.Failure)) bool {
+	for _, follower := range l.listSuccessors() {
+		if metadata.GetNodeID(follower.ID) == nodeID && l.transfer == nil {
+			l.proposeBatch()
+			l.transfer = &transfer{targetID: follower.ID, deadline: l.node.loop.Now() + transferTimeout, done: done}
+			l.node.getPeer(nodeID).status.LeaderCount++ // Until its next status says so.
+			return true
+		}
+	}
+	return false
+}
+
+func (l *leadership) advanceTransfer() {
+	r, t := l.group.replica, l.transfer
+	if t == nil || t.started || r.GetAppliedIndex() < r.GetLastIndex() {
+		return
+	}
+	if target := r.GetFollower(t.targetID); target != nil && target.GetDurableIndex() == r.GetLastIndex() {
+		t.started = true
+		r.TransferLeader(t.targetID)
+	}
+}
+
+func (l *leadership) tickTransfer(now time.Duration) {
+	if l.transfer != nil && now >= l.transfer.deadline {
+		r := l.group.replica
+		r.TransferLeader(r.GetID())
+		l.node.balance.failedAt = now
+		l.endTransfer(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %d did not take over group %d within %v",
+			metadata.GetNodeID(l.transfer.targetID), l.group.id, transferTimeout))
+	}
+}
+
+func (l *leadership) endTransfer(failure *fairlogv1.Failure) {
+	done := l.transfer.done
+	l.transfer = nil
+	if done != nil {
+		done(failure)
+	}
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// electionTicks is the number of ticks after which a follower suspects a silent leader, and the
+// period in which a leader must hear from a majority.
+const electionTicks = 9
+
+// electionTimer replaces raft's timer, whose random source cannot be seeded.
+type electionTimer struct {
+	silentTicks  int
+	campaignTick int
+	failedCount  int // Elections since the last message from a leader.
+}
+
+func (t *electionTimer) restart(random *rand.Rand) {
+	*t = electionTimer{campaignTick: electionTicks + 1 + random.IntN(electionTicks/2)}
+}
+
+// waitForElection leaves time for the two sequential fsyncs of an election, and more after each failure.
+func (t *electionTimer) waitForElection(random *rand.Rand) {
+	timeout := electionTicks << min(t.failedCount, 4)
+	t.silentTicks, t.campaignTick = 0, timeout+random.IntN(timeout)
+	t.failedCount++
+}
+
+// Tick advances the timers. A replica with reluctant set gives the others time to campaign first.
+func (r *Replica) Tick(reluctant bool) {
+	if r.IsLeader() {
+		r.node.Tick()
+		r.processReady()
+		r.tickFollowers()
+		return
+	}
+	r.timer.silentTicks++
+	if r.timer.silentTicks == electionTicks {
+		r.ForgetLeader()
+	}
+	campaignTick := r.timer.campaignTick
+	if reluctant {
+		campaignTick += electionTicks
+	}
+	if r.timer.silentTicks >= campaignTick {
+		r.Campaign()
+	}
+}
+
+// ForgetLeader lets a follower vote at once for another replica.
+func (r *Replica) ForgetLeader() {
+	_ = r.node.ForgetLeader()
+	r.processReady()
+}
+
+// Campaign starts a pre-vote, which has no effect while a majority hears from a leader.
+func (r *Replica) Campaign() {
+	r.timer.silentTicks, r.timer.campaignTick = 0, 2+r.random.IntN(electionTicks/2)
+	_ = r.node.Campaign()
+	r.processReady()
+}
+
+// TransferLeader tells a follower to campaign once it has the whole log. The leader's own ID cancels a transfer.
+func (r *Replica) TransferLeader(replicaID uint64) {
+	r.node.TransferLeader(replicaID)
+	r.processReady()
+}
+
+// observeMessage restarts the timer if message, which raft has handled, shows a leader or an election.
+func (r *Replica) observeMessage(message *Message) {
+	switch {
+	case message.Term != r.log.term:
+	case message.From == r.leaderID:
+		r.timer.restart(r.random)
+	case message.Type == raftpb.MsgVote && message.From == r.log.vote:
+		r.timer.waitForElection(r.random)
+	}
+}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+type followerState uint8
+
+const (
+	// streaming: the follower is believed to have, or to be receiving, all entries below nextIndex.
+	streaming followerState = iota
+	// probing: an empty append checks whether the follower has the entry before nextIndex.
+	probing
+	// awaitingSnapshot: the follower needs an entry that the log no longer has.
+	awaitingSnapshot
+)
+
+const (
+	probeTicks    = 4   // Between probes of a follower that does not advance.
+	snapshotTicks = 20  // Between repeats of a snapshot message.
+	pinTicks      = 600 // The WAL is kept for an unreachable follower this long.
+)
+
+// Follower is a leader's view of another member. Its progress is absolute and belongs to one term.
+type Follower struct {
+	ID uint64
+
+	state       followerState
+	matchIndex  uint64 // Highest index known to be durable there. Invariant: matchIndex < nextIndex.
+	nextIndex   uint64
+	behind      bool // The last SendEntries left entries unsent.
+	silentTicks int  // Since its last message.
+	idleTicks   int  // Since its last progress, probe or snapshot message.
+	snapshot    *Snapshot
+
+	loading     bool    // A disk read is running.
+	loaded      []Entry // Read from disk, from loadedIndex.
+	loadedIndex uint64
+}
+
+func (f *Follower) changeState(state followerState) {
+	f.state, f.idleTicks, f.snapshot, f.loaded, f.behind = state, 0, nil, nil, true
+}
+
+// IsReachable reports whether the follower has answered within an election timeout.
+func (f *Follower) IsReachable() bool { return f.silentTicks < electionTicks }
+
+// IsLive reports whether the follower receives each entry as soon as it is proposed.
+func (f *Follower) IsLive() bool { return f.state == streaming && !f.behind }
+
+// IsAwaitingSnapshot reports whether the follower is sent a snapshot instead of entries.
+func (f *Follower) IsAwaitingSnapshot() bool { return f.state == awaitingSnapshot }
+
+// GetDurableIndex returns the highest index that the follower has acknowledged in this term.
+func (f *Follower) GetDurableIndex() uint64 { return f.matchIndex }
+
+// GetFollowers returns the other members, sorted by ID, if the replica leads.
+func (r *Replica) GetFollowers() []*Follower { return r.followers }
+
+// GetDurableIndex returns the highest index that is durable on the leader's own disk.
+func (r *Replica) GetDurableIndex() uint64 { return r.durableIndex }
+
+// GetFollower returns the follower with replicaID, or nil.
+func (r *Replica) GetFollower(replicaID uint64) *Follower {
+	for _, follower := range r.followers {
+		if follower.ID == replicaID {
+			return follower
+		}
+	}
+	return nil
+}
+
+// IsCurrent reports whether replicaID is this leader, or a live follower that has the whole inherited log.
+func (r *Replica) IsCurrent(replicaID uint64) bool {
+	follower := r.GetFollower(replicaID)
+	return replicaID == r.id || follower != nil && follower.IsLive() && follower.matchIndex >= r.termStartIndex
+}
+
+// CountInFlightBytes returns the payload that was sent to follower and is not acknowledged.
+func (r *Replica) CountInFlightBytes(follower *Follower) int {
+	if follower.state != streaming {
+		return 0
+	}
+	// Until its first acknowledgment, a follower has been sent only this term's entries.
+	if follower.matchIndex == 0 {
+		return r.log.countBytes(r.termStartIndex, follower.nextIndex-1)
+	}
+	return r.log.countBytes(follower.matchIndex, follower.nextIndex-1)
+}
+
+// CountBytesAfter returns the payload of the retained entries above index.
+func (r *Replica) CountBytesAfter(index uint64) int {
+	return r.log.countBytes(index, r.log.getLastIndex())
+}
+
+// GetPinnedPosition returns the lowest WAL position, not below minPosition, that a follower still
+// needs, or math.MaxUint64.
+func (r *Replica) GetPinnedPosition(minPosition uint64) uint64 {
+	pinned := uint64(math.MaxUint64)
+	for _, follower := range r.followers {
+		index := follower.matchIndex + 1
+		if follower.snapshot != nil {
+			index = follower.snapshot.Index + 1
+		} else if follower.matchIndex == 0 {
+			index = min(follower.nextIndex, r.termStartIndex)
+		}
+		if follower.silentTicks < pinTicks && index > r.log.baseIndex && index <= r.log.getLastIndex() {
+			if position := r.log.getInfo(index).position; position >= minPosition {
+				pinned = min(pinned, position)
+			}
+		}
+	}
+	return pinned
+}
+
+// trackFollowers makes the followers match the configuration.
+func (r *Replica) trackFollowers() {
+	var followers []*Follower
+	for _, replicaID := range r.log.configuration.ListMembers() {
+		follower := r.GetFollower(replicaID)
+		if follower == nil {
+			follower = &Follower{ID: replicaID, nextIndex: r.log.getLastIndex()}
+			if r.log.getLastIndex() > r.termStartIndex {
+				follower.changeState(probing)
+			}
+		}
+		followers = append(followers, follower)
+	}
+	r.followers = slices.DeleteFunc(followers, func(f *Follower) bool { return f.ID == r.id })
+}
+
+// MarkUnreachable stops sending entries to follower until it answers again.
+func (r *Replica) MarkUnreachable(follower *Follower) {
+	follower.silentTicks = max(follower.silentTicks, electionTicks)
+	follower.changeState(probing)
+}
+
+func (r *Replica) tickFollowers() {
+	for _, follower := range r.followers {
+		follower.silentTicks++
+		follower.idleTicks++
+		switch {
+		case !follower.IsReachable():
+			r.MarkUnreachable(follower)
+		case follower.state == awaitingSnapshot:
+			if follower.snapshot != nil && follower.idleTicks >= snapshotTicks {
+				r.sendSnapshot(follower)
+			}
+		case follower.state == streaming && follower.matchIndex+1 == follower.nextIndex:
+			follower.idleTicks = 0
+		case follower.idleTicks >= probeTicks:
+			r.sendProbe(follower) // The answer reveals a lost append or acknowledgment.
+		}
+	}
+}
+
+// recordResponse updates the sender's progress from a message of the leader's term, and reports
+// whether raft must see the message too.
+func (r *Replica) recordResponse(message *Message) bool {
+	follower := r.GetFollower(message.From)
+	if follower == nil || message.Type != raftpb.MsgAppResp && message.Type != raftpb.MsgHeartbeatResp {
+		return true
+	}
+	wasReachable := follower.IsReachable()
+	follower.silentTicks = 0
+	switch {
+	case message.Type == raftpb.MsgHeartbeatResp:
+		if !wasReachable {
+			r.sendProbe(follower)
+		}
+	case message.Reject:
+		r.handleRejection(follower, message)
+		return false
+	default:
+		r.handleAcknowledgment(follower, message.Index)
+	}
+	return true
+}
+
+func (r *Replica) handleAcknowledgment(follower *Follower, index uint64) {
+	if index > follower.matchIndex {
+		if follower.IsLive() {
+			r.host.HandleProgress(follower.ID, follower.matchIndex, index)
+		}
+		follower.matchIndex, follower.nextIndex = index, max(follower.nextIndex, index+1)
+		if follower.state == streaming {
+			follower.idleTicks = 0
+		}
+	}
+	probeSucceeded := follower.state == probing && index+1 == follower.nextIndex
+	snapshotEnded := follower.snapshot != nil && index >= follower.snapshot.Index
+	if probeSucceeded || snapshotEnded {
+		follower.changeState(streaming)
+		follower.nextIndex = follower.matchIndex + 1
+	}
+}
+
+func (r *Replica) handleRejection(follower *Follower, message *Message) {
+	isStale := message.Index <= follower.matchIndex || follower.state == probing && message.Index+1 != follower.nextIndex
+	if isStale || follower.state == awaitingSnapshot {
+		return
+	}
+	// The logs cannot match at an index whose term here is above the follower's term at the hint.
+	index := min(message.HintIndex, message.Index-1)
+	for index > follower.matchIndex && index >= r.log.baseIndex && r.log.getInfo(index).term > message.LogTerm {
+		index--
+	}
+	follower.changeState(probing)
+	follower.nextIndex = max(index, follower.matchIndex) + 1
+	r.sendProbe(follower)
+}
