@@ -1,0 +1,193 @@
+// Package keybench measures a key index alone, on the real disk, and verifies every answer.
+//
+// Each write looks up a new key and stores it. The writes go to 750 logs with Zipf frequencies, as
+// fast as the index takes them, with the commit times and checkpoints of 75,000 writes per second.
+package keybench
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/keyindex"
+	"github.com/hollowmere/fairlog/internal/vfs"
+)
+
+const (
+	logCount          = 750
+	writeInterval     = time.Second / 75_000
+	batchWrites       = 1000
+	checkpointWrites  = 225_000
+	latencySampleStep = 50
+	storedSampleCount = 10_000
+)
+
+// Store is an index under test.
+type Store interface {
+	// RunBatch runs batch, which calls Lookup and Put, and waits for its lookups.
+	RunBatch(batch func())
+	Lookup(logID uint64, raw []byte, done func(value keyindex.Value, found bool))
+	Put(logID uint64, raw []byte, value keyindex.Value)
+	// StartCheckpoint waits for the previous checkpoint and starts the next.
+	StartCheckpoint()
+	// Describe returns the sizes and details of the index.
+	Describe() (memoryBytes, diskBytes, writtenBytes uint64, details string)
+	// Reopen closes and opens the index, and returns the time of the latter.
+	Reopen() time.Duration
+	Close()
+}
+
+// Check ends the program if err is not nil.
+func Check(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "keybench:", err)
+		os.Exit(1)
+	}
+}
+
+type write struct {
+	logID uint64
+	raw   []byte
+	value keyindex.Value
+}
+
+type generator struct {
+	ordered    bool
+	random     *rand.Rand
+	logIDs     []uint16 // A Zipf sample.
+	endOffsets [logCount]uint64
+	commitTime int64
+}
+
+func newGenerator(ordered bool) *generator {
+	g := &generator{ordered: ordered, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), commitTime: time.Now().UnixNano()}
+	zipf := rand.NewZipf(g.random, 1.1, 1, logCount-1)
+	for range 1 << 16 {
+		g.logIDs = append(g.logIDs, uint16(zipf.Uint64()))
+	}
+	return g
+}
+
+// fillWrite generates a key of 16 random bytes, or a UUIDv7 string.
+func (g *generator) fillWrite(w *write) {
+	g.commitTime += int64(writeInterval)
+	w.logID = uint64(g.logIDs[uint16(g.random.Uint32())])
+	w.value = keyindex.Value{CommitTime: g.commitTime, FirstOffset: g.endOffsets[w.logID], Digest: g.random.Uint64(), RecordCount: 1}
+	g.endOffsets[w.logID]++
+	var id [16]byte
+	binary.BigEndian.PutUint64(id[:], g.random.Uint64())
+	binary.BigEndian.PutUint64(id[8:], g.random.Uint64())
+	if !g.ordered {
+		w.raw = append(w.raw[:0], id[:]...)
+		return
+	}
+	binary.BigEndian.PutUint64(id[:], uint64(g.commitTime/1e6)<<16|0x7000|uint64(g.commitTime%1e6)>>8)
+	id[8] = id[8]&0x3f | 0x80
+	w.raw = hex.AppendEncode(w.raw[:0], id[:4])
+	for _, part := range [][]byte{id[4:6], id[6:8], id[8:10], id[10:]} {
+		w.raw = hex.AppendEncode(append(w.raw, '-'), part)
+	}
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	Check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func formatLatencies(latencies []time.Duration) string {
+	slices.Sort(latencies)
+	count := len(latencies)
+	return fmt.Sprintf("p50 %v, p99 %v, p99.9 %v", latencies[count/2], latencies[count*99/100], latencies[count*999/1000])
+}
+
+// runWrites returns a sample of the writes, and of the lookup latencies in the last quarter.
+func runWrites(store Store, g *generator, keyCount int) (samples []write, latencies []time.Duration) {
+	checkAbsent := func(_ keyindex.Value, found bool) {
+		if found {
+			Check(errors.New("a new key was found"))
+		}
+	}
+	writes := make([]write, batchWrites)
+	for writeCount := 0; writeCount < keyCount; {
+		store.RunBatch(func() {
+			for index := range writes {
+				w, done := &writes[index], checkAbsent
+				g.fillWrite(w)
+				if writeCount%(keyCount/storedSampleCount) == 0 {
+					samples = append(samples, write{w.logID, slices.Clone(w.raw), w.value})
+				}
+				if writeCount++; writeCount%latencySampleStep == 0 && writeCount > keyCount/4*3 {
+					start := time.Now()
+					done = func(value keyindex.Value, found bool) {
+						latencies = append(latencies, time.Since(start))
+						checkAbsent(value, found)
+					}
+				}
+				store.Lookup(w.logID, w.raw, done)
+			}
+		})
+		store.RunBatch(func() {
+			for _, w := range writes {
+				store.Put(w.logID, w.raw, w.value)
+			}
+		})
+		if writeCount%checkpointWrites == 0 {
+			store.StartCheckpoint()
+		}
+	}
+	store.StartCheckpoint()
+	store.StartCheckpoint()
+	return samples, latencies
+}
+
+func verifySamples(store Store, samples []write) (latencies []time.Duration) {
+	rand.Shuffle(len(samples), func(a, b int) { samples[a], samples[b] = samples[b], samples[a] })
+	for _, w := range samples {
+		store.RunBatch(func() {
+			start := time.Now()
+			store.Lookup(w.logID, w.raw, func(value keyindex.Value, found bool) {
+				latencies = append(latencies, time.Since(start))
+				if !found || value != w.value {
+					Check(fmt.Errorf("key %x has value %+v (found=%t), expected %+v", w.raw, value, found, w.value))
+				}
+			})
+		})
+	}
+	return latencies
+}
+
+// Run parses the command line, measures the store that openStore returns, and prints the results.
+func Run(openStore func(directory string) Store) {
+	parent := flag.String("directory", ".", "directory in which to create the temporary index")
+	millions := flag.Int("million-keys", 20, "number of keys, in millions")
+	ordered := flag.Bool("ordered", false, "use UUIDv7 strings instead of 16 random bytes")
+	flag.Parse()
+	if *millions < 1 {
+		Check(fmt.Errorf("-million-keys is %d, expected at least 1", *millions))
+	}
+	Check(vfs.NewOS().MakeDirectory(*parent))
+	directory, err := os.MkdirTemp(*parent, "keybench")
+	Check(err)
+	store, keyCount := openStore(directory), *millions*1_000_000
+	perKey := func(total uint64) float64 { return float64(total) / float64(keyCount) }
+
+	start, startCPU := time.Now(), getCPUTime()
+	samples, latencies := runWrites(store, newGenerator(*ordered), keyCount)
+	fmt.Printf("%d keys (ordered=%t) in %.1f s, CPU %.0f ns per write\n", keyCount, *ordered, time.Since(start).Seconds(), perKey(uint64(getCPUTime()-startCPU)))
+	memoryBytes, diskBytes, writtenBytes, details := store.Describe()
+	fmt.Printf("bytes per key: memory %.2f, stored %.1f, written %.1f; %s\n", perKey(memoryBytes), perKey(diskBytes), perKey(writtenBytes), details)
+	fmt.Println("lookup of a new key:", formatLatencies(latencies))
+	fmt.Println("lookup of a stored key:", formatLatencies(verifySamples(store, samples)))
+	fmt.Println("open:", store.Reopen())
+	verifySamples(store, samples[:storedSampleCount/10])
+	store.Close()
+	Check(os.RemoveAll(directory))
+}

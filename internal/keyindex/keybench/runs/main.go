@@ -1,0 +1,119 @@
+// Command runs measures keyindex with keybench.
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/eventloop"
+	"github.com/hollowmere/fairlog/internal/keyindex"
+	"github.com/hollowmere/fairlog/internal/keyindex/keybench"
+	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/vfs"
+)
+
+// store drives a keyindex.Index on an event loop.
+type store struct {
+	directory  string
+	filesystem *vfs.Faulty
+	hasher     keyindex.Hasher
+	loop       *eventloop.Runner
+	stopLoop   func()
+	index      *keyindex.Index
+	manifest   []byte
+
+	checkpointSemaphore chan struct{}
+	batchDone           chan struct{}
+	pendingCount        int // The running batch and its loads.
+	lookupCount         int
+	loadCount           int
+}
+
+func main() {
+	keybench.Run(func(directory string) keybench.Store {
+		s := &store{
+			directory: directory, filesystem: vfs.NewFaulty(vfs.NewOS(), vfs.DiskModel{}), hasher: keyindex.NewHasher([16]byte{1}),
+			checkpointSemaphore: make(chan struct{}, 1), batchDone: make(chan struct{}, 1),
+		}
+		s.openIndex()
+		return s
+	})
+}
+
+func (s *store) openIndex() {
+	var err error
+	s.loop = eventloop.NewRunner()
+	s.index, err = keyindex.Open(s.loop, pacer.New(s.loop), s.filesystem, s.directory, s.manifest, keyindex.Options{OnFatal: keybench.Check})
+	keybench.Check(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() { s.loop.Run(ctx); close(stopped) }()
+	s.stopLoop = func() { cancel(); <-stopped; s.loop.WaitForJobs() }
+}
+
+func (s *store) finishPending() {
+	if s.pendingCount--; s.pendingCount == 0 {
+		s.batchDone <- struct{}{}
+	}
+}
+
+func (s *store) RunBatch(batch func()) {
+	s.loop.Post(func() {
+		s.pendingCount++
+		batch()
+		s.finishPending()
+	})
+	<-s.batchDone
+}
+
+func (s *store) Lookup(logID uint64, raw []byte, done func(keyindex.Value, bool)) {
+	key := s.hasher.MakeKey(logID, raw)
+	s.lookupCount++
+	if value, found, final := s.index.Get(logID, key); final {
+		done(value, found)
+		return
+	}
+	s.loadCount++
+	s.pendingCount++
+	s.index.Load(logID, key, func(value keyindex.Value, found bool, err error) {
+		keybench.Check(err)
+		done(value, found)
+		s.finishPending()
+	})
+}
+
+func (s *store) Put(logID uint64, raw []byte, value keyindex.Value) {
+	s.index.Put(logID, s.hasher.MakeKey(logID, raw), value)
+}
+
+func (s *store) StartCheckpoint() {
+	s.checkpointSemaphore <- struct{}{}
+	s.RunBatch(func() {
+		s.index.Flush(func(manifest []byte, err error) {
+			keybench.Check(err)
+			s.manifest = manifest
+			s.index.CommitManifest()
+			<-s.checkpointSemaphore
+		})
+	})
+}
+
+func (s *store) Describe() (memoryBytes, diskBytes, writtenBytes uint64, details string) {
+	var stats keyindex.Stats
+	s.RunBatch(func() { stats = s.index.GetStats() })
+	return stats.MemoryBytes, stats.DiskBytes, s.filesystem.GetWrittenBytes(), fmt.Sprintf("%d runs, %d merges running, %.4f%% of lookups read the disk",
+		stats.RunCount, stats.MergeCount, 100*float64(s.loadCount)/float64(s.lookupCount))
+}
+
+func (s *store) Reopen() time.Duration {
+	s.Close()
+	start := time.Now()
+	s.openIndex()
+	return time.Since(start)
+}
+
+func (s *store) Close() {
+	s.stopLoop()
+	keybench.Check(s.index.Close())
+}
