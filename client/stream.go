@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -28,10 +30,9 @@ type appendStream struct {
 	wake   chan struct{} // Signaled when queue stops being empty, or reaches fullBatchBytes.
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
-	queue      callList
-	inFlight   map[uint64]*call
-	lastID     uint64
-	hasResults bool
+	queue    callList
+	inFlight map[uint64]*call
+	lastID   uint64
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
@@ -67,21 +68,37 @@ func (s *appendStream) runStream() {
 	if s.client.config.Forwarding {
 		ctx = metadata.AppendToOutgoingContext(ctx, ForwardedHeader, "1")
 	}
-	var rpc grpc.ClientStream
+	rpc, err := s.startRPC(ctx)
+	if err != nil {
+		s.closeStream(GetFailure(err))
+		return
+	}
+	receiveError := make(chan error, 1)
+	go func() {
+		receiveError <- s.receiveResults(rpc)
+		cancel()
+	}()
+	s.sendBatches(ctx, rpc)
+	// The status of an accepted stream says nothing about the appends on it. After a failed send, RecvMsg returns it.
+	s.closeStream(fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", GetFailure(<-receiveError).Message))
+}
+
+// startRPC waits until the node accepts the stream by sending its headers. Nothing is sent before
+// that, so a refused stream leaves no append with an unknown outcome.
+func (s *appendStream) startRPC(ctx context.Context) (grpc.ClientStream, error) {
 	connection, err := s.client.getConnection(s.node, laneMain)
-	if err == nil {
-		rpc, err = fairlogv1.NewLogServiceClient(connection).AppendStream(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		receiveError := make(chan error, 1)
-		go func() {
-			receiveError <- s.receiveResults(rpc)
-			cancel()
-		}()
-		s.sendBatches(ctx, rpc)
-		err = <-receiveError // After a failed send, RecvMsg returns the stream's status.
+	rpc, err := fairlogv1.NewLogServiceClient(connection).AppendStream(ctx)
+	if err != nil {
+		return nil, err
 	}
-	s.closeStream(err)
+	if headers, _ := rpc.Header(); headers == nil {
+		_, err = rpc.Recv()
+		return nil, cmp.Or(err, io.EOF)
+	}
+	return rpc, nil
 }
 
 // sendBatches sends the queue until the stream ends.
@@ -165,7 +182,7 @@ func (s *appendStream) receiveResults(rpc grpc.ClientStream) error {
 			return err
 		}
 		c.lock()
-		s.node.responseTime, s.hasResults = c.now, true
+		s.node.responseTime = c.now
 		for _, result := range batch.Results {
 			// The result of an attempt that has timed out has no call.
 			if call := s.inFlight[result.RequestId]; call != nil && !call.isEncoding() {
@@ -193,29 +210,17 @@ func (c *call) applyResult(result *fairlogv1.AppendResult) *fairlogv1.Failure {
 	return result.Failure
 }
 
-// closeStream ends the attempts of a stream that has failed with err.
-func (s *appendStream) closeStream(err error) {
+// closeStream ends the attempts of a stream that has failed.
+func (s *appendStream) closeStream(failure *fairlogv1.Failure) {
 	c := s.client
 	c.lock()
 	defer c.unlockAndDeliver()
 	s.node.stream = nil
-	failure := GetFailure(err)
-	// The status of a stream says nothing about each append on it, unless the stream was refused at
-	// its start. That is so for a missing scope, because a token's scopes do not change.
-	isRefused := failure.Reason == fairlogv1.Reason_PERMISSION_DENIED && failure.Outcome == fairlogv1.Outcome_NOT_STORED && !s.hasResults
-	if !isRefused {
-		failure = withOutcome(failure, fairlogv1.Outcome_UNKNOWN)
-	}
 	if failure.Reason == fairlogv1.Reason_TIMEOUT { // The stream has no deadline, so its connection was closed.
-		failure.Reason = fairlogv1.Reason_CONNECTION_LOST
+		failure = fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", failure.Message)
 	}
-	if !isCredentialFailure(failure) {
+	if failure.Reason == fairlogv1.Reason_CONNECTION_LOST {
 		c.markNodeDown(s.node, failure)
-	} else if !isRefused {
-		// Later appends then learn of a bad token from the route lookup, as a refusal.
-		for _, tenant := range c.tenants {
-			tenant.group = nil
-		}
 	}
 	unsentFailure := newUnsentFailure(failure)
 	for _, requestID := range slices.Sorted(maps.Keys(s.inFlight)) {
