@@ -27,7 +27,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func encodeEnvelope(magic string, body []byte) []byte {
 	data := append(make([]byte, 0, envelopeHeaderBytes+len(body)+checksumBytes), magic...)
-	data = append(binary.LittleEndian.AppendUint32(data, formatVersion), body...)
+	return appendChecksum(append(binary.LittleEndian.AppendUint32(data, formatVersion), body...))
+}
+
+func appendChecksum(data []byte) []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 

@@ -1,0 +1,64 @@
+package pacer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/eventloop"
+)
+
+const stepBytes = 256 << 10
+
+// measureRates keeps one job of each of priorities outstanding while the WAL reports flushTime, and
+// returns the bytes per second of each priority after the budget has settled.
+func measureRates(flushTime time.Duration, priorities ...Priority) (rates [priorityCount]float64) {
+	loop := eventloop.NewManual()
+	pacer := New(loop)
+	pacer.RecordFlush(flushTime, time.Millisecond)
+	for _, priority := range priorities {
+		var submitJob func()
+		submitJob = func() { pacer.Go(priority, stepBytes, func() { rates[priority] += stepBytes }, submitJob) }
+		submitJob()
+	}
+	for elapsed := time.Duration(0); elapsed < 11*time.Second; elapsed += 10 * time.Millisecond {
+		if elapsed == 10*time.Second {
+			clear(rates[:])
+		}
+		loop.Advance(10 * time.Millisecond)
+		pacer.RecordFlush(flushTime, time.Millisecond)
+	}
+	return rates
+}
+
+func checkRate(t *testing.T, priority Priority, actual, expected float64) {
+	t.Helper()
+	if actual < 0.95*expected || actual > 1.05*expected {
+		t.Errorf("rate of priority %d = %.0f, expected %.0f", priority, actual, expected)
+	}
+}
+
+func TestDelayedFlushesLeaveEachPriorityItsFloor(t *testing.T) {
+	for priority, actual := range measureRates(10*time.Millisecond, Checkpoint, Read, Maintenance) {
+		checkRate(t, Priority(priority), actual, classLimits[priority].floorRate)
+	}
+}
+
+func TestFastFlushesGrowBudgetThatIsSplitByWeight(t *testing.T) {
+	rates := measureRates(time.Millisecond, Read, Maintenance)
+	checkRate(t, Read, rates[Read], maximumRate*4/5)
+	checkRate(t, Maintenance, rates[Maintenance], maximumRate/5)
+}
+
+func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
+	loop := eventloop.NewManual()
+	pacer := New(loop)
+	pacer.RecordFlush(time.Millisecond, time.Millisecond)
+	loop.Advance(time.Second)
+	runningCount, peakCount, doneCount := 0, 0, 0
+	for range 100 {
+		pacer.Go(Read, 1<<30, func() { runningCount++; peakCount = max(peakCount, runningCount) }, func() { runningCount--; doneCount++ })
+	}
+	if loop.RunUntilIdle(); doneCount != 100 || peakCount != classLimits[Read].concurrency {
+		t.Fatalf("%d jobs finished with %d at once, expected 100 with %d", doneCount, peakCount, classLimits[Read].concurrency)
+	}
+}

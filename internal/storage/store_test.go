@@ -1,0 +1,208 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/codec"
+	"github.com/hollowmere/fairlog/internal/disktest"
+	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/wal"
+)
+
+func TestOpenNamesWrongDirectoryAndLeavesItUnchanged(t *testing.T) {
+	for expected, change := range map[string]func(*fixture, *Options){
+		"is in use":                   func(f *fixture, _ *Options) { disktest.Check(f.openStore(-1)) },
+		"belongs to cluster 01":       func(_ *fixture, options *Options) { options.ClusterID[0] = 7 },
+		"belongs to node 2, not node": func(_ *fixture, options *Options) { options.NodeID = 3 },
+		"SegmentBytes is 1000":        func(_ *fixture, options *Options) { options.SegmentBytes = 1000 },
+		`foreign file "wal"`: func(f *fixture, options *Options) {
+			options.Directory = "/other"
+			disktest.Check(f.disk.MakeDirectory("/other/wal"))
+		},
+		"format version is 2": func(f *fixture, _ *Options) {
+			data := []byte(checkpointMagic + "\x02\x00\x00\x00")
+			disktest.Check(vfs.WriteFileAtomically(f.disk, testDirectory+"/checkpoint", appendChecksum(data)))
+		},
+	} {
+		f := newFixture(t, 1)
+		f.loop = disktest.NewLoop(f.random, f.disk)
+		options := f.makeOptions()
+		change(f, &options)
+		files := f.disk.ListFiles("/")
+		if _, err := Open(options); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected it to contain %q", err, expected)
+		}
+		if actual := f.disk.ListFiles("/"); !slices.Equal(actual, files) {
+			t.Errorf("%s: files = %v, expected %v", expected, actual, files)
+		}
+	}
+}
+
+func TestInitializeRefusesUsedDirectory(t *testing.T) {
+	f := newFixture(t, 1)
+	if err := Initialize(f.disk, testDirectory, testIdentity, nil); err == nil || !strings.Contains(err.Error(), "not empty") {
+		t.Fatalf("error = %v, expected one that says the directory is not empty", err)
+	}
+}
+
+func TestCopyStaysMarkedUntilConfirmed(t *testing.T) {
+	f := startFixture(t)
+	f.disk = f.disk.Clone()
+	for range 2 {
+		if f.restartStore(); !f.IsCopy() {
+			t.Fatal("IsCopy of an unconfirmed copy = false")
+		}
+	}
+	f.ConfirmCopy()
+	f.loop.Advance(time.Second)
+	if f.restartStore(); f.IsCopy() || len(f.GetBoots()) != 4 {
+		t.Fatalf("after ConfirmCopy: IsCopy = %t, boots = %v", f.IsCopy(), f.GetBoots())
+	}
+}
+
+func TestBootHistoryIsBoundedAndKeepsReplayedEpochs(t *testing.T) {
+	f := newFixture(t, 1)
+	f.segmentBytes = wal.MinSegmentBytes
+	f.restartStore()
+	f.writeAppends(1)
+	f.loop.Advance(10 * time.Millisecond)
+	for range minBootCount + 5 {
+		f.restartStore()
+	}
+	if actual := f.Logs.GetEndOffset(testLogID); actual != 1 {
+		t.Fatalf("end offset = %d, expected 1", actual)
+	}
+	f.loop.Advance(3 * testInterval)
+	if f.restartStore(); len(f.GetBoots()) != minBootCount {
+		t.Fatalf("boot count = %d, expected %d", len(f.GetBoots()), minBootCount)
+	}
+}
+
+func TestIdleStoreDoesNotAccessFiles(t *testing.T) {
+	f := startFixture(t)
+	f.writeAppends(10)
+	f.loop.Advance(time.Minute)
+	f.disk.SetHook(func(operation vfs.Operation, path string) error {
+		t.Errorf("idle store performed %s on %q", operation, path)
+		return nil
+	})
+	f.loop.Advance(time.Minute)
+}
+
+func TestRequestedCheckpointIsCapturedAfterTheRequest(t *testing.T) {
+	f := startFixture(t)
+	f.loop.SyncTime = 20 * time.Millisecond
+	doneCount := 0
+	for range 10 {
+		f.writeAppends(3)
+		expected := f.WAL.GetEndPosition()
+		f.RequestCheckpoint(func() {
+			if doneCount++; f.durable.endPosition < expected || f.WAL.GetDurablePosition() < f.durable.endPosition {
+				t.Errorf("checkpoint ends at %d, expected from %d to %d", f.durable.endPosition, expected, f.WAL.GetDurablePosition())
+			}
+		})
+	}
+	if f.loop.Advance(time.Second); doneCount != 10 || f.GetCheckpointCount() > 3 {
+		t.Fatalf("%d of 10 requests finished with %d checkpoints, expected at most 3", doneCount, f.GetCheckpointCount())
+	}
+}
+
+func TestTrimFreesSegmentsUnlessPinned(t *testing.T) {
+	f := startFixture(t)
+	start := f.WAL.GetFirstPosition()
+	f.pinnedPosition = start
+	f.writeAppends(300)
+	f.Logs.Trim(testLogID, 300)
+	if f.loop.Advance(time.Second); f.WAL.GetFirstPosition() != start {
+		t.Fatalf("first position while pinned = %d, expected %d", f.WAL.GetFirstPosition(), start)
+	}
+	f.pinnedPosition = math.MaxUint64
+	f.loop.Advance(2 * time.Minute)
+	if actual, limit := f.disk.GetUsedBytes(), int64(14*testSegmentBytes); actual > limit {
+		t.Fatalf("used bytes after the trim = %d, expected at most %d", actual, limit)
+	}
+}
+
+func TestFullDiskAllowsReadsRestartAndTrim(t *testing.T) {
+	f := startFixture(t)
+	f.disk.SetCapacity(4 << 20)
+	f.pinnedPosition = 0
+	var levels []SpaceLevel
+	for f.GetSpace().Level != SpaceFull {
+		f.writeAppends(1)
+		f.loop.Advance(5 * time.Millisecond)
+		levels = slices.Compact(append(levels, f.GetSpace().Level))
+	}
+	if !slices.Equal(levels[:2], []SpaceLevel{SpaceAvailable, SpaceLow}) {
+		t.Fatalf("levels = %v, expected available, low, full", levels)
+	}
+	f.loop.Advance(time.Second)
+	f.disk.SetCapacity(f.disk.GetUsedBytes())
+	for range 3 {
+		f.restartStore()
+		f.writeAppends(1)
+		f.loop.Advance(time.Second)
+		if err := f.verifyContent(); err != nil || f.GetSpace().Level != SpaceFull || f.WAL.GetHealth().UnsyncedBytes != 0 {
+			t.Fatalf("on a full disk: error = %v, space = %+v, health = %+v", err, f.GetSpace(), f.WAL.GetHealth())
+		}
+	}
+	f.Logs.Trim(testLogID, uint64(len(f.appends)))
+	if f.loop.Advance(10 * time.Second); f.GetSpace().Level != SpaceAvailable || !f.space.hasReserve || f.fatalErr != nil {
+		t.Fatalf("after the trim: space = %+v, fatal error = %v", f.space, f.fatalErr)
+	}
+}
+
+func TestRealDirectoryIsLockedAndCopiesAreDetected(t *testing.T) {
+	f := newFixture(t, 1)
+	f.loop = disktest.NewLoop(rand.New(rand.NewPCG(1, 1)), f.disk)
+	options := f.makeOptions()
+	options.FS, options.Directory = vfs.NewOS(), t.TempDir()+"/new/data"
+	first := disktest.Must(Open(options))
+	first.WAL.Append([]byte("payload"))
+	first.WAL.Flush()
+	f.loop.Advance(time.Second)
+	if _, err := Open(options); !errors.Is(err, vfs.ErrLocked) {
+		t.Fatalf("error of a second Open = %v, expected ErrLocked", err)
+	}
+	disktest.Check(first.Close())
+
+	path := options.Directory + "/identity"
+	disktest.Check(vfs.WriteFileAtomically(options.FS, path, disktest.Must(vfs.ReadFile(options.FS, path))))
+	second := disktest.Must(Open(options))
+	var replayed []byte
+	disktest.Check(second.Replay(func(payload []byte, _ wal.Location) error { replayed = payload; return nil }))
+	if first.IsCopy() || !second.IsCopy() || second.GetDiskID() != first.GetDiskID() || string(replayed) != "payload" {
+		t.Fatalf("IsCopy = %t and %t, disk IDs = %d and %d, replayed %q", first.IsCopy(), second.IsCopy(), first.GetDiskID(), second.GetDiskID(), replayed)
+	}
+	disktest.Check(second.Close())
+}
+
+func FuzzDecodeFiles(f *testing.F) {
+	type fileContent interface {
+		encodeBody() []byte
+		decodeBody(*codec.Reader)
+	}
+	f.Add(testIdentity.encodeBody())
+	f.Add((&manifest{endPosition: 5, engineState: []byte("state")}).encodeBody())
+	f.Add((&bootHistory{boots: make([]bootRecord, 2)}).encodeBody())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_ = decodeEnvelope(bootsMagic, body, new(bootHistory).decodeBody) // Must not panic.
+		for _, pair := range [][2]fileContent{{&Identity{}, &Identity{}}, {&manifest{}, &manifest{}}, {&bootHistory{}, &bootHistory{}}} {
+			if decodeEnvelope(bootsMagic, encodeEnvelope(bootsMagic, body), pair[0].decodeBody) != nil {
+				continue
+			}
+			expected := pair[0].encodeBody()
+			err := decodeEnvelope(bootsMagic, encodeEnvelope(bootsMagic, expected), pair[1].decodeBody)
+			if actual := pair[1].encodeBody(); err != nil || !bytes.Equal(actual, expected) {
+				t.Fatalf("second encoding = %x with error %v, expected %x", actual, err, expected)
+			}
+		}
+	})
+}
