@@ -1,0 +1,251 @@
+// Package importer appends the lines of an input of any size to a log, in order and in bounded
+// memory. An import that was interrupted resumes with no duplicate and no gap.
+//
+// An import has an ID and consists of runs 0, 1, 2, and so on. It keeps no local state: its
+// progress is its idempotency keys, "import/ID/RUN/INDEX", where INDEX counts the import's records
+// before the append. The record count of each stored key leads to the next key. Append boundaries
+// depend on the input's timing, so two processes must never extend the same run:
+//
+//   - The process whose append first stores a run's first key owns the run. Only it sends the
+//     run's later keys, pipelined through a client.Writer.
+//   - Any other process follows the stored keys and resends each append, which the server reports
+//     as a duplicate or, if the input differs, as a conflict. It fences the first missing key, which
+//     ends that run permanently, and continues in the next run.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+const (
+	batchPayloadBytes = 8 << 20
+	// pendingAppendCount bounds the pipeline. At the bound, the input is not read.
+	pendingAppendCount = 4
+	// streamLinger is the longest time that a line of a pipe or terminal waits for further lines.
+	streamLinger = 10 * time.Millisecond
+)
+
+var (
+	// ErrInputDiffers means that the import ID was used with another input. Nothing was appended.
+	ErrInputDiffers = errors.New("the input differs from what this import has stored")
+	// ErrSuperseded means that another process has resumed the import.
+	ErrSuperseded = errors.New("another process has resumed this import")
+)
+
+// Options configures an Importer.
+type Options struct {
+	Tenant string
+	// ID names the import within the tenant. See ValidateID, NewID and ComputeFileID.
+	ID string
+	// Stream is set for an input whose reads can block indefinitely, such as a pipe.
+	Stream bool
+	// OnLongInput, if set, is called before the first append of a run, unless that append holds the rest of the input.
+	OnLongInput func()
+}
+
+// Progress describes the prefix of the input that is known to be stored.
+type Progress struct {
+	AppendedRecordCount uint64
+	// SkippedRecordCount counts the records that an earlier process had stored.
+	SkippedRecordCount uint64
+	// InputBytes is approximate, to the size of one read.
+	InputBytes int64
+	// The offsets of the first and last record. Other writers' appends can lie between them.
+	FirstOffset, LastOffset uint64
+}
+
+// GetRecordCount returns the number of records in the prefix.
+func (p Progress) GetRecordCount() uint64 { return p.AppendedRecordCount + p.SkippedRecordCount }
+
+// Importer imports one input. GetProgress may be called concurrently with ImportLines.
+type Importer struct {
+	client  *client.Client
+	options Options
+	reader  *lineReader
+
+	runNumber   int
+	recordIndex uint64 // Number of records before the next append.
+
+	mutex    sync.Mutex
+	progress Progress // Protected by mutex.
+}
+
+// New returns an Importer that appends through connection.
+func New(connection *client.Client, options Options) *Importer {
+	return &Importer{client: connection, options: options}
+}
+
+// GetProgress returns the current progress.
+func (m *Importer) GetProgress() Progress {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.progress
+}
+
+// ImportLines stores one record for each line of input that is not empty. After any result, the
+// log holds a prefix of the input. It must be called only once.
+func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
+	if err := ValidateID(m.options.ID); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m.reader = startLineReader(ctx, input)
+	err := m.acquireRun(ctx)
+	if err == nil {
+		err = m.appendRemainder(ctx)
+	}
+	switch {
+	case err == io.EOF: //nolint:errorlint // Only the reader's own io.EOF is success, not a network error that wraps one.
+		return nil
+	case errors.Is(err, client.ErrKeyFenced):
+		return ErrSuperseded
+	}
+	return err
+}
+
+func (m *Importer) formatNextKey() string {
+	return fmt.Sprintf("import/%s/%d/%d", m.options.ID, m.runNumber, m.recordIndex)
+}
+
+func (m *Importer) readNewBatch(ctx context.Context) ([][]byte, error) {
+	limits := batchLimits{recordCount: fairlogv1.MaxRecordCount, payloadBytes: batchPayloadBytes}
+	if m.options.Stream {
+		limits.linger = streamLinger
+	}
+	return m.reader.readBatch(ctx, limits)
+}
+
+func (m *Importer) recordProgress(result client.AppendResult, skipped bool, inputBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.progress.GetRecordCount() == 0 {
+		m.progress.FirstOffset = result.FirstOffset
+	}
+	m.progress.LastOffset = result.FirstOffset + uint64(result.RecordCount) - 1
+	m.progress.InputBytes = inputBytes
+	if skipped {
+		m.progress.SkippedRecordCount += uint64(result.RecordCount)
+	} else {
+		m.progress.AppendedRecordCount += uint64(result.RecordCount)
+	}
+}
+
+// appendNext stores records under the next key, waits for the result and advances recordIndex.
+func (m *Importer) appendNext(ctx context.Context, records [][]byte) (client.AppendResult, error) {
+	result, err := m.client.Append(ctx, client.AppendRequest{Tenant: m.options.Tenant, Key: m.formatNextKey(), Records: records})
+	if err == nil {
+		m.recordIndex += uint64(len(records))
+	}
+	return result, err
+}
+
+// acquireRun skips the records that are already stored, and returns nil once this process owns a run.
+func (m *Importer) acquireRun(ctx context.Context) error {
+	runStartIndex := uint64(0)
+	for {
+		query := client.KeyRequest{Tenant: m.options.Tenant, Key: m.formatNextKey()}
+		key, err := m.client.LookupKey(ctx, query)
+		if err == nil && key.State == client.KeyNotFound && m.recordIndex != runStartIndex {
+			// The run's owner may still have this append in flight. With no input left, no fence is needed.
+			if err = m.reader.waitForRecord(ctx, nil); err == nil {
+				key, err = m.client.ResolveKey(ctx, query)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		switch key.State {
+		case client.KeyStored:
+			if err := m.skipStoredAppend(ctx, int(key.RecordCount)); err != nil {
+				return err
+			}
+		case client.KeyNotStored:
+			m.runNumber, runStartIndex = m.runNumber+1, m.recordIndex
+		case client.KeyNotFound:
+			if owned, err := m.startRun(ctx); owned || err != nil {
+				return err
+			}
+		default:
+			return fmt.Errorf("key %q has the state %s, so the import's progress is not known", query.Key, key.State)
+		}
+	}
+}
+
+// startRun sends the first append of a run, and reports whether this process stored it first.
+func (m *Importer) startRun(ctx context.Context) (owned bool, err error) {
+	records, err := m.readNewBatch(ctx)
+	if err != nil {
+		return false, err
+	}
+	if !m.reader.ended && m.options.OnLongInput != nil {
+		m.options.OnLongInput()
+	}
+	result, err := m.appendNext(ctx, records)
+	if errors.Is(err, client.ErrKeyConflict) {
+		m.reader.pushBack(records)
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	// The duplicate of a retry is most likely this process's own append, but does not prove ownership.
+	m.recordProgress(result, result.Duplicate && result.AttemptCount == 1, m.reader.current.inputBytes)
+	return !result.Duplicate, nil
+}
+
+// skipStoredAppend checks that the input's next recordCount records are the ones stored under the next key.
+func (m *Importer) skipStoredAppend(ctx context.Context, recordCount int) error {
+	records, err := m.reader.readBatch(ctx, batchLimits{recordCount: recordCount, payloadBytes: fairlogv1.MaxPayloadBytes})
+	if err == nil && len(records) < recordCount {
+		err = m.reader.waitForRecord(ctx, nil) // Reports the read error, if one ended the batch.
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if len(records) == recordCount {
+		result, err := m.appendNext(ctx, records)
+		if err == nil {
+			m.recordProgress(result, true, m.reader.current.inputBytes)
+		}
+		if !errors.Is(err, client.ErrKeyConflict) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w, in records %d to %d", ErrInputDiffers, m.recordIndex+1, m.recordIndex+uint64(recordCount))
+}
+
+// appendRemainder pipelines the rest of the input. It returns io.EOF once all of it is stored.
+func (m *Importer) appendRemainder(ctx context.Context) error {
+	// A failed append must also end a wait for input.
+	readContext, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	writer := m.client.NewWriter(m.options.Tenant, client.WriterOptions{MaxPendingAppends: pendingAppendCount})
+	for {
+		records, readErr := m.readNewBatch(readContext)
+		if readErr != nil {
+			// Cancellation of ctx ends each pending append, so this wait is bounded.
+			if err := writer.Close(context.WithoutCancel(ctx)); err != nil {
+				return err
+			}
+			return readErr
+		}
+		inputBytes := m.reader.current.inputBytes
+		writer.AppendAsync(ctx, client.AppendRequest{Tenant: m.options.Tenant, Key: m.formatNextKey(), Records: records},
+			func(result client.AppendResult, err error) {
+				if err != nil {
+					stopReading()
+					return
+				}
+				m.recordProgress(result, false, inputBytes)
+			})
+		m.recordIndex += uint64(len(records))
+	}
+}
