@@ -1,0 +1,129 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/importer"
+)
+
+func init() { rootCommand.AddCommand(newAppendCommand()) }
+
+// appendFlags holds the flags of `fairlog append`.
+type appendFlags struct {
+	file      string
+	importID  string
+	newImport bool
+
+	key            string
+	binary         bool
+	headers        []string
+	expectedOffset uint64
+	fenceToken     uint64
+}
+
+// atomicAppendFlagNames lists the flags that make the whole input one append.
+var atomicAppendFlagNames = []string{"key", "binary", "header", "expected-offset", "fence-token"}
+
+func newAppendCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "append TENANT",
+		Short: "Append one record for each line of stdin or of a file",
+		Long: `Append one record for each line of stdin or of a file. Line endings, empty lines and a
+UTF-8 byte order mark are removed; every other byte is kept.
+
+An interrupted import resumes with no duplicate and no gap. For --file, repeat the command.
+Each run on stdin is a new import, unless --import-id names an earlier one.
+
+With --key, --binary, --header, --expected-offset or --fence-token, the whole input is one
+atomic append of at most 16 MiB and 65,536 records.`,
+		Example: `  echo '{"amount": 12}' | fairlog append payments --key payment-81
+  fairlog append history --file events.jsonl
+  zcat events.jsonl.gz | fairlog append history --import-id events-2026
+  fairlog append images --binary --file logo.png`,
+		Args: cobra.ExactArgs(1),
+	}
+	options := &appendFlags{}
+	flags := command.Flags()
+	flags.StringVarP(&options.file, "file", "f", "-", "input file; - for stdin")
+	flags.StringVar(&options.importID, "import-id", "", "name of the import, to resume it (default: from a file's path and content; random for stdin)")
+	flags.BoolVar(&options.newImport, "new-import", false, "append the file again, even if it was imported before")
+	flags.StringVar(&options.key, "key", "", "idempotency key of the append")
+	flags.BoolVar(&options.binary, "binary", false, "store the whole input, unchanged, as one record")
+	flags.StringArrayVar(&options.headers, "header", nil, "NAME=VALUE header of the append; repeatable")
+	flags.Uint64Var(&options.expectedOffset, "expected-offset", 0, "append only if the log ends at this offset")
+	flags.Uint64Var(&options.fenceToken, "fence-token", 0, "token that 'fairlog resolve' returned for --key")
+	command.MarkFlagsMutuallyExclusive("import-id", "new-import")
+	for _, name := range atomicAppendFlagNames {
+		command.MarkFlagsMutuallyExclusive("import-id", name)
+		command.MarkFlagsMutuallyExclusive("new-import", name)
+	}
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		input := os.Stdin
+		if options.file != "-" {
+			file, err := os.Open(options.file)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = file.Close() }()
+			input = file
+		}
+		if slices.ContainsFunc(atomicAppendFlagNames, flags.Changed) {
+			return appendAtomically(command, connection, arguments[0], input, options)
+		}
+		return importLines(command, connection, arguments[0], input, options)
+	})
+	return command
+}
+
+// appendAtomically stores the whole input as one append.
+func appendAtomically(command *cobra.Command, connection *client.Client, tenant string, input *os.File, options *appendFlags) (err error) {
+	if command.Flags().Changed("key") && options.key == "" {
+		return newUsageError("--key is empty, expected 1 to %d bytes", fairlogv1.MaxKeyBytes)
+	}
+	request := client.AppendRequest{Tenant: tenant, Key: options.key, FenceToken: options.fenceToken, Headers: map[string]string{}}
+	if command.Flags().Changed("expected-offset") {
+		request.ExpectedOffset = &options.expectedOffset
+	}
+	for _, header := range options.headers {
+		name, value, found := strings.Cut(header, "=")
+		if _, repeated := request.Headers[name]; !found || repeated {
+			return newUsageError("--header is %q, expected NAME=VALUE with a distinct NAME", header)
+		}
+		request.Headers[name] = value
+	}
+	readRecords := importer.ReadLines
+	if options.binary {
+		readRecords = importer.ReadBinary
+	}
+	if request.Records, err = readRecords(command.Context(), input); err != nil {
+		return err
+	}
+
+	result, err := connection.Append(command.Context(), request)
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		return &exitError{code: exitOutcomeUnknown, cause: fmt.Errorf("%w\nRepeat the command with --key %q, or run 'fairlog resolve'", err, result.Key)}
+	} else if err != nil {
+		return err
+	}
+	verb := "appended"
+	if result.Duplicate {
+		verb = "duplicate: the key already has"
+	}
+	return printResult(command, &fairlogv1.AppendResponse{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate},
+		"%s %s %s", verb, formatCount(result.RecordCount, "record"), formatOffsets(result.FirstOffset, result.FirstOffset+uint64(result.RecordCount)-1))
+}
+
+func formatOffsets(firstOffset, lastOffset uint64) string {
+	if firstOffset == lastOffset {
+		return fmt.Sprintf("at offset %d", firstOffset)
+	}
+	return fmt.Sprintf("at offsets %d to %d", firstOffset, lastOffset)
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/certs"
+	"github.com/hollowmere/fairlog/internal/localcluster"
+)
+
+// connectTimeout limits the first request, so that a wrong address is reported promptly.
+const connectTimeout = 5 * time.Second
+
+// loadClientConfig takes each setting from its flag, or else from its environment variable.
+// Without endpoints it uses a local cluster's cluster.json, whose token goes to no other address.
+func loadClientConfig() (client.Config, error) {
+	if globalFlags.timeout < 0 {
+		return client.Config{}, newUsageError("--timeout is %s, expected a positive duration", globalFlags.timeout)
+	}
+	config := client.Config{
+		Endpoints: globalFlags.endpoints,
+		Token:     strings.TrimSpace(cmp.Or(globalFlags.token, os.Getenv("FAIRLOG_TOKEN"))),
+		Retry:     client.RetryPolicy{TotalTimeout: globalFlags.timeout},
+	}
+	// An empty --token, as from an unset shell variable, must not select the admin token.
+	if globalFlags.token == "" && rootCommand.PersistentFlags().Changed("token") {
+		return config, newUsageError("--token is empty")
+	}
+	if variable := os.Getenv("FAIRLOG_ENDPOINTS"); len(config.Endpoints) == 0 && globalFlags.clusterFile == "" && variable != "" {
+		config.Endpoints = strings.Split(variable, ",")
+	}
+	caFile := cmp.Or(globalFlags.caFile, os.Getenv("FAIRLOG_CA_FILE"))
+	if len(config.Endpoints) == 0 {
+		description, err := loadLocalCluster()
+		if err != nil {
+			return config, err
+		}
+		config.Endpoints, config.Token = description.GetEndpoints(), cmp.Or(config.Token, description.AdminToken)
+		if caFile == "" && description.TLSDirectory != "" {
+			caFile = filepath.Join(description.TLSDirectory, certs.CAFileName)
+		}
+	}
+	for index, endpoint := range config.Endpoints {
+		config.Endpoints[index] = strings.TrimSpace(endpoint)
+		if _, port, err := net.SplitHostPort(config.Endpoints[index]); err != nil || port == "" || strings.Contains(endpoint, "/") {
+			return config, newUsageError("endpoint is %q, expected a gRPC address as HOST:PORT", endpoint)
+		}
+	}
+	if config.Token == "" {
+		return config, newUsageError("no token: set FAIRLOG_TOKEN or pass --token")
+	}
+	if caFile != "" {
+		certificates, err := os.ReadFile(caFile)
+		if err != nil {
+			return config, fmt.Errorf("read the CA file: %w", err)
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+			return config, fmt.Errorf("CA file %q has no PEM certificate", caFile)
+		}
+	}
+	return config, nil
+}
+
+func loadLocalCluster() (*localcluster.Description, error) {
+	if path := cmp.Or(globalFlags.clusterFile, os.Getenv("FAIRLOG_CLUSTER_FILE")); path != "" {
+		return localcluster.LoadDescription(path)
+	}
+	description, err := localcluster.FindDescription()
+	if errors.Is(err, localcluster.ErrNoCluster) {
+		return nil, fmt.Errorf("%w, or pass --endpoints", err)
+	}
+	return description, err
+}
+
+// runWithClient returns a RunE function that connects to the cluster and calls run.
+func runWithClient(run func(connection *client.Client, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		config, err := loadClientConfig()
+		if err != nil {
+			return err
+		}
+		connection, err := client.New(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = connection.Close() }()
+
+		ctx, cancel := context.WithTimeout(command.Context(), cmp.Or(globalFlags.timeout, connectTimeout))
+		defer cancel()
+		if _, err := connection.Cluster().GetRoutes(ctx, &fairlogv1.GetRoutesRequest{}); err != nil {
+			failure := client.GetFailure(err)
+			return fmt.Errorf("connect to %s: %s: %s", strings.Join(config.Endpoints, ","), failure.Reason, failure.Message)
+		}
+
+		err = run(connection, arguments)
+		var coded *exitError
+		if errors.Is(err, client.ErrOutcomeUnknown) && !errors.As(err, &coded) && command.Context().Err() == nil {
+			return &exitError{code: exitOutcomeUnknown, cause: err}
+		}
+		return err
+	}
+}
+
+// isTransientError reports whether a read-only call that failed with err can succeed later.
+func isTransientError(err error) bool {
+	reason := client.GetFailure(err).GetReason()
+	return errors.Is(err, client.ErrOutcomeUnknown) || reason == fairlogv1.Reason_UNAVAILABLE || reason == fairlogv1.Reason_TIMEOUT ||
+		reason == fairlogv1.Reason_CONNECTION_LOST
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/mocknode"
+)
+
+// TestMain lets a test run its own executable as the fairlog command.
+func TestMain(m *testing.M) {
+	if os.Getenv("FAIRLOG_TEST_RUN_MAIN") == "1" {
+		main()
+	}
+	os.Exit(m.Run())
+}
+
+// commandRunner runs fairlog processes in a temporary directory, isolated from any local cluster.
+type commandRunner struct {
+	t           *testing.T
+	directory   string
+	environment []string
+}
+
+func newCommandRunner(t *testing.T, environment ...string) *commandRunner {
+	directory := t.TempDir()
+	return &commandRunner{t, directory, append(environment, "FAIRLOG_TEST_RUN_MAIN=1", "GORACE=atexit_sleep_ms=0", "HOME="+directory)}
+}
+
+func startMockCluster(t *testing.T, options mocknode.Options) (*mocknode.Node, *commandRunner) {
+	node := mocknode.Start(t, options)
+	return node, newCommandRunner(t, "FAIRLOG_ENDPOINTS="+node.Address, "FAIRLOG_TOKEN="+mocknode.Token)
+}
+
+// newProcess returns an unstarted process whose arguments are the words of commandLine.
+func (r *commandRunner) newProcess(commandLine string) *exec.Cmd {
+	executable, err := os.Executable()
+	r.requireNoError(err)
+	process := exec.CommandContext(r.newContext(), executable, strings.Fields(commandLine)...)
+	process.Dir, process.Env = r.directory, r.environment
+	return process
+}
+
+func (r *commandRunner) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+	r.t.Cleanup(cancel)
+	return ctx
+}
+
+func (r *commandRunner) requireNoError(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *commandRunner) writeFile(name, content string) {
+	path := filepath.Join(r.directory, name)
+	r.requireNoError(os.MkdirAll(filepath.Dir(path), 0o700))
+	r.requireNoError(os.WriteFile(path, []byte(content), 0o600))
+}
+
+// checkCommand runs commandLine, checks its exit code and that stdout or stderr has expectedText, and returns stdout.
+func (r *commandRunner) checkCommand(commandLine, input string, expectedCode int, expectedText string) string {
+	r.t.Helper()
+	var stdout, stderr strings.Builder
+	process := r.newProcess(commandLine)
+	process.Stdin, process.Stdout, process.Stderr = strings.NewReader(input), &stdout, &stderr
+	err := process.Run()
+	if process.ProcessState.ExitCode() != expectedCode || !strings.Contains(stdout.String()+stderr.String(), expectedText) {
+		r.t.Errorf("fairlog %s: error %v, stdout %q, stderr %q, expected exit code %d and %q", commandLine, err, &stdout, &stderr, expectedCode, expectedText)
+	}
+	return stdout.String()
+}
+
+func (r *commandRunner) checkStdout(commandLine, expected string) {
+	r.t.Helper()
+	if actual := r.checkCommand(commandLine, "", 0, ""); actual != expected {
+		r.t.Errorf("stdout of fairlog %s = %q, expected %q", commandLine, actual, expected)
+	}
+}
+
+func TestInvalidCommandLinesExitWithUsageCode(t *testing.T) {
+	_, runner := startMockCluster(t, mocknode.Options{})
+	for commandLine, expectedText := range map[string]string{
+		"unknown":                                   `unknown command "unknown"`,
+		"tenant unknown":                            `unknown command "unknown"`,
+		"read":                                      "accepts 1 arg",
+		"read payments --unknown":                   "unknown flag",
+		"trim payments ten":                         `OFFSET is "ten"`,
+		"node drain 4294967296":                     `NODE is "4294967296"`,
+		"node add 4":                                "required flag",
+		"tenant update payments":                    "at least one of the flags",
+		"tenant create a --weight 0":                "--weight is 0",
+		"tenant create a --limit-rate fast":         "expected a size",
+		"tenant create a --retention-age 9999999d":  "expected a duration",
+		"token create --tenant=":                    "--all-tenants is required",
+		"token create --all-tenants --scopes write": "write",
+		"append payments --key=":                    "--key is empty",
+		"append payments --import-id=":              "expected 1 to 200",
+		"append payments --header name":             "expected NAME=VALUE",
+		"append payments --key k --import-id i":     "none of the others",
+		"status --endpoints http://127.0.0.1":       "expected a gRPC address",
+		"status --token=":                           "--token is empty",
+	} {
+		runner.checkCommand(commandLine, "", exitUsage, expectedText)
+	}
+}
+
+func TestConnectionSettingsFollowTheirPrecedence(t *testing.T) {
+	node, configured := startMockCluster(t, mocknode.Options{})
+	configured.checkCommand("read payments", "", 0, "")
+	configured.checkCommand("read payments --token other", "", exitFailure, "UNAUTHENTICATED")
+	configured.writeFile("ca.pem", "not a certificate")
+	configured.checkCommand("read payments --ca-file ca.pem", "", exitFailure, "no PEM certificate")
+
+	local := newCommandRunner(t)
+	local.checkCommand("read payments", "", exitFailure, "fairlog dev")
+	local.writeFile("fairlog-data/cluster.json", `{"admin_token": "`+mocknode.Token+`", "nodes": [{"grpc_address": "`+node.Address+`"}]}`)
+	local.checkCommand("read payments", "", 0, "")
+	local.checkCommand("read payments --cluster-file absent.json", "", exitFailure, "absent.json")
+	local.checkCommand("read payments --endpoints "+node.Address, "", exitUsage, "no token")
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func init() {
+	rootCommand.AddCommand(
+		newKeyQueryCommand("resolve", "Get a final answer for an idempotency key, and fence it if it is not stored", (*client.Client).ResolveKey),
+		newKeyQueryCommand("lookup", "Check whether an idempotency key is stored, without a fence", (*client.Client).LookupKey),
+	)
+}
+
+func newKeyQueryCommand(name, summary string, queryKey func(*client.Client, context.Context, client.KeyRequest) (client.KeyResult, error)) *cobra.Command {
+	command := &cobra.Command{
+		Use:     name + " TENANT KEY",
+		Short:   summary,
+		Example: "  fairlog " + name + " payments payment-81",
+		Args:    cobra.ExactArgs(2),
+	}
+	firstSentTime := command.Flags().Time("first-sent-time", time.Time{}, []string{time.RFC3339},
+		"when the key was first sent, in RFC 3339 form; a key older than those still held is then reported as EXPIRED")
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		result, err := queryKey(connection, command.Context(), client.KeyRequest{Tenant: arguments[0], Key: arguments[1], FirstSentTime: *firstSentTime})
+		if err != nil {
+			return err
+		}
+		details := ""
+		switch result.State {
+		case client.KeyStored:
+			details = fmt.Sprintf(": %s %s", formatCount(result.RecordCount, "record"), formatOffsets(result.FirstOffset, result.FirstOffset+uint64(result.RecordCount)-1))
+		case client.KeyNotStored:
+			details = fmt.Sprintf(": the key is fenced; a new attempt needs --fence-token %d", result.FenceToken)
+		case client.KeyExpired:
+			details = ": --first-sent-time is older than the keys that the tenant still holds"
+		}
+		response := &fairlogv1.KeyResponse{State: result.State, FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, FenceToken: result.FenceToken}
+		return printResult(command, response, "%s%s", result.State, details)
+	})
+	return command
+}

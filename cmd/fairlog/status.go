@@ -1,0 +1,89 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func init() { rootCommand.AddCommand(newStatusCommand()) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the nodes, and name each slow disk, lagging replica and throttled tenant",
+		Example: "  fairlog status --groups",
+		Args:    cobra.NoArgs,
+	}
+	listGroups := command.Flags().Bool("groups", false, "also list every group")
+	command.RunE = runWithClient(func(connection *client.Client, _ []string) error {
+		status, err := fetchClusterStatus(command, connection)
+		if err != nil {
+			return err
+		}
+		return printTable(command, status, func(table io.Writer) {
+			writeNodeRows(table, status)
+			if *listGroups {
+				writeGroupRows(table, status)
+			}
+			ledCount := countGroups(status, func(group *fairlogv1.GroupStatus) bool { return group.LeaderNodeId != 0 })
+			fmt.Fprintf(table, "\n%d of %s with a leader, %s\n", ledCount, formatCount(len(status.Groups), "group"), formatCount(len(status.Problems), "problem"))
+			for _, problem := range status.Problems {
+				fmt.Fprintln(table, "-", escapeText(problem))
+			}
+		})
+	})
+	return command
+}
+
+func fetchClusterStatus(command *cobra.Command, connection *client.Client) (*fairlogv1.GetStatusResponse, error) {
+	return connection.Cluster().GetStatus(command.Context(), &fairlogv1.GetStatusRequest{})
+}
+
+// countGroups returns the number of data groups for which matches is true.
+func countGroups(status *fairlogv1.GetStatusResponse, matches func(*fairlogv1.GroupStatus) bool) int {
+	groupCount := 0
+	for _, group := range status.Groups {
+		if matches(group) {
+			groupCount++
+		}
+	}
+	return groupCount
+}
+
+func writeNodeRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
+	fmt.Fprintln(table, "NODE\tZONE\tSTATE\tADDRESS\tLEADERS\tREPLICAS\tFSYNC P99\tCOMMIT P99\tUSED\tFREE")
+	for _, node := range status.Nodes {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t", node.Id, escapeText(node.Zone), escapeText(node.State), escapeText(node.GrpcAddress),
+			countGroups(status, func(group *fairlogv1.GroupStatus) bool { return group.LeaderNodeId == node.Id }),
+			countGroups(status, func(group *fairlogv1.GroupStatus) bool { return slices.Contains(group.ReplicaNodeIds, node.Id) }))
+		disk := node.Report.GetDisk()
+		if disk == nil {
+			fmt.Fprintln(table, "-\t-\t-\t-")
+			continue
+		}
+		fsyncText := fmt.Sprintf("%.1f ms", disk.FsyncP99Ms)
+		if disk.Slow {
+			fsyncText += " (slow)"
+		}
+		fmt.Fprintf(table, "%s\t%.1f ms\t%s\t%s\n", fsyncText, node.Report.InShareP99Ms, humanize.Bytes(disk.UsedBytes), humanize.Bytes(disk.FreeBytes))
+	}
+}
+
+func writeGroupRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
+	fmt.Fprintln(table, "\nGROUP\tLEADER\tREPLICAS\tLAGGING\tOUTSTANDING\tRECONFIGURING")
+	for _, group := range append([]*fairlogv1.GroupStatus{status.MetadataGroup}, status.Groups...) {
+		leader := "none"
+		if group.GetLeaderNodeId() != 0 {
+			leader = fmt.Sprint(group.LeaderNodeId)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%v\t%v\t%s\t%t\n", group.GetId(), leader, group.GetReplicaNodeIds(), group.GetLaggingNodeIds(),
+			humanize.Bytes(group.GetOutstandingBytes()), group.GetReconfiguring())
+	}
+}

@@ -1,0 +1,268 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func init() {
+	command := &cobra.Command{Use: "tenant", Short: "Manage tenants and their shares"}
+	command.AddCommand(newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(),
+		newTenantUpdateCommand(), newTenantMoveCommand(), newTenantDeleteCommand())
+	rootCommand.AddCommand(command)
+}
+
+// tenantSettings holds the flags that `tenant create` and `tenant update` share.
+type tenantSettings struct {
+	weight                                                uint32
+	reservedRate, limitRate, storageQuota, retentionBytes byteCountValue
+	retentionAge, keyRetention                            longDurationValue
+}
+
+func addTenantSettingFlags(command *cobra.Command) *tenantSettings {
+	settings := &tenantSettings{}
+	flags := command.Flags()
+	flags.Uint32Var(&settings.weight, "weight", 0, "relative share of spare capacity, 1 to 10000; a new tenant has 1")
+	flags.Var(&settings.reservedRate, "reserved-rate", "reserved point cost per second, such as 5MB")
+	flags.Var(&settings.limitRate, "limit-rate", "highest cost per second; 0 for no limit")
+	flags.Var(&settings.storageQuota, "storage-quota", "stored size at which appends are refused; 0 for no quota")
+	flags.Var(&settings.retentionBytes, "retention-bytes", "trim the oldest records above this size; 0 for no limit")
+	flags.Var(&settings.retentionAge, "retention-age", "trim records older than this, such as 30d; 0 for no limit")
+	flags.Var(&settings.keyRetention, "key-retention", "how long the keys of trimmed records are kept; at least 24h")
+	return settings
+}
+
+// buildUpdateRequest returns a request that has only the settings given on the command line.
+func (s *tenantSettings) buildUpdateRequest(command *cobra.Command, name string) (*fairlogv1.UpdateTenantRequest, error) {
+	isSet := command.Flags().Changed
+	getByteCount := func(flagName string, value *byteCountValue) *uint64 {
+		if !isSet(flagName) {
+			return nil
+		}
+		return (*uint64)(value)
+	}
+	getDuration := func(flagName string, value longDurationValue) *durationpb.Duration {
+		if !isSet(flagName) {
+			return nil
+		}
+		return durationpb.New(time.Duration(value))
+	}
+	request := &fairlogv1.UpdateTenantRequest{
+		Name:           name,
+		ReservedRate:   getByteCount("reserved-rate", &s.reservedRate),
+		LimitRate:      getByteCount("limit-rate", &s.limitRate),
+		StorageQuota:   getByteCount("storage-quota", &s.storageQuota),
+		RetentionBytes: getByteCount("retention-bytes", &s.retentionBytes),
+		RetentionAge:   getDuration("retention-age", s.retentionAge),
+		KeyRetention:   getDuration("key-retention", s.keyRetention),
+	}
+	if isSet("weight") {
+		if s.weight == 0 {
+			return nil, newUsageError("--weight is 0, expected at least 1")
+		}
+		request.Weight = &s.weight
+	}
+	return request, nil
+}
+
+func newTenantCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Create a tenant with an empty log",
+		Example: "  fairlog tenant create payments --weight 4 --reserved-rate 2MB --retention-age 30d",
+		Args:    cobra.ExactArgs(1),
+	}
+	settings := addTenantSettingFlags(command)
+	groupID := command.Flags().Uint32("group", 0, "group of the tenant (default: the one with the least weight)")
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		given, err := settings.buildUpdateRequest(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		tenant, err := connection.Cluster().CreateTenant(command.Context(), &fairlogv1.CreateTenantRequest{
+			Name: given.Name, GroupId: *groupID, Weight: given.GetWeight(),
+			ReservedRate: given.GetReservedRate(), LimitRate: given.GetLimitRate(), StorageQuota: given.GetStorageQuota(),
+			RetentionAge: given.RetentionAge, RetentionBytes: given.GetRetentionBytes(), KeyRetention: given.KeyRetention,
+		})
+		if err != nil {
+			return err
+		}
+		return printTenant(command, tenant)
+	})
+	return command
+}
+
+func newTenantGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get NAME", Short: "Show a tenant's share, usage, latency and refusals", Args: cobra.ExactArgs(1)}
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		tenant, err := fetchTenant(command, connection, arguments[0])
+		if err != nil {
+			return err
+		}
+		return printTenant(command, tenant)
+	})
+	return command
+}
+
+func newTenantListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the tenants", Args: cobra.NoArgs}
+	command.RunE = runWithClient(func(connection *client.Client, _ []string) error {
+		all := &fairlogv1.ListTenantsResponse{}
+		for {
+			page, err := connection.Cluster().ListTenants(command.Context(), &fairlogv1.ListTenantsRequest{PageToken: all.NextPageToken})
+			if err != nil {
+				return err
+			}
+			all.Tenants, all.NextPageToken = append(all.Tenants, page.Tenants...), page.NextPageToken
+			if page.NextPageToken == "" {
+				break
+			}
+		}
+		return printTable(command, all, func(table io.Writer) {
+			fmt.Fprintln(table, "NAME\tID\tGROUP\tWEIGHT\tGUARANTEED\tLIMIT")
+			for _, tenant := range all.Tenants {
+				fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%s/s\t%s\n", escapeText(tenant.Name), tenant.TenantId, formatTenantGroup(tenant),
+					tenant.Weight, humanize.Bytes(tenant.GuaranteedRate), formatByteLimit(tenant.LimitRate, "/s"))
+			}
+		})
+	})
+	return command
+}
+
+func newTenantUpdateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "update NAME",
+		Short:   "Change the given settings of a tenant, with immediate effect",
+		Example: "  fairlog tenant update analytics --limit-rate 20MB\n  fairlog tenant update analytics --limit-rate 0",
+		Args:    cobra.ExactArgs(1),
+	}
+	settings := addTenantSettingFlags(command)
+	command.MarkFlagsOneRequired("weight", "reserved-rate", "limit-rate", "storage-quota", "retention-bytes", "retention-age", "key-retention")
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		request, err := settings.buildUpdateRequest(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		tenant, err := connection.Cluster().UpdateTenant(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printTenant(command, tenant)
+	})
+	return command
+}
+
+func newTenantMoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "move NAME GROUP",
+		Short:   "Move a tenant to another group, with its offsets and keys",
+		Example: "  fairlog tenant move payments 3",
+		Args:    cobra.ExactArgs(2),
+	}
+	noWait := command.Flags().Bool("no-wait", false, "return once the move has started")
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		name := arguments[0]
+		groupID, err := parseIDArgument("GROUP", arguments[1])
+		if err != nil {
+			return err
+		}
+		tenant, err := connection.Cluster().MoveTenant(command.Context(), &fairlogv1.MoveTenantRequest{Name: name, GroupId: groupID})
+		if err != nil {
+			return err
+		}
+		if *noWait {
+			return printResult(command, tenant, "tenant %s is moving to group %d", name, groupID)
+		}
+		err = waitForCompletion(command.Context(), fmt.Sprintf("moving tenant %s to group %d", name, groupID), func() (bool, string, error) {
+			if tenant, err = fetchTenant(command, connection, name); err != nil {
+				return false, "", err
+			}
+			// TargetGroupId is no criterion: a node whose metadata is stale reports 0 during the move.
+			return tenant.GroupId == groupID, fmt.Sprintf("copying %s from group %d", humanize.Bytes(tenant.Usage.GetStoredBytes()), tenant.GroupId), nil
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(command, tenant, "tenant %s is in group %d", name, groupID)
+	})
+	return command
+}
+
+func newTenantDeleteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "delete NAME", Short: "Delete a tenant and all its records, permanently", Args: cobra.ExactArgs(1)}
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		response, err := connection.Cluster().DeleteTenant(command.Context(), &fairlogv1.DeleteTenantRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, "deleted tenant %s", arguments[0])
+	})
+	return command
+}
+
+func fetchTenant(command *cobra.Command, connection *client.Client, name string) (*fairlogv1.Tenant, error) {
+	return connection.Cluster().GetTenant(command.Context(), &fairlogv1.GetTenantRequest{Name: name})
+}
+
+func printTenant(command *cobra.Command, tenant *fairlogv1.Tenant) error {
+	return printTable(command, tenant, func(table io.Writer) {
+		printRow := func(label string, value any) { fmt.Fprintf(table, "%s\t%v\n", label, value) }
+		printRow("name", escapeText(tenant.Name))
+		printRow("id", tenant.TenantId)
+		printRow("group", formatTenantGroup(tenant))
+		printRow("weight", tenant.Weight)
+		printRow("guaranteed rate", humanize.Bytes(tenant.GuaranteedRate)+"/s")
+		printRow("reserved rate", formatByteLimit(tenant.ReservedRate, "/s"))
+		printRow("limit rate", formatByteLimit(tenant.LimitRate, "/s"))
+		printRow("storage quota", formatByteLimit(tenant.StorageQuota, ""))
+		printRow("retention bytes", formatByteLimit(tenant.RetentionBytes, ""))
+		printRow("retention age", formatDurationLimit(tenant.RetentionAge))
+		printRow("key retention", formatDurationLimit(tenant.KeyRetention))
+		usage := tenant.Usage
+		if usage == nil {
+			return
+		}
+		printRow("start offset", usage.StartOffset)
+		printRow("end offset", usage.EndOffset)
+		printRow("stored", humanize.Bytes(usage.StoredBytes))
+		printRow("point rate", humanize.Bytes(usage.PointRate)+"/s")
+		printRow("bulk rate", humanize.Bytes(usage.BulkRate)+"/s")
+		printRow("point p99", fmt.Sprintf("%.1f ms", usage.P99Ms))
+		printRow("throttled", usage.Throttled)
+		for _, reason := range slices.Sorted(maps.Keys(usage.RefusalCounts)) {
+			printRow("refused as "+escapeText(reason), usage.RefusalCounts[reason])
+		}
+	})
+}
+
+func formatTenantGroup(tenant *fairlogv1.Tenant) string {
+	if tenant.TargetGroupId != 0 {
+		return fmt.Sprintf("%d (moving to %d)", tenant.GroupId, tenant.TargetGroupId)
+	}
+	return fmt.Sprint(tenant.GroupId)
+}
+
+func formatByteLimit(byteCount uint64, suffix string) string {
+	if byteCount == 0 {
+		return "none"
+	}
+	return humanize.Bytes(byteCount) + suffix
+}
+
+func formatDurationLimit(duration *durationpb.Duration) string {
+	value := longDurationValue(duration.AsDuration())
+	if value == 0 {
+		return "none"
+	}
+	return value.String()
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func init() { rootCommand.AddCommand(newTrimCommand()) }
+
+func newTrimCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "trim TENANT OFFSET",
+		Short:   "Permanently drop the whole appends below an offset",
+		Example: "  fairlog trim payments 1000",
+		Args:    cobra.ExactArgs(2),
+	}
+	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		offset, err := strconv.ParseUint(arguments[1], 10, 64)
+		if err != nil {
+			return newUsageError("OFFSET is %q, expected an unsigned integer", arguments[1])
+		}
+		startOffset, err := connection.Trim(command.Context(), arguments[0], offset)
+		if err != nil {
+			return err
+		}
+		return printResult(command, &fairlogv1.TrimResponse{StartOffset: startOffset}, "the log starts at offset %d", startOffset)
+	})
+	return command
+}
