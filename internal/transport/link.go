@@ -14,10 +14,6 @@ const sliceOverheadBytes = 48
 // sendQueueBytes is the backlog from which a link drops new frames. It includes the frames being written.
 var sendQueueBytes = [ClassCount]int{Control: 16 << 20, Live: 64 << 20, Bulk: 32 << 20}
 
-// maxDirectWriteBytes is the largest frame that Send writes itself, which saves waking the
-// writer. Larger ones would hold the loop too long. See journal/transport.md.
-var maxDirectWriteBytes = 16 << 10
-
 type queuedFrame struct {
 	size      int
 	partCount int
@@ -38,7 +34,7 @@ type link struct {
 	connection  *connection // Dialed by either end; nil if there is none.
 	frames      []queuedFrame
 	parts       [][]byte // The parts of frames, in order.
-	queuedBytes int      // Zero only if no frame is queued or being written.
+	queuedBytes int      // The charge of the frames that are queued or being written.
 }
 
 // attachConnection makes c the link's connection if it has none. If both ends dialed at once,
@@ -66,6 +62,8 @@ func (l *link) getConnection() *connection {
 	return l.connection
 }
 
+// sendFrame leaves even small frames to the writer, because a write would hold the loop for about
+// 30 µs. See journal/transport.md.
 func (l *link) sendFrame(parts [][]byte, size int, delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -74,14 +72,6 @@ func (l *link) sendFrame(parts [][]byte, size int, delay time.Duration) {
 	}
 	if c := l.connection; c != nil {
 		c.wasUsed.Store(true)
-		if l.queuedBytes == 0 && delay <= 0 && size <= maxDirectWriteBytes {
-			if isTaken, isComplete := c.tryWriteFrame(parts, size); isTaken {
-				if !isComplete {
-					sendSignal(l.wakeup)
-				}
-				return
-			}
-		}
 	}
 	frame := queuedFrame{size: size, partCount: len(parts)}
 	if delay > 0 {
