@@ -5,10 +5,12 @@ import (
 	"slices"
 )
 
-// DrainNode moves each replica of nodeID to the eligible node of its zone that has the fewest.
+// DrainNode moves each replica of nodeID to the eligible node of its zone that has the fewest,
+// unless the remaining nodes can each take one whole cell.
 // After an error the layout is partly changed, and must be discarded.
 func (l *Layout) DrainNode(nodeID uint32) error {
 	zone := l.getZone(nodeID)
+	l.restoreCells(zone, nodeID)
 	holders := l.listZoneHolders(zone, nodeID)
 	for groupID := range l.Groups {
 		group := &l.Groups[groupID]
@@ -42,8 +44,9 @@ func (l *Layout) FillNode(nodeID uint32) {
 	zone := l.getZone(nodeID)
 	replicaCount := l.improveSpread(nodeID, zone)
 	donors := l.listZoneHolders(zone, nodeID)
+	cells := l.listCells(zone)
 	for _, donor := range donors {
-		l.orderForRelease(donor)
+		orderForRelease(donor, cells)
 	}
 	for {
 		var best *holder
@@ -102,35 +105,4 @@ func (l *Layout) findRedundantNodes(group *Group, newZone string) (redundant []u
 		}
 	}
 	return redundant
-}
-
-// orderForRelease sorts the groups of donor in the order in which it gives them up: by descending
-// ID, but first those of a cell that a drain has split, so that a replacement node restores it.
-func (l *Layout) orderForRelease(donor *holder) {
-	var splitGroupIDs, otherGroupIDs []int
-	for _, groupID := range slices.Backward(donor.groupIDs) {
-		if l.isInSplitCell(donor.ID, groupID) {
-			splitGroupIDs = append(splitGroupIDs, groupID)
-		} else {
-			otherGroupIDs = append(otherGroupIDs, groupID)
-		}
-	}
-	donor.groupIDs = slices.Concat(splitGroupIDs, otherGroupIDs)
-}
-
-// isInSplitCell reports whether nodeID holds at most half of the data groups that are on all the
-// other nodes of groupID.
-func (l *Layout) isInSplitCell(nodeID uint32, groupID int) bool {
-	totalCount, heldCount := 0, 0
-	for _, group := range l.Groups[1:] {
-		isMissing := func(peerID uint32) bool { return peerID != nodeID && !slices.Contains(group.Nodes, peerID) }
-		if slices.ContainsFunc(l.Groups[groupID].Nodes, isMissing) {
-			continue
-		}
-		totalCount++
-		if slices.Contains(group.Nodes, nodeID) {
-			heldCount++
-		}
-	}
-	return 2*heldCount <= totalCount
 }
