@@ -1,0 +1,26 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/hollowmere/fairlog/internal/clusterkey"
+)
+
+func init() {
+	command := &cobra.Command{Use: "key", Short: "Create a cluster key"}
+	command.AddCommand(&cobra.Command{
+		Use:   "create FILE",
+		Short: "Write a new cluster key to FILE",
+		Long: `Write a new cluster key to FILE, which must not exist. Every node of the cluster needs this file.
+Whoever has it can mint admin tokens, and without it the data directories cannot be opened.`,
+		Example: "  fairlog key create cluster.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := clusterkey.Generate(arguments[0]); err != nil {
+				return err
+			}
+			return printResult(command, map[string]string{"file": arguments[0]}, "Wrote %s. Copy it to every node, and keep it secret.", arguments[0])
+		},
+	})
+	rootCommand.AddCommand(command)
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowmere/fairlog/internal/admission"
+	"github.com/hollowmere/fairlog/internal/daemon"
+	"github.com/hollowmere/fairlog/internal/server"
+)
+
+func init() { rootCommand.AddCommand(newServeCommand()) }
+
+func newServeCommand() *cobra.Command {
+	var config daemon.Config
+	var policyName, logLevel, logFormat string
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Run one node until SIGTERM or SIGINT, then hand off its leaderships and exit.
+
+Each flag can also be set by a variable, such as FAIRLOG_DATA_DIR, or by a key in the --config
+file, such as data_dir. A flag overrides its variable, which overrides the file.`,
+		Example: `  fairlog serve --node-id 1 --data-dir /var/lib/fairlog --cluster-key-file cluster.key
+  fairlog serve --config /etc/fairlog/node.yaml`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := applySettings(command.LocalNonPersistentFlags()); err != nil {
+				return newUsageError("%w", err)
+			}
+			if config.Admission, err = admission.ParsePolicy(policyName); err != nil {
+				return newUsageError("--admission: %w", err)
+			}
+			logger, err := newNodeLogger(command.ErrOrStderr(), logLevel, logFormat)
+			if err != nil {
+				return err
+			}
+			config.Logger = logger.With("node_id", config.NodeID)
+			if err := config.Validate(); err != nil {
+				return newUsageError("%w", err)
+			}
+			err = daemon.Run(command.Context(), config)
+			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
+				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.String(configFlagName, "", "YAML file with values for the other flags")
+	flags.Uint32Var(&config.NodeID, "node-id", 0, "this node's ID, as in the cluster spec or in 'fairlog node add' (required)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory from 'fairlog init', or an empty one for a node that joins (required)")
+	flags.StringVar(&config.ClusterKeyFile, "cluster-key-file", "", "file from 'fairlog key create' (required)")
+	flags.StringVar(&config.GRPCAddress, "grpc-address", "127.0.0.1:7400", "listen address for gRPC clients")
+	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:7401", "listen address for HTTP clients, metrics and the status page")
+	flags.StringVar(&config.PeerAddress, "peer-address", "127.0.0.1:7402", "listen address for other nodes")
+	flags.StringSliceVar(&config.Join, "join", nil, "peer addresses of other nodes, used while the data directory has no metadata")
+	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "directory with ca.crt, node.crt and node.key; enables TLS on every listener")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow non-loopback addresses without TLS")
+	flags.StringVar(&policyName, "admission", "fair", "'fair', or 'none' to measure what admission control gains")
+	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of gRPC and HTTP connections")
+	flags.IntVar(&config.MaxCalls, "max-calls", server.DefaultMaxCalls, "limit of open streams and running requests")
+	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "limit of a graceful shutdown")
+	flags.StringVar(&logLevel, "log-level", "info", "'debug', 'info', 'warn' or 'error'")
+	flags.StringVar(&logFormat, "log-format", "text", "'text' or 'json'")
+	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let administrators inject disk and network faults; for tests only")
+	flags.DurationVar(&config.DiskModel.FsyncLatency, "model-fsync-latency", 0, "modelled latency of each fsync")
+	flags.Var((*byteCountValue)(&config.DiskModel.BandwidthBytes), "model-disk-bandwidth", "modelled disk bandwidth per second")
+	flags.DurationVar(&config.ZoneRoundTrip, "model-zone-rtt", 0, "modelled round-trip time between zones")
+	return command
+}
+
+func newNodeLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, newUsageError("--log-level is %q: expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	default:
+		return nil, newUsageError("--log-format is %q: expected text or json", format)
+	}
+}
+
+// reexecuteProcess replaces the process image and keeps the PID, so that a supervisor sees no
+// exit. It returns only on failure.
+func reexecuteProcess() error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(executable, os.Args, os.Environ())
+}

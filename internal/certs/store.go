@@ -1,0 +1,150 @@
+package certs
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+)
+
+const reloadInterval = 2 * time.Second
+
+// Store holds the content of a TLS directory. Its configurations use the newest valid content for
+// each new connection. It is safe for concurrent use.
+type Store struct {
+	directory string
+	current   atomic.Pointer[material]
+}
+
+type material struct {
+	files       [3]string
+	authorities *x509.CertPool
+	certificate tls.Certificate
+}
+
+// Open loads a TLS directory.
+func Open(directory string) (*Store, error) {
+	store := &Store{directory: directory}
+	if _, err := store.Reload(); err != nil {
+		return nil, err
+	}
+	return store, nil
+}
+
+// Reload reads the directory again. After an error, the previous content stays in use.
+func (s *Store) Reload() (changed bool, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("load TLS directory %q: %w", s.directory, err)
+		}
+	}()
+	loaded := &material{authorities: x509.NewCertPool()}
+	for index, name := range []string{CAFileName, CertificateFileName, KeyFileName} {
+		data, err := os.ReadFile(filepath.Join(s.directory, name))
+		if err != nil {
+			return false, err
+		}
+		loaded.files[index] = string(data)
+	}
+	if current := s.current.Load(); current != nil && current.files == loaded.files {
+		return false, nil
+	}
+	if !loaded.authorities.AppendCertsFromPEM([]byte(loaded.files[0])) {
+		return false, fmt.Errorf("%s has no PEM certificate", CAFileName)
+	}
+	if loaded.certificate, err = tls.X509KeyPair([]byte(loaded.files[1]), []byte(loaded.files[2])); err != nil {
+		return false, err
+	}
+	var chain []*x509.Certificate
+	for _, encoded := range loaded.certificate.Certificate {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return false, err
+		}
+		chain = append(chain, certificate)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		if err := loaded.verifyChain(chain, usage, ""); err != nil {
+			return false, fmt.Errorf("verify %s against %s: %w", CertificateFileName, CAFileName, err)
+		}
+	}
+	s.current.Store(loaded)
+	return true, nil
+}
+
+// WatchDirectory reloads the directory every few seconds until ctx ends.
+func (s *Store) WatchDirectory(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	for loggedError := ""; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		changed, err := s.Reload()
+		if err != nil && err.Error() != loggedError {
+			loggedError = err.Error()
+			logger.Error("TLS reload failed; the previous certificates stay in use", "error", err)
+		} else if changed {
+			loggedError = ""
+			logger.Info("TLS certificates reloaded", "expire_time", s.current.Load().certificate.Leaf.NotAfter)
+		}
+	}
+}
+
+// GetClientFacingConfig returns the configuration of the gRPC and HTTP listeners.
+func (s *Store) GetClientFacingConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.current.Load().certificate, nil },
+	}
+}
+
+// GetPeerServerConfig returns the configuration of the peer listener, which requires a node's certificate.
+func (s *Store) GetPeerServerConfig() *tls.Config {
+	config := s.GetClientFacingConfig()
+	config.MinVersion, config.ClientAuth = tls.VersionTLS13, tls.RequireAnyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return s.current.Load().verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth, "")
+	}
+	return config
+}
+
+// GetPeerClientConfig returns the configuration with which a node dials other nodes. It checks a
+// dialed DNS name against the certificate. crypto/tls does not report a dialed IP address, so there
+// any certificate of the cluster's authority passes.
+func (s *Store) GetPeerClientConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &s.current.Load().certificate, nil
+		},
+		// RootCAs cannot change after the first use, so VerifyConnection replaces the built-in check.
+		InsecureSkipVerify: true, //nolint:gosec // See above.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return s.current.Load().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth, state.ServerName)
+		},
+	}
+}
+
+// GetAuthorities returns the trusted authorities, for a client's tls.Config.RootCAs.
+func (s *Store) GetAuthorities() *x509.CertPool { return s.current.Load().authorities }
+
+func (m *material) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage, dnsName string) error {
+	if len(chain) == 0 {
+		return errors.New("the peer presented no certificate")
+	}
+	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}, DNSName: dnsName}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}

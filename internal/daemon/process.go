@@ -1,0 +1,26 @@
+package daemon
+
+import (
+	"syscall"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// rusageBlockBytes is the unit of Rusage.Oublock.
+const rusageBlockBytes = 512
+
+func (d *daemon) getProcessReport() *fairlogv1.ProcessReport {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	report := &fairlogv1.ProcessReport{
+		CpuSeconds:     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		PeakRssBytes:   getPeakRSSBytes(&usage),
+		DiskWriteBytes: uint64(usage.Oublock) * rusageBlockBytes,
+	}
+	if d.faulty != nil {
+		report.DiskWriteBytes = d.faulty.GetWrittenBytes()
+		report.UninjectedFsyncP99Ms = float64(d.faulty.GetUninjectedFsyncP99()) / float64(time.Millisecond)
+	}
+	return report
+}
