@@ -1,12 +1,15 @@
 package daemon
 
 import (
-	"errors"
-
+	"github.com/hollowmere/fairlog/internal/node"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 )
 
-// newEngine fails until internal/node exists.
+// newEngine replays the WAL and returns the node's engine.
 func (d *daemon) newEngine() (nodeapi.Engine, error) {
-	return nil, errors.New("this build has no engine")
+	return node.New(node.Config{
+		NodeID: d.config.NodeID, Loop: d.loop, Store: d.store, Transport: d.transport, Metadata: d.metadata,
+		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
+		Admission: d.config.Admission, OnFatal: d.reportFatal,
+	})
 }

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	grpcmetadata "google.golang.org/grpc/metadata"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func TestReadStartsAtOffsetAndEndsOnAppendBoundary(t *testing.T) {
+	f := startFixture(t)
+	for index := range 3 {
+		request := newAppend("alpha", fmt.Sprint(index), "a", "b", "c")
+		request.Headers = map[string]string{"type": "payment"}
+		must(f.leader.log.Append(f.admin, request))
+	}
+	for maxBytes, expectedNextOffset := range map[uint32]uint64{1: 3, 800: 6, 0: 9} {
+		response := must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha", Offset: 1, MaxBytes: maxBytes}))
+		first := response.Records[0]
+		if response.NextOffset != expectedNextOffset || response.EndOffset != 9 || len(response.Records) != int(expectedNextOffset-1) ||
+			first.Offset != 1 || string(first.Data) != "b" || first.AppendFirstOffset != 0 || first.AppendRecordCount != 3 || first.Headers["type"] != "payment" {
+			t.Errorf("read with max_bytes %d = %v, expected records 1 to %d", maxBytes, response, expectedNextOffset-1)
+		}
+	}
+	if response := must(f.follower.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha", Offset: 9})); response.NextOffset != 9 || len(response.Records) != 0 {
+		t.Errorf("read at the end = %v, expected no records and next_offset 9", response)
+	}
+}
+
+func TestTailFollowsTenantsAcrossLeaderChanges(t *testing.T) {
+	f := startFixture(t)
+	ctx, cancel := context.WithCancel(f.admin)
+	defer cancel()
+	tail := openTail(ctx, f.follower.log, "alpha", "missing", "beta")
+	f.expectFailure("unknown tenant", must(tail.Recv()).Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_TENANT_NOT_FOUND)
+	nextOffsets := map[string]uint64{}
+	for round := range uint64(12) {
+		if round%3 == 2 {
+			must(f.leader.cluster.TransferLeader(f.admin, &fairlogv1.TransferLeaderRequest{GroupId: 1, NodeId: uint32(round/3+1)%3 + 1}))
+		}
+		for _, tenant := range []string{"alpha", "beta"} {
+			must(f.leader.log.Append(f.admin, newAppend(tenant, fmt.Sprint(round), "x", "y")))
+		}
+		for nextOffsets["alpha"]+nextOffsets["beta"] < 4*(round+1) {
+			response := must(tail.Recv())
+			if response.Failure != nil || response.Records[0].Offset != nextOffsets[response.Tenant] {
+				t.Fatalf("response = %v, expected records from offset %d", response, nextOffsets[response.Tenant])
+			}
+			nextOffsets[response.Tenant] = response.NextOffset
+		}
+	}
+	cancel()
+	f.waitUntilReleased()
+	f.waitUntil("every watch is canceled", func() (isEmpty bool) {
+		f.runOnLoop(func() { isEmpty = len(f.cluster.watches) == 0 })
+		return isEmpty
+	})
+}
+
+func TestTailWithoutForwardingNamesTheLeader(t *testing.T) {
+	f := startFixture(t)
+	failure := must(openTail(grpcmetadata.AppendToOutgoingContext(f.admin, client.NoForwardHeader, "1"), f.follower.log, "alpha").Recv()).Failure
+	if failure.GetReason() != fairlogv1.Reason_NOT_LEADER || failure.LeaderNodeId != 1 {
+		t.Errorf("failure = %v, expected NOT_LEADER with leader 1", failure)
+	}
+}
+
+func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
+	f := startFixture(t)
+	payload := strings.Repeat("x", 1<<20)
+	for _, tenant := range []string{"alpha", "beta"} {
+		must(f.leader.log.Append(f.admin, newAppend(tenant, "large", payload)))
+	}
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "small", "x")))
+	ctx, cancel := context.WithCancel(f.admin)
+	defer cancel()
+	const tailCount, tenantLimit = 1000, responseMemoryBytes / tenantDivisor
+	stalled := fairlogv1.NewLogServiceClient(f.connect(f.leader))
+	for range tailCount {
+		openTail(ctx, stalled, "alpha")
+	}
+	pool := f.leader.responseBytes
+	f.waitUntil("every tail holds or waits for a reservation", func() bool {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return pool.waiterCount+pool.used/len(payload) == tailCount
+	})
+	if actual := pool.getUsed(); actual > tenantLimit {
+		t.Errorf("reserved bytes = %d, expected at most %d", actual, tenantLimit)
+	}
+	if records := must(openTail(ctx, f.leader.log, "beta").Recv()).Records; len(records[0].Data) != len(payload) {
+		t.Errorf("another tenant's record has %d bytes, expected %d", len(records[0].Data), len(payload))
+	}
+	must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha", Offset: 1}))
+	// This read waits until the stalled connection is closed.
+	must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"}))
+	cancel()
+	f.waitUntilReleased()
+}
