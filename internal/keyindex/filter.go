@@ -14,9 +14,9 @@ import (
 const (
 	ribbonSlots    = 128
 	partitionSlots = 1 << 15
-	// headColumns is the number of columns in the first plane. They are interleaved, so one read of 64
-	// bytes rejects 15 of 16 keys. Each further plane holds one column.
-	headColumns = 4
+	// headColumns is the number of columns in the first plane. They are interleaved, so one read of 128
+	// bytes rejects 255 of 256 keys. Each further plane holds one column.
+	headColumns = 8
 	minColumns  = 14
 	maxColumns  = 20
 )
@@ -63,16 +63,16 @@ func makeCoefficients(hash Hash) coefficients {
 // filterQuery is the part of a filter lookup that is the same for all runs.
 type filterQuery struct {
 	coefficients
-	headMasks [8]uint64 // Each byte of the coefficients, repeated for each column of the first plane.
+	headMasks [16]uint64 // Each byte of the coefficients, repeated for each column of the first plane.
 }
 
 func (q *filterQuery) setHash(hash Hash) {
 	q.coefficients = makeCoefficients(hash)
 	low, high := q.low, q.high
-	for index := range 4 {
-		q.headMasks[index] = (low&0xff | low&0xff00<<24) * 0x01010101
-		q.headMasks[index+4] = (high&0xff | high&0xff00<<24) * 0x01010101
-		low, high = low>>16, high>>16
+	for index := range 8 {
+		q.headMasks[index] = low & 0xff * 0x0101010101010101
+		q.headMasks[index+8] = high & 0xff * 0x0101010101010101
+		low, high = low>>8, high>>8
 	}
 }
 
@@ -81,7 +81,8 @@ func (f filter) prefetchGroup(group int) byte {
 	if len(f) == 0 {
 		return 0
 	}
-	return f[0][group*headColumns] ^ f[0][group*headColumns+63]
+	head := (*[128]byte)(f[0][group*headColumns:])
+	return head[0] ^ head[64] ^ head[127]
 }
 
 // mayContain returns false only if the key of query, whose rows start at group, was not added.
@@ -89,16 +90,15 @@ func (f filter) mayContain(group int, query *filterQuery) bool {
 	if len(f) == 0 {
 		return true
 	}
-	head := (*[64]byte)(f[0][group*headColumns:])
+	head := (*[128]byte)(f[0][group*headColumns:])
 	var sum uint64
 	for index := range query.headMasks {
 		sum ^= binary.LittleEndian.Uint64(head[index*8:]) & query.headMasks[index]
 	}
-	sum ^= sum >> 32
 	sum ^= sum >> 4
 	sum ^= sum >> 2
 	sum ^= sum >> 1
-	if sum&0x01010101 != 0 {
+	if sum&0x0101010101010101 != 0 {
 		return false
 	}
 	for _, plane := range f[1:] {

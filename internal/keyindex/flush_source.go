@@ -1,7 +1,6 @@
 package keyindex
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 )
@@ -11,10 +10,9 @@ type flushSource struct {
 	memtables []*memtable
 	logs      [][]memtableLog // A copy of each memtable's logs, which the loop may still change.
 
-	// order lists the entries by (log, hash, age), each as memtable index * maxMemtableKeys + entry index.
-	order         []uint32
-	sectionStarts []uint32 // Index in order of each section, and len(order).
-	unread        []uint32 // The rest of the current section.
+	sorted        []entry  // By (log, hash, age).
+	sectionStarts []uint32 // Index in sorted of each section, and len(sorted).
+	unread        []entry  // The rest of the current section.
 }
 
 func newFlushSource(memtables []*memtable) *flushSource {
@@ -25,23 +23,19 @@ func newFlushSource(memtables []*memtable) *flushSource {
 	return source
 }
 
-func (f *flushSource) getEntry(reference uint32) *memtableEntry {
-	return f.memtables[reference/maxMemtableKeys].getEntry(reference % maxMemtableKeys)
-}
-
 func (f *flushSource) planSections() ([]section, error) {
 	sections, sectionIndexes := f.listSections()
-	visitEntries := func(visit func(reference uint32, stored *memtableEntry, s *section)) {
+	visitEntries := func(visit func(stored *memtableEntry, s *section)) {
 		for tableIndex, table := range f.memtables {
 			for entryIndex := range uint32(table.entryCount) {
 				stored := table.getEntry(entryIndex)
 				if index := sectionIndexes[tableIndex][stored.logIndex]; index >= 0 {
-					visit(uint32(tableIndex)*maxMemtableKeys+entryIndex, stored, &sections[index])
+					visit(stored, &sections[index])
 				}
 			}
 		}
 	}
-	visitEntries(func(_ uint32, stored *memtableEntry, s *section) {
+	visitEntries(func(stored *memtableEntry, s *section) {
 		value := stored.getValue()
 		s.includeValue(&value)
 		s.keyCount++
@@ -56,25 +50,22 @@ func (f *flushSource) planSections() ([]section, error) {
 
 	// Hashes are uniform, so a counting sort into one bucket per key leaves few entries in any bucket.
 	bucketPositions := make([]uint32, keyCount+1)
-	visitEntries(func(_ uint32, stored *memtableEntry, s *section) {
+	visitEntries(func(stored *memtableEntry, s *section) {
 		bucketPositions[getSlot(s.firstSlot, s.keyCount, stored.hash)+1]++
 	})
 	for index := range keyCount {
 		bucketPositions[index+1] += bucketPositions[index]
 	}
-	f.order = make([]uint32, keyCount)
-	visitEntries(func(reference uint32, stored *memtableEntry, s *section) {
+	f.sorted = make([]entry, keyCount)
+	visitEntries(func(stored *memtableEntry, s *section) {
 		position := &bucketPositions[getSlot(s.firstSlot, s.keyCount, stored.hash)]
-		f.order[*position] = reference
+		f.sorted[*position] = entry{stored.hash, stored.getValue()}
 		*position++
 	})
-	compareEntries := func(a, b uint32) int {
-		return cmp.Or(compareHashes(f.getEntry(a).hash, f.getEntry(b).hash), cmp.Compare(a, b))
-	}
 	var start uint32
 	for _, end := range bucketPositions[:keyCount] {
 		if end-start > 1 {
-			slices.SortFunc(f.order[start:end], compareEntries)
+			slices.SortStableFunc(f.sorted[start:end], func(a, b entry) int { return compareHashes(a.hash, b.hash) })
 		}
 		start = end
 	}
@@ -110,7 +101,7 @@ func (f *flushSource) listSections() ([]section, [][]int) {
 }
 
 func (f *flushSource) startSection(index int) error {
-	f.unread = f.order[f.sectionStarts[index]:f.sectionStarts[index+1]]
+	f.unread = f.sorted[f.sectionStarts[index]:f.sectionStarts[index+1]]
 	return nil
 }
 
@@ -118,16 +109,11 @@ func (f *flushSource) readEntry(destination *entry) (bool, error) {
 	if len(f.unread) == 0 {
 		return false, nil
 	}
-	winner := f.getEntry(f.unread[0])
-	for f.unread = f.unread[1:]; len(f.unread) > 0; f.unread = f.unread[1:] {
-		next := f.getEntry(f.unread[0])
-		if next.hash != winner.hash {
-			break
-		}
-		if next.commitTime > winner.commitTime {
-			winner = next
+	*destination = f.unread[0]
+	for f.unread = f.unread[1:]; len(f.unread) > 0 && f.unread[0].hash == destination.hash; f.unread = f.unread[1:] {
+		if f.unread[0].value.CommitTime > destination.value.CommitTime {
+			destination.value = f.unread[0].value
 		}
 	}
-	*destination = entry{winner.hash, winner.getValue()}
 	return true, nil
 }

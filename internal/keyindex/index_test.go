@@ -62,7 +62,7 @@ func TestFiltersMeetMemoryAndFalsePositiveGoals(t *testing.T) {
 
 func TestFilterBudgetBoundsMemoryAndKeepsAnswers(t *testing.T) {
 	previousRate := 0.0
-	for _, budgetBytes := range []uint64{20_000, 10_000, 1} {
+	for _, budgetBytes := range []uint64{22_000, 17_000, 1} {
 		f := newFixture(t, Options{FilterBudgetBytes: budgetBytes})
 		for index := range 3 {
 			f.putKeys(1, index*5000, (index+1)*5000)
@@ -77,7 +77,7 @@ func TestFilterBudgetBoundsMemoryAndKeepsAnswers(t *testing.T) {
 			f.crashAndReopen()
 		}
 		rate := getDiskLookupRate(f, 1, 10_000)
-		if rate <= previousRate || budgetBytes == 20_000 && rate > 0.01 {
+		if rate <= previousRate || budgetBytes == 22_000 && rate > 0.01 {
 			t.Fatalf("disk lookup rate at %d bytes = %g, and %g at the larger budget", budgetBytes, rate, previousRate)
 		}
 		previousRate = rate

@@ -64,12 +64,15 @@ func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
 // searchMemory returns the key's value in the memtables, and sets matchedProbes to the sections that
 // may override it, oldest first.
 func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value, found bool) {
-	// Issue all filter reads before any branch depends on one, so that their cache misses overlap.
+	// Issue all memory reads before any branch depends on one, so that their cache misses overlap.
 	probes, selected, prefetchSum := x.getProbes(logID, log), x.selectedProbes[:0], byte(0)
 	for index := range probes {
 		if p := &probes[index]; p.minPrefix <= key.Prefix && key.Prefix <= p.maxPrefix {
 			selected = append(selected, selectedProbe{p, getRowGroup(getSlot(p.firstSlot, p.slotCount, key.Hash))})
 		}
+	}
+	for _, table := range x.memtables {
+		prefetchSum ^= byte(*table.getBucket(key.Hash, 0))
 	}
 	for _, s := range selected {
 		prefetchSum ^= x.runs[s.probe.runIndex].filter.prefetchGroup(s.rowGroup)

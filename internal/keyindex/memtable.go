@@ -63,11 +63,15 @@ func (m *memtable) getMemoryBytes() uint64 {
 	return uint64(len(m.buckets)*4 + entryCount*int(unsafe.Sizeof(memtableEntry{})))
 }
 
+func (m *memtable) getBucket(hash Hash, probeCount uint64) *uint32 {
+	return &m.buckets[((hash[0]^hash[1])+probeCount)&uint64(len(m.buckets)-1)]
+}
+
 // findEntry returns the key's entry, or else nil and the free bucket where it belongs.
 func (m *memtable) findEntry(logID uint64, hash Hash) (*memtableEntry, *uint32) {
 	tag := uint32(hash[0]) &^ bucketIndexMask
-	for position := hash[0] ^ hash[1]; ; position++ {
-		bucket := &m.buckets[position&uint64(len(m.buckets)-1)]
+	for probeCount := uint64(0); ; probeCount++ {
+		bucket := m.getBucket(hash, probeCount)
 		if *bucket == 0 {
 			return nil, bucket
 		}
