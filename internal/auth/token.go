@@ -49,9 +49,6 @@ type Claims struct {
 // HasScope reports whether the token has at least one of scopes.
 func (c *Claims) HasScope(scopes Scopes) bool { return c.Scopes&(scopes|ScopeAdmin) != 0 }
 
-// CoversTenant reports whether the token applies to the tenant.
-func (c *Claims) CoversTenant(tenantID uint64) bool { return c.TenantID == 0 || c.TenantID == tenantID }
-
 // IsClusterAdmin reports whether the token may manage the cluster.
 func (c *Claims) IsClusterAdmin() bool { return c.TenantID == 0 && c.Scopes&ScopeAdmin != 0 }
 

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -25,6 +24,8 @@ import (
 const (
 	// maxJSONBytes limits the body of every request but an append.
 	maxJSONBytes = 64 << 10
+	// maxDiscardedBytes limits the body that is skipped before an authenticated request is refused.
+	maxDiscardedBytes = 128 << 20
 	// timeoutParameter is the query parameter that sets a request's deadline.
 	timeoutParameter = "timeout"
 	maxHTTPTimeout   = 10 * time.Minute
@@ -108,6 +109,10 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			defer cancel()
 		}
 		if failure := handler(writer, request.WithContext(ctx)); failure != nil {
+			// Many clients read no response before they have sent the whole body.
+			if request.Header.Get("Expect") == "" {
+				withReceiveTimeout(writer, func() { _, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes) })
+			}
 			writeFailure(writer, failure)
 		}
 	}
@@ -287,7 +292,7 @@ func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
 	}
 	header := writer.Header()
 	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", fmt.Sprint(len(body)))
+	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 	// net/http clears the deadline when the response is complete.
