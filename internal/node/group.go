@@ -115,11 +115,15 @@ func (g *group) tick(now time.Duration) {
 // isFirstChoice reports whether this replica should campaign ahead of the other voters, of which
 // those on excludedNodeID do not count. The choice rotates over a node's groups, to spread leaders.
 func (g *group) isFirstChoice(excludedNodeID uint32) bool {
-	voters := slices.DeleteFunc(slices.Clone(g.replica.GetConfiguration().Voters), func(replicaID uint64) bool {
-		return metadata.GetNodeID(replicaID) == excludedNodeID
-	})
+	var nodeIDs []uint32
+	for _, replicaID := range g.replica.GetConfiguration().Voters {
+		if nodeID := metadata.GetNodeID(replicaID); nodeID != excludedNodeID {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	slices.Sort(nodeIDs)
 	distanceFromLast := len(g.node.groups) - 1 - slices.Index(g.node.groups, g)
-	return len(voters) > 0 && voters[distanceFromLast%len(voters)] == g.replica.GetID() && !g.node.isUnfitToLead()
+	return len(nodeIDs) > 0 && nodeIDs[distanceFromLast%len(nodeIDs)] == g.node.id && !g.node.isUnfitToLead()
 }
 
 // handleNodeLoss reacts to a connection that a node has closed, which usually means that its process has ended.
