@@ -1,0 +1,10 @@
+version: v2
+clean: true
+inputs:
+  - directory: ../..
+    paths:
+      - ../../api
+plugins:
+  - local: protoc-gen-es
+    out: src/generated
+    opt: target=ts,import_extension=js
