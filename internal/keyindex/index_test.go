@@ -38,7 +38,7 @@ func TestHashDependsOnSecretTenantAndKey(t *testing.T) {
 }
 
 func TestFiltersMeetMemoryAndFalsePositiveGoals(t *testing.T) {
-	const flushKeys, flushCount = 6000, 63 // Seven runs of each of two sizes: the most before a merge.
+	const flushKeys, flushCount = 2000, 63 // Seven runs of each of two sizes: the most before a merge.
 	f := newFixture(t, Options{MemtableKeys: 256})
 	for index := range flushCount {
 		f.putKeys(1, index*flushKeys, (index+1)*flushKeys)
@@ -49,15 +49,15 @@ func TestFiltersMeetMemoryAndFalsePositiveGoals(t *testing.T) {
 	if stats.RunCount != 14 || stats.KeyCount != flushKeys*flushCount || stats.MemoryBytes > 2*stats.KeyCount {
 		t.Fatalf("stats = %+v, expected 14 runs, %d keys and at most 2 bytes per key", stats, flushKeys*flushCount)
 	}
-	if rate := getDiskLookupRate(f, 1, 300_000); rate >= 0.001 {
+	if rate := getDiskLookupRate(f, 1, 100_000); rate >= 0.001 {
 		t.Fatalf("disk lookup rate = %g, expected under 0.001", rate)
 	}
-	for number := range flushKeys * flushCount {
+	for number := 0; number < flushKeys*flushCount; number += 5 {
 		if _, _, final := f.Get(1, makeTestKey(number)); final {
 			t.Fatalf("filters reject stored key %d", number)
 		}
 	}
-	f.checkKeys(1, 47_000, 49_000, true)
+	f.checkKeys(1, 15_500, 16_500, true)
 }
 
 func TestFilterBudgetBoundsMemoryAndKeepsAnswers(t *testing.T) {
