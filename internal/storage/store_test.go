@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -111,6 +112,26 @@ func TestRequestedCheckpointIsCapturedAfterTheRequest(t *testing.T) {
 	}
 	if f.loop.Advance(time.Second); doneCount != 10 || f.GetCheckpointCount() > 3 {
 		t.Fatalf("%d of 10 requests finished with %d checkpoints, expected at most 3", doneCount, f.GetCheckpointCount())
+	}
+}
+
+func TestCheckpointWaitsForTheWAL(t *testing.T) {
+	f := startFixture(t)
+	f.disk.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationAllocate && strings.HasSuffix(path, ".spare") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	f.writeAppends(20)
+	isDone := false
+	f.RequestCheckpoint(func() { isDone = true })
+	if f.loop.Advance(time.Second); isDone || f.WAL.GetHealth().UnsyncedBytes == 0 {
+		t.Fatalf("checkpoint done = %t with WAL health %+v, expected it to wait for unsynced bytes", isDone, f.WAL.GetHealth())
+	}
+	f.disk.SetHook(nil)
+	if f.loop.Advance(time.Second); !isDone {
+		t.Fatal("the checkpoint did not finish after the WAL was synced")
 	}
 }
 
