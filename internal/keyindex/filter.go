@@ -24,8 +24,9 @@ const (
 // filter is a list of planes. Any prefix of the list is a valid, less selective filter.
 type filter [][]byte
 
-// getSlotCount returns the number of slots for keyCount keys: 5% more.
-func getSlotCount(keyCount uint64) uint64 { return keyCount + (keyCount+19)/20 }
+// getSlotCount returns the number of slots for keyCount keys: 7% more. With fewer, some regions
+// have as many equations as rows and match every key (journal/key-index.md).
+func getSlotCount(keyCount uint64) uint64 { return keyCount + (7*keyCount+99)/100 }
 
 // chooseColumnCount gives more columns to a run with a small fraction of all keys. Its false
 // positives cost as much as those of a large run, and its columns cost less memory.
