@@ -1,0 +1,248 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// Limits that bound the generator's memory.
+const (
+	// MaxTenantCount bounds the sum of all populations' tenants.
+	MaxTenantCount      = 1 << 20
+	maxDuration         = 20 * time.Hour // Less than key_retention, so that every key still resolves.
+	maxRate             = 100_000_000
+	maxOutstandingCount = 16 << 20
+	maxClientCount      = 4096
+	maxWeight           = 10000
+)
+
+// Defaults of Retry.Timeout.
+const (
+	defaultTimeout     = 10 * time.Second
+	defaultBulkTimeout = 60 * time.Second
+)
+
+// checkRange returns an error unless minimum <= value <= maximum.
+func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
+	if minimum <= value && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
+}
+
+func checkChoice(key, value string, choices ...string) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("%s is %.80q, expected one of: %s", key, value, strings.Join(choices, ", "))
+}
+
+func checkWindows(key string, windows ...Window) error {
+	for _, window := range windows {
+		if window.From < 0 || window.To <= window.From {
+			return fmt.Errorf("%s has the window from %v to %v, expected 0 <= from < to", key, window.From, window.To)
+		}
+	}
+	return nil
+}
+
+// normalize applies the defaults and validates every value.
+func (w *Workload) normalize() error {
+	cluster := &w.Cluster
+	cluster.Nodes, cluster.Groups = cmp.Or(cluster.Nodes, 3), cmp.Or(cluster.Groups, 8)
+	cluster.Zones = cmp.Or(cluster.Zones, min(3, cluster.Nodes))
+	if err := cmp.Or(
+		checkRange("duration", w.Duration, time.Millisecond, maxDuration),
+		checkRange("warmup", w.Warmup, 0, w.Duration-time.Millisecond),
+		checkRange("cluster.nodes", cluster.Nodes, 1, 1000),
+		checkRange("cluster.zones", cluster.Zones, 1, 26),
+		checkRange("cluster.groups", cluster.Groups, 1, 65535),
+		checkRange("cluster.zone_rtt", cluster.ZoneRTT, 0, time.Minute),
+		checkRange("cluster.retention_age", cluster.RetentionAge, 0, math.MaxInt64),
+		checkRange("cluster.disk.fsync_latency", cluster.Disk.FsyncLatency, 0, time.Minute),
+		checkRange("the number of populations", len(w.Populations), 1, 1000),
+	); err != nil {
+		return err
+	}
+	if slices.Contains(w.Populations, nil) || slices.Contains(w.Faults, nil) {
+		return errors.New("populations or faults has an empty item")
+	}
+	tenantCount := 0
+	for index, p := range w.Populations {
+		if p.Name == "" || strings.ContainsFunc(p.Name, unicode.IsControl) || w.GetPopulation(p.Name) != p {
+			return fmt.Errorf("population %d: name is %q, expected a unique name without control characters", index+1, p.Name)
+		}
+		if err := cmp.Or(w.resolveSharedTenants(p), w.normalizePopulation(p)); err != nil {
+			return fmt.Errorf("population %q: %w", p.Name, err)
+		}
+		tenantCount += p.Tenants
+	}
+	for index, fault := range w.Faults {
+		if err := w.normalizeFault(fault); err != nil {
+			return fmt.Errorf("fault %d: %w", index+1, err)
+		}
+	}
+	if err := w.validateExpect(); err != nil {
+		return fmt.Errorf("expect: %w", err)
+	}
+	return checkRange("the sum of tenants", tenantCount, 1, MaxTenantCount)
+}
+
+// resolveSharedTenants follows same_tenants_as to the population that creates the tenants.
+func (w *Workload) resolveSharedTenants(p *Population) error {
+	owner := p
+	for step := 0; owner.SameTenantsAs != ""; step++ {
+		name := owner.SameTenantsAs
+		if owner = w.GetPopulation(name); owner == nil {
+			return fmt.Errorf("same_tenants_as is %q, which is not a population", name)
+		}
+		if step == len(w.Populations) {
+			return fmt.Errorf("same_tenants_as is %q, which forms a cycle", p.SameTenantsAs)
+		}
+		p.Tenants = cmp.Or(p.Tenants, owner.Tenants)
+		if owner.Tenants != 0 && p.Tenants > owner.Tenants {
+			return fmt.Errorf("tenants is %d, but population %q has %d", p.Tenants, owner.Name, owner.Tenants)
+		}
+	}
+	if owner != p {
+		p.SameTenantsAs = owner.Name
+	}
+	return nil
+}
+
+func (w *Workload) normalizePopulation(p *Population) error {
+	p.Weight, p.Clients = cmp.Or(p.Weight, 1), cmp.Or(p.Clients, 4)
+	p.Class, p.Keys = cmp.Or(p.Class, ClassPoint), cmp.Or(p.Keys, KeysRandom)
+	p.RecordsPerAppend = cmp.Or(p.RecordsPerAppend, 1)
+	p.Read.From, p.Read.MaxBytes = cmp.Or(p.Read.From, ReadFromStart), cmp.Or(p.Read.MaxBytes, 1<<20)
+	p.Retry.Attempts, p.Retry.HonorRetryAfter = cmp.Or(p.Retry.Attempts, 1), cmp.Or(p.Retry.HonorRetryAfter, new(true))
+	if p.Class == ClassBulk {
+		p.Retry.Timeout = cmp.Or(p.Retry.Timeout, defaultBulkTimeout)
+	}
+	p.Retry.Timeout = cmp.Or(p.Retry.Timeout, defaultTimeout)
+	if err := cmp.Or(
+		checkRange("tenants", p.Tenants, 1, MaxTenantCount),
+		checkRange("weight", p.Weight, 1, maxWeight),
+		checkChoice("class", p.Class, ClassPoint, ClassBulk, ClassRead),
+		checkRange("rate", p.Rate, 0, maxRate),
+		checkRange("concurrency", p.Concurrency, 0, maxOutstandingCount),
+		checkRange("records_per_append", p.RecordsPerAppend, 1, fairlogv1.MaxRecordCount),
+		checkChoice("keys", p.Keys, KeysRandom, KeysOrdered),
+		checkRange("clients", p.Clients, 1, maxClientCount),
+		checkWindows("active", p.Active...),
+		checkRange("retry.timeout", p.Retry.Timeout, time.Microsecond, time.Hour),
+		checkRange("retry.attempts", p.Retry.Attempts, 1, math.MaxInt32),
+		checkChoice("read.from", p.Read.From, ReadFromStart, ReadFromLastAck),
+		checkRange("read.max_bytes", p.Read.MaxBytes, 1, fairlogv1.MaxPayloadBytes),
+	); err != nil {
+		return err
+	}
+	p.Active = mergeWindows(p.Active, w.Duration)
+	if (p.Rate > 0) == (p.Concurrency > 0) {
+		return fmt.Errorf("rate is %v and concurrency is %d, expected exactly one above 0", p.Rate, p.Concurrency)
+	}
+	if p.Skew != nil && (p.Skew.Zipf == 0 || !isInRange(p.Skew.Zipf, 0, math.MaxFloat64)) {
+		return fmt.Errorf("skew.zipf is %v, expected a number above 0", p.Skew.Zipf)
+	}
+	if burst := p.Arrival.Burst; burst != nil {
+		if err := cmp.Or(
+			checkRange("arrival.burst.period", burst.Period, time.Millisecond, maxDuration),
+			checkRange("arrival.burst.duty", burst.Duty, 1e-4, 1),
+		); err != nil {
+			return err
+		}
+	}
+	if p.Class == ClassRead {
+		return nil
+	}
+	if p.RecordBytes == nil {
+		return errors.New("record_bytes is missing")
+	}
+	return cmp.Or(
+		checkRange("record_bytes", p.RecordBytes.Median, 0, ByteCount(fairlogv1.MaxPayloadBytes/p.RecordsPerAppend)),
+		checkRange("record_bytes.sigma", p.RecordBytes.Sigma, 0, 100),
+	)
+}
+
+// mergeWindows returns the union of windows below end, sorted and disjoint. No windows means the whole run.
+func mergeWindows(windows Windows, end time.Duration) Windows {
+	if len(windows) == 0 {
+		return Windows{{To: end}}
+	}
+	slices.SortFunc(windows, func(a, b Window) int { return cmp.Compare(a.From, b.From) })
+	var merged Windows
+	for _, window := range windows {
+		window.To = min(window.To, end)
+		if last := len(merged) - 1; last >= 0 && window.From <= merged[last].To {
+			merged[last].To = max(merged[last].To, window.To)
+		} else if window.From < end {
+			merged = append(merged, window)
+		}
+	}
+	return merged
+}
+
+func (w *Workload) normalizeFault(f *Fault) error {
+	if err := cmp.Or(
+		checkChoice("kind", f.Kind, FaultFsyncDelay, FaultFsyncStall, FaultDiskStall, FaultDiskBandwidth,
+			FaultKill, FaultPause, FaultPartition, FaultWipe),
+		checkRange("at", f.At, 0, w.Duration),
+		checkRange("duration", f.Duration, 0, maxDuration),
+	); err != nil {
+		return err
+	}
+	if f.Duration == 0 && f.Kind != FaultKill && f.Kind != FaultWipe {
+		f.Duration = w.Duration
+	}
+	f.Duration = min(f.Duration, w.Duration-f.At)
+	if f.Delay < 0 || (f.Kind == FaultFsyncDelay) != (f.Delay > 0) {
+		return fmt.Errorf("delay is %v and kind is %s: fsync_delay needs a positive delay, and no other kind has one", f.Delay, f.Kind)
+	}
+	if (f.Kind == FaultDiskBandwidth) != (f.Rate > 0) {
+		return fmt.Errorf("rate is %d and kind is %s: disk_bandwidth needs a positive rate, and no other kind has one", f.Rate, f.Kind)
+	}
+	switch f.Target.Kind {
+	case TargetNode:
+		return checkRange("the target node", int(f.Target.ID), 1, w.Cluster.Nodes)
+	case TargetLeaderOf:
+		return checkRange("the target group", int(f.Target.ID), 1, w.Cluster.Groups)
+	case TargetZone:
+		zones := strings.Split("abcdefghijklmnopqrstuvwxyz"[:min(w.Cluster.Zones, w.Cluster.Nodes)], "")
+		return checkChoice("the target zone", f.Target.Zone, zones...)
+	}
+	return errors.New("target is missing")
+}
+
+func (w *Workload) validateExpect() error {
+	var names []string
+	for _, p := range w.Populations {
+		names = append(names, p.Name)
+	}
+	errs := []error{checkWindows("skip", w.Expect.Skip...)}
+	for _, name := range slices.Sorted(maps.Keys(w.Expect.MinGoodput)) {
+		errs = append(errs, checkChoice("a population of min_goodput", name, names...))
+	}
+	if ratio := w.Expect.GoodputRatio; ratio != nil {
+		errs = append(errs,
+			checkChoice("goodput_ratio.of", ratio.Of, names...),
+			checkChoice("goodput_ratio.to", ratio.To, names...),
+			checkRange("goodput_ratio.min", ratio.Min, 0, cmp.Or(ratio.Max, math.Inf(1))))
+	}
+	if recovery := w.Expect.Recovery; recovery != nil {
+		errs = append(errs,
+			checkChoice("recovery.population", recovery.Population, names...),
+			checkWindows("recovery", recovery.Before, recovery.After),
+			checkRange("the end of recovery's windows", max(recovery.Before.To, recovery.After.To), 0, w.Duration),
+			checkRange("recovery.min_ratio", recovery.MinRatio, 0, math.Inf(1)))
+	}
+	return cmp.Or(errs...)
+}

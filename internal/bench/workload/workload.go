@@ -1,0 +1,220 @@
+// Package workload parses and validates the workload files of `fairlog bench`.
+// docs/benchmarking.md specifies the format.
+package workload
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Population classes.
+const (
+	ClassPoint = "point"
+	ClassBulk  = "bulk"
+	ClassRead  = "read"
+)
+
+// Values of Population.Keys.
+const (
+	KeysRandom  = "random"
+	KeysOrdered = "ordered"
+)
+
+// Values of Read.From.
+const (
+	ReadFromStart   = "start"
+	ReadFromLastAck = "last_ack"
+)
+
+// Fault kinds.
+const (
+	FaultFsyncDelay    = "fsync_delay"
+	FaultFsyncStall    = "fsync_stall"
+	FaultDiskStall     = "disk_stall"
+	FaultDiskBandwidth = "disk_bandwidth"
+	FaultKill          = "kill"
+	FaultPause         = "pause"
+	FaultPartition     = "partition"
+	FaultWipe          = "wipe"
+)
+
+// Workload is a validated workload file with its defaults applied. Times are relative to the start of the load.
+type Workload struct {
+	Name        string        `yaml:"name"`
+	Seed        int64         `yaml:"seed"`
+	Duration    time.Duration `yaml:"duration"` // Includes Warmup.
+	Warmup      time.Duration `yaml:"warmup"`
+	Cluster     Cluster       `yaml:"cluster"`
+	Populations []*Population `yaml:"populations"`
+	Faults      []*Fault      `yaml:"faults"`
+	Expect      Expect        `yaml:"expect"`
+
+	// Source and Scale are the arguments of Parse.
+	Source string  `yaml:"-"`
+	Scale  float64 `yaml:"-"`
+}
+
+// Cluster is the cluster that the workload runs on.
+type Cluster struct {
+	Nodes        int           `yaml:"nodes"`
+	Zones        int           `yaml:"zones"`
+	Groups       int           `yaml:"groups"`
+	ZoneRTT      time.Duration `yaml:"zone_rtt"`
+	RetentionAge time.Duration `yaml:"retention_age"`
+	Disk         Disk          `yaml:"disk"`
+}
+
+// Disk is the modelled disk of each node.
+type Disk struct {
+	FsyncLatency time.Duration `yaml:"fsync_latency"`
+	Bandwidth    ByteRate      `yaml:"bandwidth"`
+}
+
+// Population is a set of tenants and the load that they offer.
+type Population struct {
+	Name             string      `yaml:"name"`
+	Tenants          int         `yaml:"tenants"`
+	Weight           int         `yaml:"weight"`
+	SameTenantsAs    string      `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
+	Class            string      `yaml:"class"`
+	Rate             float64     `yaml:"rate"`
+	Concurrency      int         `yaml:"concurrency"`
+	Skew             *Skew       `yaml:"skew"`
+	Arrival          Arrival     `yaml:"arrival"`
+	RecordBytes      *RecordSize `yaml:"record_bytes"`
+	RecordsPerAppend int         `yaml:"records_per_append"`
+	Keys             string      `yaml:"keys"`
+	Clients          int         `yaml:"clients"`
+	Active           Windows     `yaml:"active"` // After Parse: sorted, disjoint and within the run.
+	Retry            Retry       `yaml:"retry"`
+	Read             Read        `yaml:"read"`
+	InShare          bool        `yaml:"in_share"`
+}
+
+// Skew is the distribution of operations over tenants.
+type Skew struct {
+	Zipf float64 `yaml:"zipf"`
+}
+
+// Arrival is a Poisson process, which Burst restricts to the start of each period.
+type Arrival struct {
+	Burst *Burst `yaml:"burst"`
+}
+
+// Burst sends during the first Duty fraction of each Period.
+type Burst struct {
+	Period time.Duration `yaml:"period"`
+	Duty   float64       `yaml:"duty"`
+}
+
+// RecordSize is a lognormal distribution. A constant has Sigma 0.
+type RecordSize struct {
+	Median ByteCount `yaml:"median"`
+	Sigma  float64   `yaml:"sigma"`
+}
+
+// Retry is the policy for a failed operation.
+type Retry struct {
+	Timeout         time.Duration `yaml:"timeout"` // Of each attempt.
+	Attempts        int           `yaml:"attempts"`
+	HonorRetryAfter *bool         `yaml:"honor_retry_after"` // Not nil after Parse.
+}
+
+// Read configures a population of ClassRead.
+type Read struct {
+	From     string    `yaml:"from"`
+	MaxBytes ByteCount `yaml:"max_bytes"`
+}
+
+// Fault is one injected fault.
+type Fault struct {
+	At       time.Duration `yaml:"at"`
+	Duration time.Duration `yaml:"duration"`
+	Kind     string        `yaml:"kind"`
+	Target   Target        `yaml:"target"`
+	Delay    time.Duration `yaml:"delay"`
+	Rate     ByteRate      `yaml:"rate"`
+}
+
+// NeedsProcessControl reports whether the fault signals the node's process, which must then be local.
+func (f *Fault) NeedsProcessControl() bool {
+	return f.Kind == FaultKill || f.Kind == FaultPause || f.Kind == FaultWipe
+}
+
+// Expect holds the conditions of a passing run. A nil field is not checked.
+type Expect struct {
+	P99            *time.Duration     `yaml:"p99"`
+	P999           *time.Duration     `yaml:"p999"`
+	WorstTenantP99 *time.Duration     `yaml:"worst_tenant_p99"`
+	WorstWindowP99 *time.Duration     `yaml:"worst_window_p99"`
+	Skip           Windows            `yaml:"skip"`
+	MaxOutage      *time.Duration     `yaml:"max_outage"`
+	MinGoodput     map[string]Goodput `yaml:"min_goodput"`
+	GoodputRatio   *GoodputRatio      `yaml:"goodput_ratio"`
+	Recovery       *Recovery          `yaml:"recovery"`
+	MaxNodeRSS     *ByteCount         `yaml:"max_node_rss"`
+}
+
+// GoodputRatio bounds the per-tenant goodput of population Of over that of To. Max 0 is no upper bound.
+type GoodputRatio struct {
+	Of  string  `yaml:"of"`
+	To  string  `yaml:"to"`
+	Min float64 `yaml:"min"`
+	Max float64 `yaml:"max"`
+}
+
+// Recovery bounds a population's goodput in After over that in Before.
+type Recovery struct {
+	Population string  `yaml:"population"`
+	Before     Window  `yaml:"before"`
+	After      Window  `yaml:"after"`
+	MinRatio   float64 `yaml:"min_ratio"`
+}
+
+// Window is the interval [From, To).
+type Window struct {
+	From time.Duration `yaml:"from"`
+	To   time.Duration `yaml:"to"`
+}
+
+// Contains reports whether instant is in w.
+func (w Window) Contains(instant time.Duration) bool { return w.From <= instant && instant < w.To }
+
+// Windows is a list of intervals.
+type Windows []Window
+
+// Contains reports whether instant is in any of the windows.
+func (ws Windows) Contains(instant time.Duration) bool {
+	return slices.ContainsFunc(ws, func(w Window) bool { return w.Contains(instant) })
+}
+
+// GetOverlap returns how much of limit the windows cover. They must be disjoint.
+func (ws Windows) GetOverlap(limit Window) time.Duration {
+	var overlap time.Duration
+	for _, w := range ws {
+		overlap += max(0, min(w.To, limit.To)-max(w.From, limit.From))
+	}
+	return overlap
+}
+
+// GetScoredWindow returns the run without its warmup.
+func (w *Workload) GetScoredWindow() Window { return Window{From: w.Warmup, To: w.Duration} }
+
+// GetPopulation returns the population with that name, or nil.
+func (w *Workload) GetPopulation(name string) *Population {
+	for _, population := range w.Populations {
+		if population.Name == name {
+			return population
+		}
+	}
+	return nil
+}
+
+// GetTenantShare returns the unnormalized share of an open loop's rate for the tenant at index, from 0.
+func (p *Population) GetTenantShare(index int) float64 {
+	if p.Skew == nil {
+		return 1
+	}
+	return math.Pow(float64(index+1), -p.Skew.Zipf)
+}
