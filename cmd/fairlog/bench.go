@@ -1,0 +1,154 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/bench"
+	"github.com/hollowmere/fairlog/internal/bench/report"
+	"github.com/hollowmere/fairlog/internal/bench/workload"
+)
+
+func init() { rootCommand.AddCommand(newBenchCommand()) }
+
+func newBenchCommand() *cobra.Command {
+	var (
+		options bench.Options
+		outputs reportOutputs
+		scale   float64
+		startAt string
+	)
+	command := &cobra.Command{
+		Use:   "bench WORKLOAD.yaml",
+		Short: "Run a workload with faults, verify every answer and report latency",
+		Long: `Bench starts the workload's cluster as local processes, or with --endpoints uses a running one.
+It offers the load, injects the faults, verifies every answer and prints a table. It exits 0 only
+if the verification and every expect key hold. docs/benchmarking.md describes workload files.`,
+		Example: `  fairlog bench workloads/demo.yaml
+  fairlog bench workloads/imports.yaml --scale 0.5 --json imports.json --html imports.html`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			w, err := workload.Load(arguments[0], scale)
+			if err != nil {
+				return newUsageError("%w", err)
+			}
+			if options.StartTime, err = parseStartTime(startAt); err != nil {
+				return err
+			}
+			if options.External, err = loadExternalConfig(command); err != nil {
+				return err
+			}
+			if err := cmp.Or(options.Validate(w), outputs.checkDirectories()); err != nil {
+				return newUsageError("%w", err)
+			}
+			options.Progress = command.ErrOrStderr()
+			result, err := bench.Run(command.Context(), w, options)
+			if err != nil {
+				return err
+			}
+			return outputs.writeReport(command, result)
+		},
+	}
+	flags := command.Flags()
+	outputs.addFlags(command)
+	flags.Float64Var(&scale, "scale", 1, "factor for rates, concurrency and goodput floors")
+	flags.StringVar(&options.Local.Directory, "data-dir", "", "directory under which the nodes' data is created and then deleted (default: the temporary directory)")
+	flags.StringVar(&options.Local.Binary, "server-binary", "", "fairlog executable of the nodes (default: this one)")
+	flags.StringVar(&options.Local.LogDirectory, "log-dir", "", "directory in which the nodes' logs are kept")
+	addNodeFlags(command, &options.Local)
+	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "directory for CPU profiles of the nodes and the generator")
+	flags.DurationVar(&options.SendInterval, "send-interval", bench.DefaultSendInterval, "minimum time between an open-loop sender's wake-ups")
+	flags.IntVar(&options.ShardIndex, "shard-index", 0, "with --endpoints: this generator's shard, from 0")
+	flags.IntVar(&options.ShardCount, "shard-count", 1, "with --endpoints: number of generators")
+	flags.StringVar(&startAt, "start-at", "", "start of the load, as RFC 3339 or Unix seconds")
+	flags.BoolVar(&options.ExternalFaults, "external-faults", false, "ignore the workload's faults, and permit an external cluster's nodes to restart")
+	flags.BoolVar(&options.KeepTenants, "keep-tenants", false, "with --endpoints: do not delete the tenants afterwards")
+	command.AddCommand(newBenchMergeCommand(), newBenchPlotCommand())
+	return command
+}
+
+// loadExternalConfig returns nil unless a flag names a cluster. The environment alone never
+// directs load and faults at a running cluster.
+func loadExternalConfig(command *cobra.Command) (*client.Config, error) {
+	flags := command.Flags()
+	if !flags.Changed("endpoints") && !flags.Changed("cluster-file") {
+		return nil, nil
+	}
+	if len(globalFlags.endpoints) == 0 && globalFlags.clusterFile == "" {
+		return nil, newUsageError("--endpoints or --cluster-file is empty")
+	}
+	for _, name := range []string{"data-dir", "server-binary", "log-dir", "node-wrapper", "node-argument", "admission", "tls"} {
+		if flags.Changed(name) {
+			return nil, newUsageError("--%s applies only to a cluster that bench starts, not with --endpoints or --cluster-file", name)
+		}
+	}
+	config, err := loadClientConfig()
+	return &config, err
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	startTime, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return startTime, newUsageError("--start-at is %q, expected RFC 3339 or Unix seconds", text)
+	}
+	return startTime, nil
+}
+
+// reportOutputs holds the paths of a report's files. An empty path writes none.
+type reportOutputs struct {
+	jsonPath, htmlPath string
+}
+
+func (o *reportOutputs) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.jsonPath, "json", "", "write the JSON report to `FILE`")
+	command.Flags().StringVar(&o.htmlPath, "html", "", "write a page with plots to `FILE`")
+}
+
+// checkDirectories detects a mistyped path before the run instead of after it.
+func (o *reportOutputs) checkDirectories() error {
+	for _, path := range []string{o.jsonPath, o.htmlPath} {
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return fmt.Errorf("output file %q: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// writeReport prints the table and writes the files. It returns an error if the run failed.
+func (o *reportOutputs) writeReport(command *cobra.Command, result *report.Report) error {
+	err := errors.Join(
+		result.WriteTable(command.OutOrStdout()),
+		writeRenderedFile(o.jsonPath, result.WriteJSON),
+		writeRenderedFile(o.htmlPath, result.WriteHTML))
+	if err == nil && !result.Passed {
+		return fmt.Errorf("workload %q failed %d checks", result.Name, len(result.Failures))
+	}
+	return err
+}
+
+func writeRenderedFile(path string, render func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	var content bytes.Buffer
+	if err := render(&content); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content.Bytes(), 0o644)
+}

@@ -1,0 +1,60 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	tenantBatchSize = 1000
+	cleanupTimeout  = time.Minute
+)
+
+// createTenants tells the cluster each tenant's weight and the retention, and nothing else of the workload.
+func (r *run) createTenants(ctx context.Context) error {
+	var retentionAge *durationpb.Duration
+	if age := r.workload.Cluster.RetentionAge; age > 0 {
+		retentionAge = durationpb.New(age)
+	}
+	for batch := range slices.Chunk(r.tenants, tenantBatchSize) {
+		request := new(fairlogv1.CreateTenantsRequest)
+		for _, t := range batch {
+			request.Tenants = append(request.Tenants, &fairlogv1.CreateTenantRequest{Name: t.name, Weight: t.weight, RetentionAge: retentionAge})
+		}
+		response, err := r.cluster.client.Cluster().CreateTenants(ctx, request)
+		if err != nil {
+			return fmt.Errorf("create %d tenants from %s: %w", len(batch), batch[0].name, err)
+		}
+		groupIDs := map[string]uint32{}
+		for _, created := range response.GetTenants() {
+			groupIDs[created.GetName()] = created.GetGroupId()
+		}
+		for _, t := range batch {
+			if groupIDs[t.name] == 0 {
+				return fmt.Errorf("create tenant %s: the response has no group for it", t.name)
+			}
+			r.setGroup(t, groupIDs[t.name])
+		}
+	}
+	return nil
+}
+
+// deleteTenants deletes the tenants that createTenants created, even if ctx has ended.
+func (r *run) deleteTenants(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	if err := runConcurrently(ctx, 32, r.tenants, func(ctx context.Context, t *tenant) (err error) {
+		if t.groupID != 0 {
+			_, err = r.cluster.client.Cluster().DeleteTenant(ctx, &fairlogv1.DeleteTenantRequest{Name: t.name})
+		}
+		return err
+	}); err != nil {
+		r.printf("some tenants named %s* remain: %v", r.cluster.tenantPrefix, err)
+	}
+}
