@@ -1,4 +1,3 @@
-// Command runs measures keyindex with keybench.
 package main
 
 import (
@@ -8,13 +7,12 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/keyindex"
-	"github.com/hollowmere/fairlog/internal/keyindex/keybench"
 	"github.com/hollowmere/fairlog/internal/pacer"
 	"github.com/hollowmere/fairlog/internal/vfs"
 )
 
-// store drives a keyindex.Index on an event loop.
-type store struct {
+// indexStore drives a keyindex.Index on an event loop.
+type indexStore struct {
 	directory  string
 	filesystem *vfs.Faulty
 	hasher     keyindex.Hasher
@@ -30,35 +28,34 @@ type store struct {
 	loadCount           int
 }
 
-func main() {
-	keybench.Run(func(directory string) keybench.Store {
-		s := &store{
-			directory: directory, filesystem: vfs.NewFaulty(vfs.NewOS(), vfs.DiskModel{}), hasher: keyindex.NewHasher([16]byte{1}),
-			checkpointSemaphore: make(chan struct{}, 1), batchDone: make(chan struct{}, 1),
-		}
-		s.openIndex()
-		return s
-	})
+func openStore(directory string) *indexStore {
+	s := &indexStore{
+		directory: directory, filesystem: vfs.NewFaulty(vfs.NewOS(), vfs.DiskModel{}), hasher: keyindex.NewHasher([16]byte{1}),
+		checkpointSemaphore: make(chan struct{}, 1), batchDone: make(chan struct{}, 1),
+	}
+	s.openIndex()
+	return s
 }
 
-func (s *store) openIndex() {
+func (s *indexStore) openIndex() {
 	var err error
 	s.loop = eventloop.NewRunner()
-	s.index, err = keyindex.Open(s.loop, pacer.New(s.loop), s.filesystem, s.directory, s.manifest, keyindex.Options{OnFatal: keybench.Check})
-	keybench.Check(err)
+	s.index, err = keyindex.Open(s.loop, pacer.New(s.loop), s.filesystem, s.directory, s.manifest, keyindex.Options{OnFatal: exitOnError})
+	exitOnError(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	go func() { s.loop.Run(ctx); close(stopped) }()
 	s.stopLoop = func() { cancel(); <-stopped; s.loop.WaitForJobs() }
 }
 
-func (s *store) finishPending() {
+func (s *indexStore) finishPending() {
 	if s.pendingCount--; s.pendingCount == 0 {
 		s.batchDone <- struct{}{}
 	}
 }
 
-func (s *store) RunBatch(batch func()) {
+// runBatch runs batch on the loop, and waits for it and its lookups.
+func (s *indexStore) runBatch(batch func()) {
 	s.loop.Post(func() {
 		s.pendingCount++
 		batch()
@@ -67,7 +64,7 @@ func (s *store) RunBatch(batch func()) {
 	<-s.batchDone
 }
 
-func (s *store) Lookup(logID uint64, raw []byte, done func(keyindex.Value, bool)) {
+func (s *indexStore) lookupKey(logID uint64, raw []byte, done func(keyindex.Value, bool)) {
 	key := s.hasher.MakeKey(logID, raw)
 	s.lookupCount++
 	if value, found, final := s.index.Get(logID, key); final {
@@ -77,21 +74,22 @@ func (s *store) Lookup(logID uint64, raw []byte, done func(keyindex.Value, bool)
 	s.loadCount++
 	s.pendingCount++
 	s.index.Load(logID, key, func(value keyindex.Value, found bool, err error) {
-		keybench.Check(err)
+		exitOnError(err)
 		done(value, found)
 		s.finishPending()
 	})
 }
 
-func (s *store) Put(logID uint64, raw []byte, value keyindex.Value) {
+func (s *indexStore) putKey(logID uint64, raw []byte, value keyindex.Value) {
 	s.index.Put(logID, s.hasher.MakeKey(logID, raw), value)
 }
 
-func (s *store) StartCheckpoint() {
+// startCheckpoint waits for the previous checkpoint and starts the next.
+func (s *indexStore) startCheckpoint() {
 	s.checkpointSemaphore <- struct{}{}
-	s.RunBatch(func() {
+	s.runBatch(func() {
 		s.index.Flush(func(manifest []byte, err error) {
-			keybench.Check(err)
+			exitOnError(err)
 			s.manifest = manifest
 			s.index.CommitManifest()
 			<-s.checkpointSemaphore
@@ -99,21 +97,22 @@ func (s *store) StartCheckpoint() {
 	})
 }
 
-func (s *store) Describe() (memoryBytes, diskBytes, writtenBytes uint64, details string) {
+func (s *indexStore) describeIndex() (memoryBytes, diskBytes, writtenBytes uint64, details string) {
 	var stats keyindex.Stats
-	s.RunBatch(func() { stats = s.index.GetStats() })
+	s.runBatch(func() { stats = s.index.GetStats() })
 	return stats.MemoryBytes, stats.DiskBytes, s.filesystem.GetWrittenBytes(), fmt.Sprintf("%d runs, %d merges running, %.4f%% of lookups read the disk",
 		stats.RunCount, stats.MergeCount, 100*float64(s.loadCount)/float64(s.lookupCount))
 }
 
-func (s *store) Reopen() time.Duration {
-	s.Close()
+// reopenIndex closes and opens the index, and returns the duration of the opening.
+func (s *indexStore) reopenIndex() time.Duration {
+	s.closeIndex()
 	start := time.Now()
 	s.openIndex()
 	return time.Since(start)
 }
 
-func (s *store) Close() {
+func (s *indexStore) closeIndex() {
 	s.stopLoop()
-	keybench.Check(s.index.Close())
+	exitOnError(s.index.Close())
 }

@@ -1,8 +1,8 @@
-// Package keybench measures a key index alone, on the real disk, and verifies every answer.
+// Command keybench measures the key index alone, on the real disk, and verifies every answer.
 //
 // Each write looks up a new key and stores it. The writes go to 750 logs with Zipf frequencies, as
 // fast as the index takes them, with the commit times and checkpoints of 75,000 writes per second.
-package keybench
+package main
 
 import (
 	"encoding/binary"
@@ -29,23 +29,8 @@ const (
 	storedSampleCount = 10_000
 )
 
-// Store is an index under test.
-type Store interface {
-	// RunBatch runs batch, which calls Lookup and Put, and waits for its lookups.
-	RunBatch(batch func())
-	Lookup(logID uint64, raw []byte, done func(value keyindex.Value, found bool))
-	Put(logID uint64, raw []byte, value keyindex.Value)
-	// StartCheckpoint waits for the previous checkpoint and starts the next.
-	StartCheckpoint()
-	// Describe returns the sizes and details of the index.
-	Describe() (memoryBytes, diskBytes, writtenBytes uint64, details string)
-	// Reopen closes and opens the index, and returns the time of the latter.
-	Reopen() time.Duration
-	Close()
-}
-
-// Check ends the program if err is not nil.
-func Check(err error) {
+// exitOnError ends the program if err is not nil.
+func exitOnError(err error) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "keybench:", err)
 		os.Exit(1)
@@ -98,7 +83,7 @@ func (g *generator) fillWrite(w *write) {
 
 func getCPUTime() time.Duration {
 	var usage syscall.Rusage
-	Check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	exitOnError(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -109,15 +94,15 @@ func formatLatencies(latencies []time.Duration) string {
 }
 
 // runWrites returns a sample of the writes, and of the lookup latencies in the last quarter.
-func runWrites(store Store, g *generator, keyCount int) (samples []write, latencies []time.Duration) {
+func runWrites(store *indexStore, g *generator, keyCount int) (samples []write, latencies []time.Duration) {
 	checkAbsent := func(_ keyindex.Value, found bool) {
 		if found {
-			Check(errors.New("a new key was found"))
+			exitOnError(errors.New("a new key was found"))
 		}
 	}
 	writes := make([]write, batchWrites)
 	for writeCount := 0; writeCount < keyCount; {
-		store.RunBatch(func() {
+		store.runBatch(func() {
 			for index := range writes {
 				w, done := &writes[index], checkAbsent
 				g.fillWrite(w)
@@ -131,32 +116,32 @@ func runWrites(store Store, g *generator, keyCount int) (samples []write, latenc
 						checkAbsent(value, found)
 					}
 				}
-				store.Lookup(w.logID, w.raw, done)
+				store.lookupKey(w.logID, w.raw, done)
 			}
 		})
-		store.RunBatch(func() {
+		store.runBatch(func() {
 			for _, w := range writes {
-				store.Put(w.logID, w.raw, w.value)
+				store.putKey(w.logID, w.raw, w.value)
 			}
 		})
 		if writeCount%checkpointWrites == 0 {
-			store.StartCheckpoint()
+			store.startCheckpoint()
 		}
 	}
-	store.StartCheckpoint()
-	store.StartCheckpoint()
+	store.startCheckpoint()
+	store.startCheckpoint()
 	return samples, latencies
 }
 
-func verifySamples(store Store, samples []write) (latencies []time.Duration) {
+func verifySamples(store *indexStore, samples []write) (latencies []time.Duration) {
 	rand.Shuffle(len(samples), func(a, b int) { samples[a], samples[b] = samples[b], samples[a] })
 	for _, w := range samples {
-		store.RunBatch(func() {
+		store.runBatch(func() {
 			start := time.Now()
-			store.Lookup(w.logID, w.raw, func(value keyindex.Value, found bool) {
+			store.lookupKey(w.logID, w.raw, func(value keyindex.Value, found bool) {
 				latencies = append(latencies, time.Since(start))
 				if !found || value != w.value {
-					Check(fmt.Errorf("key %x has value %+v (found=%t), expected %+v", w.raw, value, found, w.value))
+					exitOnError(fmt.Errorf("key %x has value %+v (found=%t), expected %+v", w.raw, value, found, w.value))
 				}
 			})
 		})
@@ -164,30 +149,29 @@ func verifySamples(store Store, samples []write) (latencies []time.Duration) {
 	return latencies
 }
 
-// Run parses the command line, measures the store that openStore returns, and prints the results.
-func Run(openStore func(directory string) Store) {
+func main() {
 	parent := flag.String("directory", ".", "directory in which to create the temporary index")
 	millions := flag.Int("million-keys", 20, "number of keys, in millions")
 	ordered := flag.Bool("ordered", false, "use UUIDv7 strings instead of 16 random bytes")
 	flag.Parse()
 	if *millions < 1 {
-		Check(fmt.Errorf("-million-keys is %d, expected at least 1", *millions))
+		exitOnError(fmt.Errorf("-million-keys is %d, expected at least 1", *millions))
 	}
-	Check(vfs.NewOS().MakeDirectory(*parent))
+	exitOnError(vfs.NewOS().MakeDirectory(*parent))
 	directory, err := os.MkdirTemp(*parent, "keybench")
-	Check(err)
+	exitOnError(err)
 	store, keyCount := openStore(directory), *millions*1_000_000
-	perKey := func(total uint64) float64 { return float64(total) / float64(keyCount) }
+	divideByKeyCount := func(total uint64) float64 { return float64(total) / float64(keyCount) }
 
 	start, startCPU := time.Now(), getCPUTime()
 	samples, latencies := runWrites(store, newGenerator(*ordered), keyCount)
-	fmt.Printf("%d keys (ordered=%t) in %.1f s, CPU %.0f ns per write\n", keyCount, *ordered, time.Since(start).Seconds(), perKey(uint64(getCPUTime()-startCPU)))
-	memoryBytes, diskBytes, writtenBytes, details := store.Describe()
-	fmt.Printf("bytes per key: memory %.2f, stored %.1f, written %.1f; %s\n", perKey(memoryBytes), perKey(diskBytes), perKey(writtenBytes), details)
+	fmt.Printf("%d keys (ordered=%t) in %.1f s, CPU %.0f ns per write\n", keyCount, *ordered, time.Since(start).Seconds(), divideByKeyCount(uint64(getCPUTime()-startCPU)))
+	memoryBytes, diskBytes, writtenBytes, details := store.describeIndex()
+	fmt.Printf("bytes per key: memory %.2f, stored %.1f, written %.1f; %s\n", divideByKeyCount(memoryBytes), divideByKeyCount(diskBytes), divideByKeyCount(writtenBytes), details)
 	fmt.Println("lookup of a new key:", formatLatencies(latencies))
 	fmt.Println("lookup of a stored key:", formatLatencies(verifySamples(store, samples)))
-	fmt.Println("open:", store.Reopen())
+	fmt.Println("open:", store.reopenIndex())
 	verifySamples(store, samples[:storedSampleCount/10])
-	store.Close()
-	Check(os.RemoveAll(directory))
+	store.closeIndex()
+	exitOnError(os.RemoveAll(directory))
 }
