@@ -18,8 +18,11 @@ func (s *Store) IsFlushBehind() bool {
 	return s.memtable.sizeBytes+s.flushing.sizeBytes > 2*s.options.MemtableBytes
 }
 
-// HasChanges reports whether the durable manifest lacks an Add, Trim, Drop, merge or compaction.
-func (s *Store) HasChanges() bool { return s.changeCount != s.committedChangeCount }
+// HasChanges reports whether the durable manifest lacks an Add, Trim, Drop, merge or compaction, or
+// WAL segments have stopped being live since the last CommitManifest.
+func (s *Store) HasChanges() bool {
+	return s.changeCount != s.committedChangeCount || s.hasReleasedSegments
+}
 
 // flushTask writes the unflushed entries of a snapshot of the store, and encodes its manifest.
 type flushTask struct {
@@ -128,7 +131,7 @@ func (s *Store) CommitManifest() {
 	s.replaceTables(&s.tables.committed, s.tables.flushed)
 	s.replaceTables(&s.tables.flushed, nil)
 	s.replaceTables(&s.tables.uncertain, nil)
-	s.tables.hasFlushed, s.committedChangeCount = false, s.flushedChangeCount
+	s.tables.hasFlushed, s.hasReleasedSegments, s.committedChangeCount = false, false, s.flushedChangeCount
 }
 
 func (s *Store) newTableWriter(sourceTables []*table, inputs []tableInput) *tableWriter {

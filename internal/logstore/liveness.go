@@ -53,6 +53,7 @@ func (s *Store) releaseTables(tables []*table) {
 		}
 		index := slices.Index(set.referenced, released)
 		set.referenced, set.liveRanges = slices.Delete(set.referenced, index, index+1), nil
+		s.hasReleasedSegments = s.hasReleasedSegments || released.isInWAL()
 		s.removeFile(getIndexFileName(released.number))
 		for _, file := range released.dataFiles {
 			if set.dataFileReferences[file]--; set.dataFileReferences[file] == 0 {

@@ -109,6 +109,7 @@ func (s *Store) deactivateRead(request *readRequest) {
 	scheduler.active = slices.Delete(scheduler.active, index, index+1)
 	scheduler.reservedBytes -= request.reservedBytes
 	request.log.reads.activeCount--
+	s.hasReleasedSegments = s.hasReleasedSegments || request.pinnedPosition < s.getFirstUnflushedPosition()
 	s.releaseTables(request.tables)
 }
 

@@ -76,6 +76,8 @@ type Store struct {
 	// changeCount counts the changes to what a manifest holds. The other two are its values in the
 	// manifest of the last Flush and in the durable one.
 	changeCount, flushedChangeCount, committedChangeCount uint64
+	// hasReleasedSegments is set when a read or task releases segments that the last checkpoint had to keep.
+	hasReleasedSegments bool
 
 	reads       readScheduler
 	boundaries  boundaryQueue
@@ -207,18 +209,6 @@ func (s *Store) GetEndOffset(logID uint64) uint64 {
 		return log.end.Offset
 	}
 	return 0
-}
-
-// GetLogIDs returns the sorted IDs of the logs whose end offset is above 0.
-func (s *Store) GetLogIDs() []uint64 {
-	var logIDs []uint64
-	for _, log := range s.logs {
-		if log.end.Offset > 0 {
-			logIDs = append(logIDs, log.id)
-		}
-	}
-	slices.Sort(logIDs)
-	return logIDs
 }
 
 // Trim drops the appends below offset, which must be an append boundary. Above the end offset, it

@@ -6,6 +6,7 @@ import (
 	"math"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -211,4 +212,50 @@ func TestFlushSignalsFollowMemtableSize(t *testing.T) {
 	requireSignals("during the flush", [3]bool{true, false, true})
 	h.waitUntil(func() bool { return !h.isCheckpointing })
 	requireSignals("after the checkpoint", [3]bool{})
+}
+
+func TestActiveReadKeepsTrimmedSegmentsLive(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		h := newHarness(t, 1, testSegmentBytes, 1, 0)
+		h.addAppend(0, 1, 2*maxCachedReadBytes, 1)
+		if isFlushed {
+			h.runCheckpoint()
+		}
+		expected := h.logs[0].appends[0].stored
+		var actual []byte
+		h.loop.maxJobTime = time.Hour // Only the read's first job is slow.
+		h.store.Read(0, 0, 1, maxReadBytes, 1, func(data []byte, _ error) { actual = data })
+		h.loop.maxJobTime = 0
+		h.trimLog(0, 1)
+		h.runCheckpoint()
+		if h.getLiveSegmentCount() == 0 || h.store.HasChanges() {
+			t.Fatalf("isFlushed=%t: liveSegmentCount = %d, hasChanges = %t, expected live segments and no changes", isFlushed, h.getLiveSegmentCount(), h.store.HasChanges())
+		}
+		h.loop.Advance(time.Hour)
+		if !bytes.Equal(actual, expected) || h.getLiveSegmentCount() > 0 || !h.store.HasChanges() {
+			t.Errorf("isFlushed=%t: read %d of %d bytes, liveSegmentCount = %d, hasChanges = %t, expected 0 and true",
+				isFlushed, len(actual), len(expected), h.getLiveSegmentCount(), h.store.HasChanges())
+		}
+	}
+}
+
+func TestFailedFlushKeepsEntriesAndSegments(t *testing.T) {
+	h := newHarness(t, 1, testSegmentBytes, 1, 0)
+	h.addAppend(0, 1, 3*testSegmentBytes, 1)
+	segmentCount := h.getLiveSegmentCount()
+	h.fs.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationWrite && strings.HasSuffix(path, ".index") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	h.startCheckpoint()
+	h.loop.Advance(time.Second)
+	if actual := h.getLiveSegmentCount(); !errors.Is(h.checkpointError, syscall.ENOSPC) || actual != segmentCount || len(h.listFiles()) > 0 {
+		t.Fatalf("error = %v, liveSegmentCount = %d, files = %v, expected ENOSPC, %d and no files", h.checkpointError, actual, h.listFiles(), segmentCount)
+	}
+	h.fs.SetHook(nil)
+	h.runCheckpoint()
+	h.crashAndRestart()
+	h.verifyLogs()
 }
