@@ -30,6 +30,10 @@ const (
 	// redirectPeriod follows the handoff, so that active clients learn the new leaders from
 	// NOT_LEADER instead of from a closed connection.
 	redirectPeriod = 200 * time.Millisecond
+	// lockTimeout covers a restart right after an exit: a process looks dead before its last thread
+	// has ended and released the data directory's lock.
+	lockTimeout       = time.Second
+	lockRetryInterval = 10 * time.Millisecond
 )
 
 // ErrQuarantined means that the data directory is damaged and marked for quarantine. The caller
@@ -129,11 +133,15 @@ func (d *daemon) openStore() (err error) {
 		d.faulty = vfs.NewFaulty(filesystem, d.config.DiskModel)
 		filesystem = d.faulty
 	}
-	d.store, err = storage.Open(storage.Options{
+	options := storage.Options{
 		Loop: d.loop, FS: filesystem, Directory: d.config.DataDirectory, ClusterID: d.key.GetClusterID(), NodeID: d.config.NodeID,
 		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal,
-	})
-	return err
+	}
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		if d.store, err = storage.Open(options); !errors.Is(err, vfs.ErrLocked) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func (d *daemon) openTransport() error {

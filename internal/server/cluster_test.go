@@ -57,3 +57,13 @@ func TestGetTenantHasTheLeadersUsage(t *testing.T) {
 		t.Errorf("tenant = %v, expected a guaranteed rate and end_offset 2", tenant)
 	}
 }
+
+func TestRequestsWithTooManyElementsAreRefused(t *testing.T) {
+	f := startFixture(t)
+	for nameCount, expected := range map[int]string{maxRouteCount + 1: "TOO_LARGE", 500_000: "more than 20000 fields"} {
+		_, err := f.leader.cluster.GetRoutes(f.admin, &fairlogv1.GetRoutesRequest{Tenants: make([]string, nameCount)})
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("GetRoutes with %d names = %v, expected an error with %q", nameCount, err, expected)
+		}
+	}
+}

@@ -192,7 +192,8 @@ func (f *fixture) streamHTTP(node *testNode, token, route string, body io.Reader
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response := must(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	must(0, err)
 	defer func() { _ = response.Body.Close() }()
 	data := must(io.ReadAll(response.Body))
 	result := httpResult{statusCode: response.StatusCode, header: response.Header, text: string(data)}

@@ -42,7 +42,7 @@ const (
 	maxBulkWaiterCount  = 128       // Each can fill an HTTP/2 stream window.
 	maxReadCount        = 64        // Concurrent reads, whose size is not yet known.
 	maxTailPositions    = 1 << 18
-	maxRemoteWatchCount = 2048
+	maxRemoteWatchCount = 1024
 
 	defaultTimeout      = 10 * time.Second // Of a request without a deadline.
 	defaultBulkTimeout  = 2 * time.Minute
