@@ -17,6 +17,8 @@ type Indexes struct {
 	Hasher keyindex.Hasher
 	// ApplyMetadata applies an encoded metadatapb.Command, which was committed at index.
 	ApplyMetadata func(index uint64, command []byte)
+	// ObserveAppend, if set, receives the envelope of each applied append.
+	ObserveAppend func(tenantID uint64, envelope record.Append)
 }
 
 // DropLog frees the records and keys of a log.
@@ -106,6 +108,9 @@ func (s *State) applyAppend(indexes *Indexes, logID uint64, envelope *record.App
 	}
 	log.EndOffset, log.EndByte = envelope.GetEndOffset(), log.EndByte+uint64(storedBytes)
 	s.advanceTime(log, envelope.CommitTime)
+	if indexes.ObserveAppend != nil {
+		indexes.ObserveAppend(log.TenantID, *envelope)
+	}
 	indexes.Logs.Add(logID, envelope, pieces)
 	indexes.Keys.Put(logID, indexes.Hasher.MakeKey(log.TenantID, envelope.Key), keyindex.Value{
 		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.Digest, RecordCount: envelope.RecordCount,

@@ -188,6 +188,9 @@ func (g *group) SendMessage(message *replica.Message) {
 // ApplyEntry implements replica.Host.
 func (g *group) ApplyEntry(index, term uint64, payload []byte, location wal.Location) {
 	g.incoming = nil // The copy assumes that the applied state stands still.
+	if observer := g.node.observer; observer != nil {
+		observer.ObserveEntry(g.id, index, term, payload)
+	}
 	g.state.Apply(&g.node.indexes, index, term, payload, location)
 	if g.leadership != nil && g.leadership.term == term {
 		g.leadership.completeProposal(index)

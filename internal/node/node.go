@@ -32,7 +32,7 @@ const (
 	proposalInterval = 500 * time.Microsecond
 )
 
-// Config holds what a node is built from. Every field is required.
+// Config holds what a node is built from. Every field but Observer is required.
 type Config struct {
 	NodeID     uint32
 	Loop       eventloop.Loop
@@ -46,6 +46,8 @@ type Config struct {
 	// OnFatal receives the error that stopped the node. If it wraps vfs.ErrCorrupt, the data
 	// directory must be quarantined before the next start.
 	OnFatal func(error)
+	// Observer is nil except in the simulator.
+	Observer Observer
 }
 
 // Node is the engine. Its methods must be called on its event loop.
@@ -58,6 +60,7 @@ type Node struct {
 	random    *rand.Rand
 	logger    *slog.Logger
 	onFatal   func(error)
+	observer  Observer
 	failed    bool
 	startedAt time.Duration
 	tickCount int
@@ -117,6 +120,7 @@ func New(config Config) (*Node, error) {
 	n.indexes = groupstate.Indexes{
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.applyMetadata,
 	}
+	n.setObserver(config.Observer)
 	n.self = n.getPeer(n.id)
 	if err := n.recoverState(); err != nil {
 		return nil, err

@@ -156,6 +156,9 @@ func (r *Replica) GetLastIndex() uint64 { return r.log.getLastIndex() }
 // GetAppliedIndex returns the index of the last applied entry, which is also the commit index.
 func (r *Replica) GetAppliedIndex() uint64 { return r.log.appliedIndex }
 
+// CountHeldMessages returns the number of messages that wait for the WAL.
+func (r *Replica) CountHeldMessages() int { return len(r.held) }
+
 // GetConfiguration returns the applied configuration.
 func (r *Replica) GetConfiguration() Configuration { return r.log.configuration }
 

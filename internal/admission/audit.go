@@ -1,0 +1,11 @@
+package admission
+
+// Audit returns the number of groups, and the cost that they have admitted and not yet committed.
+func (s *Scheduler) Audit() (groupCount, uncommittedBytes int) {
+	for _, g := range s.groups {
+		for band := range bandCount {
+			uncommittedBytes += g.countUncommitted(band)
+		}
+	}
+	return len(s.groups), uncommittedBytes
+}
