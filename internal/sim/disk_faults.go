@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/vfs"
+)
+
+// The faults that destroy data stay within what any replicated log can survive:
+//
+//   - One machine at a time has lost data, until its replicas have been replaced.
+//   - A disk that goes back in time is known only to its witnesses, which persist a mark up to
+//     witnessTime after they receive it. So no witness has just crashed, or crashes before it is asked.
+//   - A block-level rollback, and damage to the last WAL frame, look like a power loss, after which a
+//     majority must resume. So every witness can be reached when such a node boots.
+const witnessTime = 2 * time.Second
+
+// backup is an earlier content of a machine's disk.
+type backup struct {
+	memory       *vfs.Memory
+	diskID       uint64
+	takenAt      time.Duration
+	isBlockLevel bool
+}
+
+func (s *simulation) slowDisk(m *machine) {
+	m.disk.syncDelay = drawElement(s.random, 20*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond)
+	s.scheduleRepair(func() { m.disk.syncDelay = 0 })
+}
+
+func (s *simulation) stallDisk(m *machine) {
+	m.disk.isSyncStalled, m.disk.isStalled = true, s.drawChance(0.5)
+	s.scheduleRepair(func() { m.disk.isSyncStalled, m.disk.isStalled = false, false })
+}
+
+func (s *simulation) fillDisk(m *machine) {
+	m.disk.setFreeBytes(drawElement[int64](s.random, 0, 100<<10, 1<<20, 3<<20))
+	s.scheduleRepair(func() { m.disk.setFreeBytes(diskBytes) })
+}
+
+// hasLostData reports whether some group may count on data that m no longer has.
+func (m *machine) hasLostData() bool {
+	record := m.simulation.metadata.GetNode(m.id)
+	switch {
+	case m.isRetired:
+		return m.hasAnyMember() || record.GetLifecycle() == metadatapb.Node_ACTIVE
+	case record == nil:
+		return m.isDamaged
+	default:
+		return m.isDamaged || m.diskID != record.DiskId || m.hasMember(func(replicaID uint64) bool { return replicaID < record.FirstReplicaId })
+	}
+}
+
+// mayLoseData reports whether the cluster can survive the loss of m's disk.
+func (m *machine) mayLoseData() bool {
+	return !slices.ContainsFunc(m.simulation.machines, func(other *machine) bool { return other != m && other.hasLostData() })
+}
+
+// haveWitnessesSurvived reports whether every machine but m has been running since before since, and is not about to crash.
+func (m *machine) haveWitnessesSurvived(since time.Duration) bool {
+	return !slices.ContainsFunc(m.simulation.listMachines(), func(other *machine) bool {
+		p, d := other.process, &other.disk
+		return other != m && (!p.isServing() || p.isShuttingDown || d.crashCountdown > 0 || d.failsNextSync || other.crashedAt > max(since, 0))
+	})
+}
+
+// isCopyUnconfirmed reports whether a node still has to ask its witnesses about a restored backup.
+func (s *simulation) isCopyUnconfirmed() bool {
+	m := s.injector.restored
+	if m != nil && (!m.isDamaged || m.isRetired || m.process.isServing() && !m.process.store.IsCopy()) {
+		s.injector.restored = nil
+	}
+	return s.injector.restored != nil
+}
+
+// bootAmongWitnesses starts the stopped node m in a cluster without faults.
+func (s *simulation) bootAmongWitnesses(m *machine) {
+	s.injector.calmUntil = s.now + 2*witnessTime
+	m.isRetired = true // So that healFaults does not start it before the delayed frames have arrived.
+	s.healFaults()
+	m.isRetired = false
+	m.disk.syncDelay, m.disk.isSyncStalled, m.disk.isStalled, m.disk.failsNextSync = 0, false, false, false
+	s.after(witnessTime/2, m.restartNode)
+}
+
+func (m *machine) takeBackup(isBlockLevel bool) {
+	if m.diskID == 0 || m.isDamaged {
+		return
+	}
+	m.backup = &backup{memory: m.disk.memory.Clone(), diskID: m.diskID, takenAt: m.simulation.now, isBlockLevel: isBlockLevel}
+	if isBlockLevel {
+		m.backup.memory = m.disk.memory.CloneKeepingInodes()
+	}
+}
+
+// rollBackDisk stops the node, and replaces its disk by the backup.
+func (m *machine) rollBackDisk() {
+	m.stopNode(true)
+	m.disk.setMemory(m.backup.memory)
+	m.diskID, m.isDamaged, m.backup = m.backup.diskID, true, nil
+}
+
+func (s *simulation) restoreBackup(*machine) bool {
+	for _, m := range s.listMachines() {
+		if m.backup == nil || !m.mayLoseData() || !m.haveWitnessesSurvived(m.backup.takenAt) {
+			continue
+		}
+		isBlockLevel := m.backup.isBlockLevel
+		s.writeTrace("node %d: restoring the backup of %v, isBlockLevel=%v", m.id, m.backup.takenAt, isBlockLevel)
+		if m.rollBackDisk(); isBlockLevel {
+			s.bootAmongWitnesses(m)
+		} else {
+			s.injector.restored = m
+			s.scheduleRepair(m.restartNode)
+		}
+		return true
+	}
+	return false
+}
+
+// eraseDisk stops the node, and gives it an empty disk.
+func (m *machine) eraseDisk() {
+	m.stopNode(true)
+	m.disk.setMemory(vfs.NewMemory(newRandom(m.simulation.random.Uint64())))
+	m.diskID, m.isDamaged = 0, false
+}
+
+func (s *simulation) wipeDisk(m *machine) bool {
+	if !m.mayLoseData() {
+		return false
+	}
+	m.eraseDisk()
+	s.scheduleRepair(m.restartNode)
+	return true
+}
+
+// replaceMachine destroys m, and adds another machine to its zone.
+func (s *simulation) replaceMachine(m *machine) bool {
+	if !m.mayLoseData() || s.metadata.GetNode(m.id) == nil || len(s.machines) >= 2*maxNodeCount {
+		return false
+	}
+	s.addNode(m.zone)
+	s.removeNode(m)
+	return true
+}
+
+// damageKind is a way to corrupt a file.
+type damageKind int
+
+const (
+	flippedBit damageKind = iota
+	truncatedFile
+	missingFile
+	damageKindCount
+)
+
+// damageFile corrupts the file at path, at offset if kind needs one.
+func (m *machine) damageFile(path string, kind damageKind, offset int64) {
+	s, memory := m.simulation, m.disk.memory
+	s.writeTrace("node %d: damage of kind %d to %s at offset %d", m.id, kind, path, offset)
+	m.isDamaged = true
+	memory.SetHook(nil)
+	defer memory.SetHook(m.disk.delayOperation)
+	switch kind {
+	case flippedBit:
+		mustSucceed(memory.FlipBit(path, offset, s.random.IntN(8)))
+	case truncatedFile:
+		mustSucceed(memory.Truncate(path, offset))
+	default:
+		mustSucceed(memory.Remove(path))
+	}
+}
+
+// corruptDisk damages a random file. A running node keeps running after a flipped bit.
+func (s *simulation) corruptDisk(m *machine) bool {
+	paths := m.disk.memory.ListFiles(dataDirectory)
+	if len(paths) == 0 || m.diskID == 0 || !m.mayLoseData() {
+		return false
+	}
+	path, kind := drawElement(s.random, paths...), damageKind(s.random.IntN(int(damageKindCount)))
+	sizeBytes, err := vfs.GetFileSize(m.disk.memory, path)
+	isWAL := strings.HasPrefix(path, walDirectory)
+	if err != nil || sizeBytes == 0 || isWAL && !m.haveWitnessesSurvived(m.getLastRunningTime()-witnessTime) {
+		return false
+	}
+	offset := s.random.Int64N(sizeBytes)
+	if s.drawChance(0.7) { // A WAL frame is often no more than the start of its block.
+		offset = min(vfs.AlignDown(offset)+s.random.Int64N(100), sizeBytes-1)
+	}
+	isLive := kind == flippedBit && m.process.isServing() && (!isWAL || len(m.process.workers) == 0 && !m.disk.isSyncStalled) && s.drawChance(0.5)
+	if !isLive {
+		m.stopNode(false)
+	}
+	m.damageFile(path, kind, offset)
+	if isWAL {
+		s.bootAmongWitnesses(m)
+	} else if !isLive {
+		s.scheduleRepair(m.restartNode)
+	}
+	return true
+}
+
+func (m *machine) getLastRunningTime() time.Duration {
+	if m.process == nil {
+		return m.crashedAt
+	}
+	return m.simulation.now
+}
