@@ -53,7 +53,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 	g := &generator{
 		workload:     w,
 		sendInterval: options.SendInterval,
-		pool:         newPayloadPool(w.Seed),
+		pool:         getPayloadPool(),
 		activities:   map[uint32]*groupActivity{},
 		measurement:  report.NewMeasurement(w),
 	}

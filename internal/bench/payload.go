@@ -3,7 +3,7 @@ package bench
 import (
 	"encoding/binary"
 	"math"
-	"math/rand/v2"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,13 +21,14 @@ const (
 // record's index, so that sending copies nothing and verification stores nothing.
 type payloadPool []byte
 
-func newPayloadPool(seed int64) payloadPool {
-	var chachaSeed [32]byte
-	binary.LittleEndian.PutUint64(chachaSeed[:], uint64(seed))
+// getPayloadPool returns the process's pool. Its content is constant; the workload's seed selects the slices.
+var getPayloadPool = sync.OnceValue(func() payloadPool {
 	pool := make(payloadPool, poolOffsetCount+fairlogv1.MaxPayloadBytes)
-	_, _ = rand.NewChaCha8(chachaSeed).Read(pool) // Never fails.
+	for offset := 0; offset < len(pool); offset += 8 {
+		binary.LittleEndian.PutUint64(pool[offset:], generateSplitMix(0, uint64(offset/8)))
+	}
 	return pool
-}
+})
 
 // generateSplitMix returns output number index of the SplitMix64 generator with that seed.
 func generateSplitMix(seed, index uint64) uint64 {

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/bench/report"
+	"github.com/hollowmere/fairlog/internal/mocknode"
+)
+
+const benchPopulations = `
+cluster: {nodes: 3, zones: 3, groups: 2, retention_age: 2s}
+populations:
+  - {name: payments, tenants: 5, rate: 100, record_bytes: 200, keys: ordered, clients: 1, in_share: true, retry: {timeout: 1s, attempts: 3}}
+  - {name: imports, tenants: 1, class: bulk, rate: 2, record_bytes: 8192, records_per_append: 16, clients: 1}
+  - {name: readers, same_tenants_as: payments, class: read, rate: 20, read: {from: last_ack}, clients: 1}
+`
+
+func loadBenchReport(r *commandRunner, name string) *report.Report {
+	r.t.Helper()
+	loaded, err := report.Load(filepath.Join(r.directory, name))
+	r.requireNoError(err)
+	return loaded
+}
+
+func TestBenchInjectsEveryFaultAndVerifies(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t)
+	runner.writeFile("faults.yaml", "duration: 5s"+benchPopulations+`
+faults:
+  - {at: 200ms, duration: 500ms, kind: fsync_delay, delay: 50ms, target: "leader_of:1"}
+  - {at: 500ms, duration: 300ms, kind: fsync_stall, target: "node:3"}
+  - {at: 600ms, duration: 300ms, kind: disk_stall, target: "node:3"}
+  - {at: 700ms, duration: 2s, kind: disk_bandwidth, rate: 10MB/s, target: "zone:c"}
+  - {at: 1s, duration: 300ms, kind: partition, target: "node:3"}
+  - {at: 1500ms, duration: 300ms, kind: pause, target: "node:3"}
+  - {at: 2s, duration: 300ms, kind: kill, target: "node:3"}
+  - {at: 3s, kind: wipe, target: "node:3"}
+`)
+	runner.checkCommand("bench faults.yaml --data-dir data --log-dir logs --json report.json --html report.html", "", 0, "PASSED")
+	actual := loadBenchReport(runner, "report.json")
+	if counts := actual.Verification; counts.ReadBackCount+counts.TrimmedCount == 0 || len(actual.Faults) != 8 || len(actual.Nodes) != 3 {
+		t.Errorf("report has %+v, %d faults and %d nodes, expected verified appends, 8 and 3", counts, len(actual.Faults), len(actual.Nodes))
+	}
+	for directory, expectedCount := range map[string]int{"data": 0, "logs": 3} {
+		if entries, err := os.ReadDir(filepath.Join(runner.directory, directory)); err != nil || len(entries) != expectedCount {
+			t.Errorf("%s has %v, %v, expected %d entries", directory, entries, err, expectedCount)
+		}
+	}
+	runner.checkCommand("bench plot first=report.json report.json", "", 0, "payments: p99")
+}
+
+func TestBenchFailsIfANodeExitsByItself(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, "PATH="+os.Getenv("PATH"))
+	runner.writeFile("short.yaml", "duration: 2s"+benchPopulations)
+	// Node 3's wrapper exits once the bench has created its tenants, which a node's log shows.
+	runner.writeFile("wrapper.sh", `id=$1; shift
+[ "$id" = 3 ] || exec "$@"
+"$@" &
+until grep -q create_tenants logs/*; do sleep 0.1; done; sleep 1; exit 7`)
+	process := runner.newProcess("bench short.yaml --log-dir logs --node-wrapper")
+	process.Args = append(process.Args, "sh wrapper.sh {id}")
+	output, err := process.CombinedOutput()
+	if expected := "node 3 exited by itself (exit status 7)"; err == nil || !strings.Contains(string(output), expected) {
+		t.Errorf("error %v and output %s, expected a failure with %q", err, output, expected)
+	}
+}
+
+func TestBenchMergesShardsOfARunningCluster(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t)
+	startDevCluster(runner, "--nodes 1 --groups 2")
+	runner.writeFile("shared.yaml", "duration: 1s"+benchPopulations+"expect: {min_goodput: {payments: 100000/s}}")
+	startTime := time.Now().Add(5 * time.Second).Unix()
+	var generators sync.WaitGroup
+	for index := range 2 {
+		generators.Go(func() {
+			runner.checkCommand(fmt.Sprintf("bench shared.yaml --cluster-file cluster --shard-index %d --shard-count 2 --start-at %d --json %[1]d.json",
+				index, startTime), "", 0, "PASSED")
+		})
+	}
+	generators.Wait()
+	runner.checkCommand("bench merge 0.json 1.json --json merged.json", "", exitFailure, "FAIL  min_goodput of payments")
+	getCount := func(name string) uint64 { return loadBenchReport(runner, name).Populations["payments"].Acknowledged }
+	if actual, expected := getCount("merged.json"), getCount("0.json")+getCount("1.json"); actual != expected || actual == 0 {
+		t.Errorf("merged acknowledgments = %d, expected %d", actual, expected)
+	}
+	if tenants := runner.checkCommand("tenant list", "", 0, ""); strings.Contains(tenants, "bench-") {
+		t.Errorf("tenants after the run = %s, expected none", tenants)
+	}
+}
+
+func TestBenchRejectsInvalidArguments(t *testing.T) {
+	runner := newCommandRunner(t, "FAIRLOG_TOKEN=unused")
+	runner.writeFile("kill.yaml", "duration: 1s"+benchPopulations+`faults: [{at: 0s, kind: kill, target: "node:1"}]`)
+	runner.writeFile("unknown.yaml", "duration: 1s\nspeed: 3\n")
+	node, _ := startMockCluster(t, mocknode.Options{})
+	for commandLine, expectedText := range map[string]string{
+		"bench unknown.yaml":                                `line 2: unknown key "speed"`,
+		"bench kill.yaml --scale 0":                         "scale is 0",
+		"bench kill.yaml --shard-count 2":                   "need --endpoints",
+		"bench kill.yaml --start-at noon":                   "expected RFC 3339",
+		"bench kill.yaml --json absent/report.json":         "absent/report.json",
+		"bench kill.yaml --endpoints " + node.Address:       "--external-faults",
+		"bench kill.yaml --tls --endpoints " + node.Address: "--tls applies only",
+	} {
+		runner.checkCommand(commandLine, "", exitUsage, expectedText)
+	}
+}
