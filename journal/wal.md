@@ -27,8 +27,9 @@ The rejected variants are `variantFS` in `internal/wal/benchmark_test.go`.
   and so does every node until its first segments are reclaimed.
 - **Zero-filling fails under load.** It turns each commit into an overwrite but doubles the bytes: 660 MB/s becomes 1,320 MB/s,
   and the disk saturates. Filling only while idle was not built: the whole pool of 32 spares would last 13 s at 83 MB/s.
-- **Direct I/O is not a clear latency gain.** Compare the rows: the expectation that it would win everywhere was not confirmed on new
-  blocks. It stays because it is no worse on recycled segments, which are the steady state, and because buffered writes would
+- **Direct I/O is not a clear latency gain.** It was expected to win everywhere, but buffered I/O had the lower p99 on new blocks
+  (8.7 against 11.3 ms) and the higher one on recycled blocks (5.5 against 3.5 ms). Single runs on a busy host cannot settle
+  differences of that size. Direct I/O stays because recycled segments are the steady state, and because buffered writes would
   copy each byte again and fill the page cache with data that is rarely read. CPU time was not compared.
 - **A 150 ms disk takes 200 MB/s** with a latency of one to two syncs, which is the limit with one sync at a time.
 
