@@ -27,7 +27,8 @@ func (x *Indexes) DropLog(logID uint64) {
 	x.Keys.Drop(logID)
 }
 
-// Apply applies the payload of the committed entry at index, which is stored at location.
+// Apply applies the payload of the committed entry at index. location is that of its WAL record,
+// which ends with payload.
 func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, location wal.Location) {
 	if term != s.stagedTerm { // The uploads of an earlier leader can no longer be published.
 		s.stagedTerm = term
@@ -35,7 +36,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 	}
 	reader := codec.NewReader(payload)
 	// locateLast returns the location of the size bytes that were read last.
-	locateLast := func(size int) wal.Location { return location.Slice(len(payload)-reader.Len()-size, size) }
+	locateLast := func(size int) wal.Location { return location.Slice(int(location.Length)-reader.Len()-size, size) }
 	for reader.Len() > 0 {
 		switch kind, subject := reader.ReadUvarint(), reader.ReadUvarint(); kind {
 		case commandAppend:
@@ -44,11 +45,16 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 			pieces := [1]wal.Location{locateLast(envelopeBytes + int(envelope.BodyBytes))}
 			s.applyAppend(indexes, subject, &envelope, envelopeBytes, pieces[:])
 		case commandChunk:
-			s.staged[subject] = append(s.staged[subject], locateLast(len(reader.ReadBytes())))
+			piece := locateLast(len(reader.ReadBytes()))
+			s.staged[subject] = append(s.staged[subject], Chunk{Record: location, Offset: uint32(piece.Position - location.Position), Length: piece.Length})
 		case commandPublish:
 			uploadID := reader.ReadUvarint()
 			envelope, envelopeBytes := readEnvelope(&reader)
-			s.applyAppend(indexes, subject, &envelope, envelopeBytes, append([]wal.Location{locateLast(envelopeBytes)}, s.staged[uploadID]...))
+			pieces := append(make([]wal.Location, 0, 1+len(s.staged[uploadID])), locateLast(envelopeBytes))
+			for _, chunk := range s.staged[uploadID] {
+				pieces = append(pieces, chunk.GetLocation())
+			}
+			s.applyAppend(indexes, subject, &envelope, envelopeBytes, pieces)
 			delete(s.staged, uploadID)
 		case commandAbort:
 			delete(s.staged, subject)

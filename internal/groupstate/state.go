@@ -68,24 +68,58 @@ type State struct {
 	MetadataVersion uint64
 
 	stagedTerm uint64
-	staged     map[uint64][]wal.Location // Chunks of the unpublished uploads of stagedTerm.
+	staged     map[uint64][]Chunk // Of the unpublished uploads of stagedTerm.
+}
+
+// Chunk is a staged part of an upload. It is the only state that refers to one node's WAL, so the
+// receiver of a snapshot replaces it by its own copy.
+type Chunk struct {
+	Record wal.Location // The whole WAL record, which has the checksum.
+	Offset uint32       // Of the chunk in Record.
+	Length uint32
+}
+
+// GetLocation returns the location of the chunk's bytes.
+func (c Chunk) GetLocation() wal.Location { return c.Record.Slice(int(c.Offset), int(c.Length)) }
+
+// Encode appends the chunk's description to buffer.
+func (c Chunk) Encode(buffer []byte) []byte {
+	return codec.AppendUvarints(buffer, c.Record.Position, uint64(c.Record.Length), uint64(c.Offset), uint64(c.Length))
+}
+
+// DecodeChunk is the inverse of Chunk.Encode. The caller checks reader.Err.
+func DecodeChunk(reader *codec.Reader) Chunk {
+	return Chunk{
+		Record: wal.Location{Position: reader.ReadUvarint(), Length: uint32(reader.ReadUvarint())},
+		Offset: uint32(reader.ReadUvarint()), Length: uint32(reader.ReadUvarint()),
+	}
 }
 
 // New returns the state of a group without logs.
 func New() *State {
-	return &State{Logs: map[uint64]*Log{}, staged: map[uint64][]wal.Location{}}
+	return &State{Logs: map[uint64]*Log{}, staged: map[uint64][]Chunk{}}
 }
 
 // ListLogIDs returns the sorted IDs of the logs.
 func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
 
-// HasStagedChunks reports whether the state refers to this node's WAL, and so cannot be sent to another.
+// ListStagedChunks returns the staged chunks, ordered by upload and then by position in the upload.
+func (s *State) ListStagedChunks() (chunks []*Chunk) {
+	for _, uploadID := range slices.Sorted(maps.Keys(s.staged)) {
+		for index := range s.staged[uploadID] {
+			chunks = append(chunks, &s.staged[uploadID][index])
+		}
+	}
+	return chunks
+}
+
+// HasStagedChunks reports whether an upload is neither published nor aborted.
 func (s *State) HasStagedChunks() bool { return len(s.staged) > 0 }
 
 // LimitToStaged returns the lower of position and the position of the oldest staged chunk.
 func (s *State) LimitToStaged(position uint64) uint64 {
 	for _, chunks := range s.staged {
-		position = min(position, chunks[0].Position)
+		position = min(position, chunks[0].Record.Position)
 	}
 	return position
 }
@@ -100,7 +134,7 @@ func (s *State) Encode() []byte {
 	for _, uploadID := range slices.Sorted(maps.Keys(s.staged)) {
 		buffer = codec.AppendUvarints(buffer, uploadID, uint64(len(s.staged[uploadID])))
 		for _, chunk := range s.staged[uploadID] {
-			buffer = codec.AppendUvarints(buffer, chunk.Position, uint64(chunk.Length))
+			buffer = chunk.Encode(buffer)
 		}
 	}
 	return buffer
@@ -118,7 +152,7 @@ func Decode(data []byte) (*State, error) {
 	for range reader.ReadCount() {
 		uploadID := reader.ReadUvarint()
 		for range reader.ReadCount() {
-			s.staged[uploadID] = append(s.staged[uploadID], wal.Location{Position: reader.ReadUvarint(), Length: uint32(reader.ReadUvarint())})
+			s.staged[uploadID] = append(s.staged[uploadID], DecodeChunk(&reader))
 		}
 	}
 	if err := reader.Err(); err != nil {

@@ -15,7 +15,7 @@ func TestStagedChunksEndWithAnAbortOrALaterTerm(t *testing.T) {
 	state := New()
 	applyBatch(state, 2, 100, Batch(nil).StageChunk(1, []byte("a")))
 	applyBatch(state, 2, 200, Batch(nil).StageChunk(2, []byte("b")).AbortUpload(1))
-	if actual, expected := state.LimitToStaged(1000), uint64(203); actual != expected {
+	if actual, expected := state.LimitToStaged(1000), uint64(200); actual != expected {
 		t.Fatalf("oldest staged position = %d, expected %d", actual, expected)
 	}
 	applyBatch(state, 3, 300, nil)

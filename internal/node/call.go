@@ -26,7 +26,7 @@ type call struct {
 
 func getTransportClass(method peerpb.Request_Method) transport.Class {
 	switch method {
-	case peerpb.Request_GET_METADATA, peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS:
+	case peerpb.Request_GET_METADATA, peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
 		return transport.Bulk
 	default:
 		return transport.Control
@@ -117,6 +117,8 @@ func (n *Node) handleRequest(callerID uint32, request *peerpb.Request) {
 		n.serveGetMetadata(request, respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS:
 		n.serveFetch(request, respond)
+	case peerpb.Request_FETCH_CHUNKS:
+		n.serveFetchChunks(callerID, request, respond)
 	default:
 		n.handleLeaderRequest(request, respond)
 	}

@@ -126,13 +126,25 @@ func (c *logCopy) copyKeys(cursor []byte) {
 	})
 }
 
+// findStartedReplica returns the group whose replica request names, or nil.
+func (n *Node) findStartedReplica(request *peerpb.Request) *group {
+	if g := n.groupsByID[request.GroupId]; g != nil && g.replica.GetID() == request.ReplicaId && g.replica.IsStarted() {
+		return g
+	}
+	return nil
+}
+
+func (n *Node) refuseAsMissingReplica(request *peerpb.Request) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d no longer has replica %d", n.id, request.ReplicaId)
+}
+
 // serveFetch answers a logCopy. The response describes the log as it is when the read has ended.
 func (n *Node) serveFetch(request *peerpb.Request, respond responder) {
 	finish := func(response *peerpb.Response, err error) {
-		g := n.groupsByID[request.GroupId]
+		g := n.findStartedReplica(request)
 		switch err = n.checkStorageError(err); {
-		case g == nil || g.replica.GetID() != request.ReplicaId || !g.replica.IsStarted():
-			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d no longer has replica %d", n.id, request.ReplicaId))
+		case g == nil:
+			respond(nil, n.refuseAsMissingReplica(request))
 		case g.state.Logs[request.LogId] == nil:
 			respond(nil, nil)
 		case errors.Is(err, logstore.ErrBusy):

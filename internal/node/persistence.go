@@ -24,7 +24,7 @@ const (
 	recordCreateReplica = 2 // group ID, metadata version, replica ID, list of founding voters
 	recordDeleteReplica = 3 // group ID, metadata version
 	recordMarks         = 4 // marks of other nodes
-	recordCopiedData    = 5 // stored appends of a snapshot, which only a checkpoint makes reachable
+	recordCopiedData    = 5 // stored appends or a staged chunk of a snapshot, which only a checkpoint makes reachable
 )
 
 // maxPinnedBytes bounds the WAL that is kept for lagging followers. One that lags more gets a snapshot.
@@ -56,6 +56,9 @@ func (n *Node) CaptureState() storage.Capture {
 		state = codec.AppendList(codec.AppendBytes(state, g.state.Encode()), slices.Sorted(maps.Keys(g.copiedLogs)))
 		capture.ReplayPosition = min(capture.ReplayPosition, replayPosition)
 		capture.RetainPosition = g.state.LimitToStaged(min(capture.RetainPosition, replayPosition))
+		if g.incoming != nil && g.incoming.chunkPosition > 0 {
+			capture.RetainPosition = min(capture.RetainPosition, g.incoming.chunkPosition)
+		}
 	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {

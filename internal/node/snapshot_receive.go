@@ -32,6 +32,8 @@ type incomingSnapshot struct {
 	started      bool
 	remaining    []uint64 // IDs of the logs that are still to be copied.
 	runningCount int
+	// chunkPosition is where the copies of the staged chunks start in this node's WAL; 0 before the first.
+	chunkPosition uint64
 }
 
 func (g *group) receiveSnapshot(message *replica.Message) {
@@ -102,7 +104,7 @@ func (s *incomingSnapshot) copyNextLog() {
 	g, n := s.group, s.group.node
 	if len(s.remaining) == 0 {
 		if s.runningCount--; s.runningCount == 0 {
-			n.store.RequestCheckpoint(s.install)
+			s.copyChunks(s.state.ListStagedChunks())
 		}
 		return
 	}
@@ -141,13 +143,13 @@ func (s *incomingSnapshot) copyNextLog() {
 	}).copyRecords()
 }
 
-// install hands the snapshot to Raft, now that a checkpoint holds its records and keys.
+// install hands the snapshot to Raft, now that a checkpoint holds its records and keys, and retains its chunks.
 func (s *incomingSnapshot) install() {
 	g := s.group
 	if g.incoming != s {
 		return
 	}
-	g.incoming = nil
+	g.incoming, s.snapshot.State = nil, s.state.Encode()
 	// The snapshot is committed, so it is valid under a later leader too.
 	if leaderID := g.replica.GetLeaderID(); leaderID != 0 && !g.replica.IsLeader() && g.replica.GetTerm() >= s.snapshot.Term {
 		g.replica.StepSnapshot(leaderID, g.replica.GetTerm(), s.snapshot)

@@ -81,7 +81,7 @@ func (l *leadership) listUploads() []*operation {
 }
 
 func (l *leadership) canStartUpload() bool {
-	return !l.IsBlocked() && l.group.outgoing.waitingSince == 0 && len(l.listUploads()) < maxGroupUploads
+	return !l.IsBlocked() && len(l.listUploads()) < maxGroupUploads
 }
 
 // recordUploadProgress extends the upload's deadline and its grant.

@@ -104,6 +104,9 @@ func (r *Replica) GetPinnedPosition(minPosition uint64) uint64 {
 		index := follower.matchIndex + 1
 		if follower.snapshot != nil {
 			index = follower.snapshot.Index + 1
+			if position := follower.snapshot.PinnedPosition; position >= max(minPosition, 1) {
+				pinned = min(pinned, position)
+			}
 		} else if follower.matchIndex == 0 {
 			index = min(follower.nextIndex, r.termStartIndex)
 		}

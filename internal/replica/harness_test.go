@@ -104,7 +104,7 @@ func (m *testMember) SendMessage(message *Message) {
 
 func (m *testMember) ApplyEntry(_, _ uint64, payload []byte, location wal.Location) {
 	if len(payload) > 0 {
-		if actual := string(m.readRange(location)); actual != string(payload) {
+		if actual := string(m.readRange(location.Slice(int(location.Length)-len(payload), len(payload)))); actual != string(payload) {
 			m.cluster.t.Errorf("WAL at the applied location = %q, expected %q", actual, payload)
 		}
 		m.applied = append(m.applied, string(payload))

@@ -32,7 +32,7 @@ type Host interface {
 	ReadRecords(locations []wal.Location, done func(records [][]byte))
 	// SendMessage sends message. It retains only the payloads.
 	SendMessage(message *Message)
-	// ApplyEntry applies a committed payload, which is stored at location.
+	// ApplyEntry applies a committed payload. location is that of its WAL record, which ends with it.
 	ApplyEntry(index, term uint64, payload []byte, location wal.Location)
 	// InstallSnapshot replaces the applied state by the State of a Snapshot.
 	InstallSnapshot(state []byte)
@@ -297,6 +297,6 @@ func (r *Replica) applyThrough(commitIndex uint64) {
 		if entry.Type != raftpb.EntryNormal {
 			entry.Data = r.applyChange(entry.Data)
 		}
-		r.host.ApplyEntry(r.log.appliedIndex, entry.Term, entry.Data, r.log.getPayloadLocation(r.log.appliedIndex))
+		r.host.ApplyEntry(r.log.appliedIndex, entry.Term, entry.Data, r.log.getRecordLocation(r.log.appliedIndex))
 	}
 }

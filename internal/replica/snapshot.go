@@ -15,6 +15,8 @@ type Snapshot struct {
 	Index, Term   uint64
 	Configuration Configuration
 	State         []byte
+	// PinnedPosition, if not 0, is the position from which State refers to the sender's WAL. It is not encoded.
+	PinnedPosition uint64
 }
 
 func (s *Snapshot) encode(buffer []byte) []byte {

@@ -38,6 +38,8 @@ const (
 	Request_FETCH_RECORDS Request_Method = 5
 	// Asks replica_id for the keys of log_id from since_time, at the cursor in data.
 	Request_FETCH_KEYS Request_Method = 6
+	// Asks replica_id for the bytes of the staged chunks that data describes.
+	Request_FETCH_CHUNKS Request_Method = 7
 )
 
 // Enum value maps for Request_Method.
@@ -50,6 +52,7 @@ var (
 		4: "PREPARE_MOVE",
 		5: "FETCH_RECORDS",
 		6: "FETCH_KEYS",
+		7: "FETCH_CHUNKS",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -59,6 +62,7 @@ var (
 		"PREPARE_MOVE":         4,
 		"FETCH_RECORDS":        5,
 		"FETCH_KEYS":           6,
+		"FETCH_CHUNKS":         7,
 	}
 )
 
@@ -467,7 +471,7 @@ type Response struct {
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Failure *v1.Failure            `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The whole metadata, stored appends, or a page of keys.
+	// The whole metadata, stored appends, staged chunks, or a page of keys.
 	Data    []byte            `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	Changes []*MetadataChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	// An encoded groupstate.Log; empty if the log does not exist.
@@ -654,7 +658,7 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12+\n" +
 	"\x11backlogged_weight\x18\x0f \x01(\x04R\x10backloggedWeight\x12%\n" +
 	"\x0efeeding_weight\x18\x10 \x01(\x04R\rfeedingWeight\x12*\n" +
-	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\"\xee\x03\n" +
+	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -671,7 +675,7 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"since_time\x18\n" +
 	" \x01(\x03R\tsinceTime\x12\x12\n" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12\x1b\n" +
-	"\ttenant_id\x18\f \x01(\x04R\btenantId\"\x96\x01\n" +
+	"\ttenant_id\x18\f \x01(\x04R\btenantId\"\xa8\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -680,7 +684,8 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\fPREPARE_MOVE\x10\x04\x12\x11\n" +
 	"\rFETCH_RECORDS\x10\x05\x12\x0e\n" +
 	"\n" +
-	"FETCH_KEYS\x10\x06\"\xf8\x01\n" +
+	"FETCH_KEYS\x10\x06\x12\x10\n" +
+	"\fFETCH_CHUNKS\x10\a\"\xf8\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
