@@ -130,7 +130,8 @@ func (op *operation) lockKey() {
 		}
 	case op.resolve != nil && holder.request != nil && holder.stage == stageWaiting:
 		holder.waiters = append([]*operation{op}, holder.waiters...)
-		holder.refuse(refuseAsFenced())
+		// KEY_FENCED would be a guess: the fence has not committed, and this leader may have been replaced.
+		holder.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "a ResolveKey for the key is in progress").WithRetryAfter(electionRetryDelay))
 	case !op.refuseIfOverloaded():
 		holder.waiters = appendLive(holder.waiters, op)
 	}
