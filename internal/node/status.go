@@ -7,7 +7,9 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/codec"
 	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/transport"
 	"github.com/hollowmere/fairlog/internal/vfs"
@@ -139,36 +141,28 @@ func (n *Node) contactMetadataGroup(now time.Duration) {
 }
 
 // startIfConfirmed lets the replica vote and answer once enough of its group has confirmed that
-// this disk is not an old copy: a majority, or every surviving voter if the directory was copied.
+// this disk is not an old copy: a majority, or every surviving member if the directory was copied.
 func (g *group) startIfConfirmed(now time.Duration) {
 	n := g.node
 	if g.replica.IsStarted() || !n.isMetadataCurrent() {
 		return
 	}
-	configuration := g.replica.GetConfiguration()
-	if len(configuration.Voters) == 0 {
-		configuration.Voters = n.metadata.GetGroup(g.id).GetDesiredReplicas()
-	}
-	// A node with a new disk has forgotten what it witnessed.
-	isLost := func(replicaID uint64) bool {
-		record := n.metadata.GetNode(metadata.GetNodeID(replicaID))
-		return replicaID < record.GetFirstReplicaId()
-	}
-	hasConfirmed := func(replicaID uint64) bool {
-		nodeID := metadata.GetNodeID(replicaID)
-		return nodeID == n.id || !isLost(replicaID) && n.getPeer(nodeID).witnessDiskID == n.metadata.GetNode(nodeID).GetDiskId()
-	}
+	record, configuration := n.metadata.GetGroup(g.id), g.replica.GetConfiguration()
 	// The applied configuration can be so old that its voters are gone. Then the desired ones are the witnesses.
-	if desired := n.metadata.GetGroup(g.id).GetDesiredReplicas(); !n.metadataListsAll(g.id, configuration.Voters) {
-		configuration.Voters, configuration.OutgoingVoters = desired, nil
+	isGone := func(replicaID uint64) bool { return !slices.Contains(record.GetMemberReplicas(), replicaID) }
+	if len(configuration.Voters) == 0 || slices.ContainsFunc(configuration.Voters, isGone) || slices.ContainsFunc(configuration.OutgoingVoters, isGone) {
+		configuration = replica.Configuration{Voters: record.GetDesiredReplicas()}
 	}
-	if !configuration.HasQuorum(hasConfirmed) {
+	if !configuration.HasQuorum(n.hasConfirmedDisk) {
 		return
 	}
 	if g.quorumSince == 0 {
 		g.quorumSince = max(now, 1)
 	}
-	isAnyMissing := slices.ContainsFunc(configuration.Voters, func(replicaID uint64) bool { return !hasConfirmed(replicaID) && !isLost(replicaID) })
+	isAnyMissing := slices.ContainsFunc(record.GetMemberReplicas(), func(replicaID uint64) bool {
+		owner := n.metadata.GetNode(metadata.GetNodeID(replicaID))
+		return !n.hasConfirmedDisk(replicaID) && replicaID >= owner.FirstReplicaId && owner.Lifecycle != metadatapb.Node_REMOVED
+	})
 	if isAnyMissing && (n.store.IsCopy() || now-g.quorumSince < witnessWait) {
 		return
 	}
@@ -178,8 +172,12 @@ func (g *group) startIfConfirmed(now time.Duration) {
 	}
 }
 
-// metadataListsAll reports whether each of replicaIDs is still a member of the group.
-func (n *Node) metadataListsAll(groupID uint32, replicaIDs []uint64) bool {
-	members := n.metadata.GetGroup(groupID).GetMemberReplicas()
-	return !slices.ContainsFunc(replicaIDs, func(replicaID uint64) bool { return !slices.Contains(members, replicaID) })
+// hasConfirmedDisk reports whether the disk that holds replicaID has confirmed this node's disk. A
+// node with a new disk has forgotten what it witnessed.
+func (n *Node) hasConfirmedDisk(replicaID uint64) bool {
+	nodeID := metadata.GetNodeID(replicaID)
+	record, p := n.metadata.GetNode(nodeID), n.getPeer(nodeID)
+	// The metadata of an old copy can lack members, which must be asked too.
+	isMetadataOld := n.store.IsCopy() && p.status.MetadataVersion > n.metadata.GetVersion()
+	return p == n.self || replicaID >= record.GetFirstReplicaId() && p.witnessDiskID == record.GetDiskId() && !isMetadataOld
 }
