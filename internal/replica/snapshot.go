@@ -51,8 +51,12 @@ func (r *Replica) NeedsSnapshot() bool {
 // OfferSnapshot starts to send snapshot to the followers that need one.
 func (r *Replica) OfferSnapshot(snapshot *Snapshot) {
 	for _, follower := range r.followers {
-		if follower.state == awaitingSnapshot && follower.snapshot == nil && snapshot.Index > follower.matchIndex &&
-			slices.Contains(snapshot.Configuration.ListMembers(), follower.ID) {
+		switch {
+		case follower.state != awaitingSnapshot || follower.snapshot != nil:
+		case snapshot.Index <= follower.matchIndex: // It has all that the snapshot has.
+			follower.changeState(streaming)
+			follower.nextIndex = follower.matchIndex + 1
+		case slices.Contains(snapshot.Configuration.ListMembers(), follower.ID):
 			follower.snapshot = snapshot
 			r.sendSnapshot(follower)
 		}
