@@ -16,10 +16,11 @@ import (
 
 // membership tracks how this node's replicas follow the metadata.
 type membership struct {
-	// requiredVersion is the metadata version that last created or deleted a replica on this disk.
-	// Acting on an older one could bring a deleted replica back, without its votes and entries.
+	// requiredVersion is the metadata version that last created or deleted a replica on this disk. It
+	// was saved first: an older one could bring a deleted replica back, without its votes and entries.
 	requiredVersion uint64
-	topologyVersion uint64 // Last reconciled.
+	topologyVersion uint64 // Last seen.
+	changedVersion  uint64 // The metadata version that had topologyVersion first.
 	reconciled      bool   // The replicas match topologyVersion.
 	registering     bool
 	cleanedUp       bool
@@ -33,7 +34,7 @@ func (n *Node) isMetadataCurrent() bool {
 func (n *Node) tickMembership(now time.Duration) {
 	m := &n.membership
 	if version := n.metadata.GetTopologyVersion(); version != m.topologyVersion || n.tickCount == 1 {
-		m.topologyVersion, m.reconciled = version, false
+		m.topologyVersion, m.changedVersion, m.reconciled = version, n.metadata.GetVersion(), false
 		for _, record := range n.metadata.GetNodes() {
 			n.transport.SetAddress(record.Id, record.PeerAddress)
 		}
@@ -43,7 +44,9 @@ func (n *Node) tickMembership(now time.Duration) {
 	switch {
 	case record == nil || !n.isMetadataCurrent():
 	case record.DiskId == n.mark.DiskID:
-		if !m.reconciled {
+		if !m.reconciled && n.cache.savedVersion < m.changedVersion {
+			n.saveMetadata()
+		} else if !m.reconciled {
 			n.reconcileReplicas(record, now)
 		}
 	case m.requiredVersion > 0 || n.mark.DiskID == metadata.InitialDiskID:
@@ -81,7 +84,7 @@ func findOwnReplica(record *metadatapb.Node, group *metadatapb.Group) uint64 {
 
 func (n *Node) reconcileReplicas(record *metadatapb.Node, now time.Duration) {
 	n.membership.reconciled = true
-	version := n.metadata.GetVersion()
+	version := n.membership.changedVersion
 	for _, g := range slices.Clone(n.groups) {
 		if findOwnReplica(record, n.metadata.GetGroup(g.id)) != g.replica.GetID() {
 			n.logger.Info("deleting a replica that has left its group", "group", g.id)

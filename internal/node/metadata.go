@@ -28,6 +28,7 @@ type metadataCache struct {
 	lastResult   *fairlogv1.Failure // Of the last applied command.
 	fetching     bool
 	saving       bool
+	savedVersion uint64 // A checkpoint holds at least this version.
 	waiters      []versionWaiter
 
 	syncing     bool

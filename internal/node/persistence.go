@@ -89,9 +89,16 @@ func (n *Node) tickPersistence() {
 			n.appendRecord(nil, changes, recordMarks)
 		}
 	}
-	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() && !n.cache.saving {
-		n.cache.saving = true
-		n.store.RequestCheckpoint(func() { n.cache.saving = false })
+	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() {
+		n.saveMetadata()
+	}
+}
+
+// saveMetadata requests a checkpoint for the current metadata, unless one has been requested.
+func (n *Node) saveMetadata() {
+	if cache, version := &n.cache, n.metadata.GetVersion(); !cache.saving {
+		cache.saving = true
+		n.store.RequestCheckpoint(func() { cache.saving, cache.savedVersion = false, version })
 	}
 }
 
@@ -104,7 +111,7 @@ func (n *Node) recoverState() error {
 			return fmt.Errorf("%w: decode checkpointed metadata: %w", vfs.ErrCorrupt, err)
 		}
 		n.metadata.Restore(cluster)
-		n.persistence.metadataVersion = cluster.Version
+		n.persistence.metadataVersion, n.cache.savedVersion = cluster.Version, cluster.Version
 	}
 	if len(state) > 0 {
 		if err := n.restoreCheckpoint(state); err != nil {
