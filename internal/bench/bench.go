@@ -147,7 +147,7 @@ func (r *run) prepare(ctx context.Context) error {
 // offerLoad returns when every operation has its outcome and every fault has ended.
 func (r *run) offerLoad(ctx context.Context) {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { r.generator.run(ctx) })
+	tasks.Go(func() { r.generateLoad(ctx) })
 	tasks.Go(func() { r.injectFaults(ctx) })
 	tasks.Go(func() { r.monitor.run(ctx) })
 	tasks.Go(func() { r.printProgress(ctx) })

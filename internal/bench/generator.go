@@ -139,8 +139,8 @@ func (g *generator) connect(newClient func(tenantNames []string) (logClient, err
 	return nil
 }
 
-// run offers the load from the clock's start, and returns when every operation has its outcome.
-func (g *generator) run(ctx context.Context) {
+// generateLoad offers the load from the clock's start, and returns when every operation has its outcome.
+func (g *generator) generateLoad(ctx context.Context) {
 	readContext, cancelReads := context.WithCancel(ctx)
 	defer cancelReads()
 	// Appends have no cancelable context, which would cost a registration for each. Closing their clients ends them.

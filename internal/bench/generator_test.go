@@ -35,7 +35,7 @@ func runWorkload(t *testing.T, source string, appendAsync func(now time.Duration
 		g := newTestGenerator(t, source, 0, 1, funcLog{appendAsync: func(acknowledge func(), fail func(error)) {
 			appendAsync(time.Since(startTime), acknowledge, fail)
 		}})
-		g.run(t.Context())
+		g.generateLoad(t.Context())
 		g.finishMeasurement()
 		result = report.Build(g.workload, g.measurement)
 	})
@@ -183,7 +183,7 @@ populations: [{name: a, tenants: 2700, rate: 1000000, skew: {zipf: 0.6}, record_
 `, 0, 1, instantLog{})
 		adjustGarbageCollector()
 		startCPUSeconds := getOwnCPUSeconds()
-		g.run(b.Context())
+		g.generateLoad(b.Context())
 		b.ReportMetric((getOwnCPUSeconds()-startCPUSeconds)/5, "cores")
 		g.finishMeasurement()
 		b.ReportMetric(float64(g.measurement.GeneratorLag.GetPercentile(99)), "lag-p99-ms")

@@ -125,7 +125,7 @@ func TestVerificationDetectsEachViolation(t *testing.T) {
 					test.before(log)
 				}
 				g := newTestGenerator(t, fmt.Sprintf(verifiedWorkload, test.retentionAge), 0, 1, log)
-				g.run(t.Context())
+				g.generateLoad(t.Context())
 				if test.after != nil {
 					test.after(log)
 				}
@@ -174,7 +174,7 @@ populations:
 	for expectedFailure, log := range map[string]logClient{"": newFakeLog(), "which was acknowledged before it": staleLog{newFakeLog()}} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newTestGenerator(t, source, 0, 1, log)
-			g.run(t.Context())
+			g.generateLoad(t.Context())
 			checkFailures(t, g, expectedFailure)
 			if latest, history := g.measurement.Populations[1].Goodput, g.measurement.Populations[2].Goodput; history.Bytes <= latest.Bytes {
 				t.Errorf("bytes read from start = %d, expected more than the %d from last_ack", history.Bytes, latest.Bytes)

@@ -171,7 +171,7 @@ func (c *chart) renderSeries(svg *strings.Builder, a axis) {
 			case p.second == nextSecond:
 				fmt.Fprintf(&path, "L%.1f %.1f", x, a.getY(p.value))
 			default:
-				fmt.Fprintf(&path, "M%.1f %.1fh0.1", x, a.getY(p.value))
+				fmt.Fprintf(&path, "M%.1f %.1fh2", x-2, a.getY(p.value)) // An isolated second stays visible.
 			}
 			nextSecond = p.second + 1
 		}
