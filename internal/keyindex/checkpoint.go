@@ -114,9 +114,6 @@ func (x *Index) NeedsFlush() bool {
 	return keyCount-x.flushingKeyCount >= x.options.MemtableKeys || keyCount == 0 && x.hasObsoleteRuns
 }
 
-// HasChanges reports whether a Flush would store keys or let CommitManifest delete files.
-func (x *Index) HasChanges() bool { return len(x.memtables) > 0 || x.hasObsoleteRuns }
-
 // IsFlushBehind reports whether the memtables hold over twice Options.MemtableKeys. The caller bounds
 // their memory by not calling Put or Import while it is true.
 func (x *Index) IsFlushBehind() bool { return x.getMemtableKeyCount() > 2*x.options.MemtableKeys }

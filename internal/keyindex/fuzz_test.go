@@ -38,8 +38,8 @@ func FuzzImport(fuzz *testing.F) {
 		f, page := newFixture(t, Options{MemtableKeys: 64}), makeEnvelope(content)
 		err := f.Import(1, page)
 		checkNilOrCorrupt(t, err)
-		if (err == nil) != (ValidatePage(page) == nil) || err != nil && f.HasChanges() {
-			t.Fatalf("Import error = %v, ValidatePage error = %v, HasChanges = %t", err, ValidatePage(page), f.HasChanges())
+		if (err == nil) != (ValidatePage(page) == nil) || err != nil && f.GetStats().KeyCount != 0 {
+			t.Fatalf("Import error = %v, ValidatePage error = %v, KeyCount = %d", err, ValidatePage(page), f.GetStats().KeyCount)
 		}
 		f.checkpointAndMerge()
 		f.crashAndReopen()

@@ -32,7 +32,7 @@ type Options struct {
 	MemtableKeys int
 	// FilterBudgetBytes limits the memory of the runs' filters. Beyond it, filters lose columns: answers
 	// stay correct, and more lookups read the disk. A merge holds the filter of its output in addition.
-	// Default 16 GiB, which is about 9 billion keys.
+	// Default 16 GiB, which is about 8.5 billion keys.
 	FilterBudgetBytes uint64
 	// MergeFanout is the minimum ratio of a merge's output to its largest input. Default 8, at least 2.
 	MergeFanout int

@@ -119,8 +119,8 @@ func TestExpiryAndDropFreeSpace(t *testing.T) {
 		t.Fatal("NeedsFlush = false although a new manifest would free every run")
 	}
 	f.checkpointAndMerge()
-	if files := f.disk.ListFiles(testDirectory); len(files) != 0 || f.NeedsFlush() || f.HasChanges() {
-		t.Fatalf("after Drop: files = %v, NeedsFlush = %t, HasChanges = %t", files, f.NeedsFlush(), f.HasChanges())
+	if files := f.disk.ListFiles(testDirectory); len(files) != 0 || f.NeedsFlush() {
+		t.Fatalf("after Drop: files = %v, NeedsFlush = %t", files, f.NeedsFlush())
 	}
 }
 
@@ -262,8 +262,8 @@ func TestExportSurvivesMergesAndRestartsBetweenPages(t *testing.T) {
 func TestExportHandlesUnknownLogAndBadCursor(t *testing.T) {
 	f := newFixture(t, Options{})
 	page, cursor, err := f.exportPage(1, math.MinInt64, nil, 0)
-	if err = errors.Join(err, f.Import(2, page)); err != nil || cursor != nil || f.HasChanges() {
-		t.Fatalf("unknown log: cursor = %x, error = %v, HasChanges = %t", cursor, err, f.HasChanges())
+	if err = errors.Join(err, f.Import(2, page)); err != nil || cursor != nil || f.GetStats().KeyCount != 0 {
+		t.Fatalf("unknown log: cursor = %x, error = %v, KeyCount = %d", cursor, err, f.GetStats().KeyCount)
 	}
 	if _, _, err := f.exportPage(1, 0, []byte{1}, 1000); err == nil {
 		t.Fatal("Export accepted a cursor of 1 byte")
