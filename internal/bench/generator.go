@@ -160,6 +160,8 @@ func (g *generator) finishMeasurement() {
 	m := g.measurement
 	for _, s := range g.senders {
 		m.GeneratorLag.Merge(&s.lag)
+		s.population.measurement.Outcomes.Acknowledged += s.totals.acknowledgedCount.Load()
+		s.population.measurement.Goodput.Add(s.totals.goodput)
 	}
 	for _, p := range g.populations {
 		for index := range p.members {

@@ -79,10 +79,17 @@ func (p *population) drawMember(random *rand.Rand) *member {
 	return &p.members[index]
 }
 
-func (p *population) recordSuccess(m *member, scheduled, end time.Duration, payloadBytes int) {
+// senderTotals holds the counters that every acknowledgment changes. Each sender has its own, because
+// shared ones move one cache line between all cores. finishMeasurement adds them up.
+type senderTotals struct {
+	acknowledgedCount atomic.Uint64
+	goodput           report.Throughput
+}
+
+func (p *population) recordSuccess(totals *senderTotals, m *member, scheduled, end time.Duration, payloadBytes int) {
 	p.recordLatency(m, scheduled, end, end-scheduled)
 	if scheduled >= p.workload.Warmup {
-		atomic.AddUint64(&p.measurement.Outcomes.Acknowledged, 1)
+		totals.acknowledgedCount.Add(1)
 	}
 	if end >= p.workload.Duration {
 		return
@@ -90,7 +97,7 @@ func (p *population) recordSuccess(m *member, scheduled, end time.Duration, payl
 	goodput := report.Throughput{Count: 1, Bytes: uint64(payloadBytes)}
 	p.measurement.Seconds[end/time.Second].Goodput.Add(goodput)
 	if end >= p.workload.Warmup {
-		p.measurement.Goodput.Add(goodput)
+		totals.goodput.Add(goodput)
 	}
 	if recovery := p.workload.Expect.Recovery; recovery != nil && recovery.Population == p.Name {
 		if recovery.Before.Contains(end) {

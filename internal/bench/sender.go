@@ -30,10 +30,12 @@ type sender struct {
 	client             logClient
 	index, senderCount int // Among the senders of the population.
 	random             *rand.Rand
+	randomSource       rand.PCG // Embedded, because separate allocations would share a cache line between senders.
 	retry              client.RetryPolicy
 	history            history
 	lag                report.Histogram // From the scheduled time to the call of the SDK.
 
+	totals         senderTotals
 	inFlight       sync.WaitGroup
 	freeOperations sync.Pool       // Open loop.
 	readSlots      chan struct{}   // Open loop.
@@ -59,10 +61,11 @@ func newSender(g *generator, p *population, c logClient, index, senderCount int,
 		client:      c,
 		index:       index,
 		senderCount: senderCount,
-		random:      rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())),
 		retry:       client.RetryPolicy{Timeout: p.Retry.Timeout, Attempts: p.Retry.Attempts, IgnoreRetryAfter: !*p.Retry.HonorRetryAfter},
 		history:     history{keySeeds: [2]uint64{seeds.Uint64(), seeds.Uint64()}, hasOrderedKeys: p.Keys == workload.KeysOrdered},
 	}
+	s.randomSource.Seed(seeds.Uint64(), seeds.Uint64())
+	s.random = rand.New(&s.randomSource)
 	s.freeOperations.New = func() any { return s.newOperation() }
 	return s
 }
@@ -188,7 +191,7 @@ func (o *operation) finish(failure *fairlogv1.Failure) {
 	s := o.sender
 	defer s.inFlight.Done()
 	if now := s.generator.clock.getElapsed(); failure == nil {
-		s.population.recordSuccess(o.member, o.scheduled, now, o.payloadBytes)
+		s.population.recordSuccess(&s.totals, o.member, o.scheduled, now, o.payloadBytes)
 	} else {
 		s.population.recordFailure(o.member, o.scheduled, now, failure)
 	}

@@ -175,6 +175,7 @@ populations:
 		synctest.Test(t, func(t *testing.T) {
 			g := newTestGenerator(t, source, 0, 1, log)
 			g.generateLoad(t.Context())
+			g.finishMeasurement()
 			checkFailures(t, g, expectedFailure)
 			if latest, history := g.measurement.Populations[1].Goodput, g.measurement.Populations[2].Goodput; history.Bytes <= latest.Bytes {
 				t.Errorf("bytes read from start = %d, expected more than the %d from last_ack", history.Bytes, latest.Bytes)
