@@ -5,18 +5,11 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/google/uuid"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
 // minUploadCharge bounds the number of concurrent uploads, each of which has a goroutine and a stream.
 const minUploadCharge = 1 << 20
-
-// NewKey returns a new idempotency key: a UUIDv7 string. The keys of one process increase.
-func NewKey() string {
-	return uuid.Must(uuid.NewV7()).String() // crypto/rand does not fail.
-}
 
 // Append stores request and waits for the outcome. An error matches exactly one of ErrNotStored,
 // ErrOutcomeUnknown and ErrKeyConflict. The result has the key even then.
@@ -47,7 +40,7 @@ func (c *Client) AppendAsync(ctx context.Context, request AppendRequest, done fu
 func (c *call) applyDefaults() time.Time {
 	now := time.Now()
 	if c.request.Key == "" {
-		c.request.Key = NewKey()
+		c.request.Key = newKeyAt(now)
 	}
 	if c.request.FirstSentTime.IsZero() {
 		c.request.FirstSentTime = now

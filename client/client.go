@@ -20,7 +20,11 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// Client is a connection to a cluster. It is safe for concurrent use; one per process is enough.
+// maxLockSpinCount lets a goroutine outwait a batch's critical section. sync.Mutex parks it sooner,
+// which costs a third of a client's throughput. See journal/sdk-batching.md.
+const maxLockSpinCount = 20000
+
+// Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	config       Config
 	startTime    time.Time
@@ -31,14 +35,15 @@ type Client struct {
 	undelivered  sync.WaitGroup // Calls whose results have not been delivered.
 
 	// mutex protects the fields below and the state of every call, tenant, group, node, stream and
-	// writer. Code that can finish a call releases it with unlockAndDeliver.
+	// writer. Code that can send or finish a call releases it with unlockAndDeliver.
 	mutex    sync.Mutex
 	isClosed bool
 	now      time.Duration // Time since startTime, as of lock.
 
 	activeCalls   []*call
-	finishedCalls callList // Delivered by unlockAndDeliver.
-	heldBytes     int      // Cost of the point appends in all holds.
+	finishedCalls callList      // Delivered by unlockAndDeliver.
+	streamToWake  *appendStream // Woken by unlockAndDeliver, because waking a goroutine can take a system call.
+	heldBytes     int           // Cost of the point appends in all holds.
 	sweepTimer    *time.Timer
 	sweepTime     time.Duration // When sweepTimer fires, or never.
 	minSweepTime  time.Duration // Limits the share of time spent in sweeps.
@@ -112,15 +117,34 @@ func (c *Client) lock() { c.lockAt(time.Since(c.startTime)) }
 
 // lockAt is lock for a caller that has just read the clock.
 func (c *Client) lockAt(now time.Duration) {
-	c.mutex.Lock()
+	isLocked := false
+	for spinCount := 0; !isLocked && spinCount < maxLockSpinCount; spinCount++ {
+		isLocked = c.mutex.TryLock()
+	}
+	if !isLocked {
+		c.mutex.Lock()
+	}
 	c.now = max(c.now, now)
 }
 
 // unlockAndDeliver releases the mutex, and then runs the callbacks of the calls that finished under it.
 func (c *Client) unlockAndDeliver() {
-	next := c.finishedCalls.first
-	c.finishedCalls = callList{}
+	next, stream := c.finishedCalls.first, c.streamToWake
+	c.finishedCalls, c.streamToWake = callList{}, nil
 	c.mutex.Unlock()
+	if stream != nil {
+		stream.wakeSender()
+	}
+	// One release for all point appends keeps the budget's own mutex uncontended.
+	pointBytes := 0
+	for finished := next; finished != nil; finished = finished.next {
+		if finished.class == classPoint && finished.writer == nil {
+			pointBytes, finished.chargedBytes = pointBytes+finished.chargedBytes, 0
+		}
+	}
+	if pointBytes > 0 {
+		c.pointBudget.Release(int64(pointBytes))
+	}
 	for next != nil {
 		finished := next
 		next = finished.next

@@ -31,7 +31,7 @@ type Config struct {
 	// The default is 1 GiB.
 	MaxUploadBytes int
 	// BatchInterval is the minimum time between messages to a node that has many appends in flight.
-	// It never delays a lightly loaded client. The default is 500 µs; a negative value disables it.
+	// It never delays a lightly loaded client. The default is 1 ms; a negative value disables it.
 	BatchInterval time.Duration
 	// SilenceTimeout is the time after which a node that answers neither requests nor a probe is
 	// avoided. It must exceed twice the round-trip time. The default is 500 ms.
@@ -73,7 +73,7 @@ const (
 func (c *Config) applyDefaults() {
 	c.MaxBufferedBytes = cmp.Or(c.MaxBufferedBytes, 256<<20)
 	c.MaxUploadBytes = cmp.Or(c.MaxUploadBytes, 1<<30)
-	c.BatchInterval = cmp.Or(c.BatchInterval, 500*time.Microsecond)
+	c.BatchInterval = cmp.Or(c.BatchInterval, time.Millisecond)
 	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, 500*time.Millisecond)
 }
 

@@ -27,11 +27,12 @@ const (
 type appendStream struct {
 	client *Client
 	node   *node
-	wake   chan struct{} // Signaled when queue stops being empty, or reaches fullBatchBytes.
+	wake   chan struct{} // Signaled when an idle sender has work, or queue reaches fullBatchBytes.
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
 	queue    callList
 	inFlight map[uint64]*call
+	isIdle   bool // The sender waits for wake, with no timer.
 	lastID   uint64
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
@@ -54,11 +55,19 @@ func (c *Client) enqueueAppend(node *node, call *call) {
 	previousBytes := stream.queue.costBytes
 	call.state = stateQueued
 	stream.queue.pushCall(call)
-	if previousBytes == 0 || (previousBytes < fullBatchBytes && stream.queue.costBytes >= fullBatchBytes) {
-		select {
-		case stream.wake <- struct{}{}:
-		default:
+	if stream.isIdle || (previousBytes < fullBatchBytes && stream.queue.costBytes >= fullBatchBytes) {
+		stream.isIdle = false
+		if c.streamToWake != nil {
+			c.streamToWake.wakeSender()
 		}
+		c.streamToWake = stream
+	}
+}
+
+func (s *appendStream) wakeSender() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -115,9 +124,13 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 		now := s.client.now
 		delay := s.getBatchDelay(now - sendTime)
 		if batch = batch[:0]; delay <= 0 {
-			batch = s.takeBatch(batch)
+			if batch = s.takeBatch(batch); len(batch) > 0 {
+				delay = s.getBatchDelay(0)
+			}
 		}
-		isDrained, lastID := s.queue.first == nil, s.lastID
+		// Under load the timer alone drives the sender, so that no append pays for waking it.
+		isIdle, lastID := delay <= 0 && s.queue.first == nil, s.lastID
+		s.isIdle = isIdle
 		s.client.mutex.Unlock()
 
 		if len(batch) > 0 {
@@ -133,7 +146,7 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 			s.writtenID, sendTime = lastID, now
 		}
 		var timeout <-chan time.Time
-		if !isDrained {
+		if !isIdle {
 			if delay <= 0 {
 				continue
 			}
