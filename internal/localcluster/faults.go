@@ -20,6 +20,15 @@ func (c *Cluster) Kill(nodeID uint32) error {
 	return err
 }
 
+// Terminate sends SIGTERM to a node and waits until it is down. It sends SIGKILL after stopTimeout.
+func (c *Cluster) Terminate(nodeID uint32) error {
+	n, err := c.getNode(nodeID)
+	if err == nil {
+		c.stopNode(n, syscall.SIGTERM)
+	}
+	return err
+}
+
 // Pause sends SIGSTOP to a running node.
 func (c *Cluster) Pause(nodeID uint32) error { return c.setPaused(nodeID, true, syscall.SIGSTOP) }
 
