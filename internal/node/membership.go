@@ -158,9 +158,7 @@ func (l *leadership) reconcileMembers() {
 	desired, configuration := slices.Sorted(slices.Values(record.DesiredReplicas)), r.GetConfiguration()
 	if slices.Equal(configuration.Voters, desired) && len(configuration.Learners)+len(configuration.OutgoingVoters) == 0 {
 		if len(record.MemberReplicas) != len(desired) && !l.settling {
-			l.settling = true
-			report := &metadatapb.SettleGroup{GroupId: l.group.id, Replicas: desired}
-			n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_SettleGroup{SettleGroup: report}}, func(*fairlogv1.Failure) { l.settling = false })
+			l.settleMembers(desired)
 		}
 		return
 	}
@@ -168,4 +166,20 @@ func (l *leadership) reconcileMembers() {
 	if r.ProposeNextChange(desired, groupstate.Batch(nil).RequireMetadata(n.metadata.GetVersion())) {
 		l.transferToBest(nil)
 	}
+}
+
+// settleMembers reports that the voters are the desired ones. It first commits one more entry: only
+// an entry stores the commit index, and replicas that do not know that the change has committed
+// would still need the outgoing voters if this leader's disk were lost.
+func (l *leadership) settleMembers(voters []uint64) {
+	n := l.node
+	l.settling, l.batch = true, l.batch.RequireMetadata(n.metadata.GetVersion())
+	l.whenBatchApplied(func(failure *fairlogv1.Failure) {
+		if failure != nil {
+			l.settling = false
+			return
+		}
+		report := &metadatapb.SettleGroup{GroupId: l.group.id, Replicas: voters}
+		n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_SettleGroup{SettleGroup: report}}, func(*fairlogv1.Failure) { l.settling = false })
+	})
 }
