@@ -1,0 +1,71 @@
+# Batching in the SDK
+
+## Problem
+One process should drive 1,000,000 appends/s of 1 KB, an idle client must not wait, and 3,000 clients must
+fit in one process. The cost of a gRPC message is mostly wake-ups and system calls, not bytes.
+
+## Design
+One stream per node, one mutex and one timer per client, and no goroutine, timer or context per append. The sender
+encodes straight from the caller's records into a pooled buffer, outside the mutex. A stream with fewer than 8 appends
+in flight sends at once. Above that it sends once per `BatchInterval`, or when it has 192 KiB.
+
+## Method
+A 32-core AMD EPYC virtual machine, shared with other work. A generator process sent 1,000-byte records from a
+64 MiB pool, with generated keys, to 12 gRPC servers in a second process that acknowledge after a 1 ms sleep. Both ran
+with `GOGC=400`. Runs lasted 1 s and alternated. CPU is the whole process per append, the pacing loop included. Latency runs from
+`AppendAsync` to the callback. That harness is not in the repository; `BenchmarkAppendAsync` in `client` is a one-process form of it.
+
+## Batch interval
+300,000/s offered, 4 clients, 2 producers, 3 runs each, on the first version.
+
+| Interval | Achieved, 1,000/s | Appends per message | Client µs | Server µs | p50 ms | p99 ms |
+|---|---|---|---|---|---|---|
+| None | 271 to 288 | 1.4 | 32.7 to 36.3 | 29.0 to 31.4 | 2.44 to 2.60 | 6.8 to 15.2 |
+| 250 µs | 294 to 299 | 2.4 | 29.5 to 31.4 | 26.7 to 28.3 | 2.58 to 2.67 | 6.5 to 9.9 |
+| 500 µs | 300 | 3.8 to 3.9 | 27.2 to 28.5 | 24.6 to 26.0 | 2.73 to 2.78 | 5.5 to 10.1 |
+| **1 ms** | 300 | 6.8 to 6.9 | 26.0 to 26.1 | 21.9 to 22.0 | 2.93 to 2.94 | 5.2 to 9.3 |
+
+Sending whatever has queued barely batches. 1 ms saves about 28% of the servers' CPU for 0.4 ms of median latency.
+The first guess was 500 µs.
+
+Applying a 500 µs interval from the first append in flight, not the eighth, raised p50 at 20,000/s from 1.88 to 1.92 ms
+to 2.12 to 2.14 ms. The servers' CPU went from 99 to 108 µs to 98 to 101 µs, too little to pay for it.
+
+## The append path
+The first version reached only 216,000 to 227,000/s on one client with two producers. Its profile showed the producer
+running half of the time. Unpaced, 1 ms interval, in 1,000 appends/s:
+
+| Version | 1 client, 4 producers | 4 clients, 8 producers | 8 clients, 8 producers |
+|---|---|---|---|
+| First | 266, 250 | 701, 643 | |
+| + four changes, below | 301, 300 | 681, 653 | 838, 806, 1,051 |
+| **+ spinning on the mutex** | 466, 438 | 979, 805 | 919, 1,195, 1,177 |
+
+The four changes were measured only together: waking the sender after the mutex is released, no wake-up at all under load,
+one semaphore release per batch, and a key generator without `uuid.NewV7`'s mutex. They were expected to remove the
+limit, and mostly did not. They did save one allocation, and about 2.5 µs per append on one client.
+
+The larger loss was `sync.Mutex` parking a producer behind a batch's critical section. Spinning avoids that. At
+300,000/s it costs no measurable CPU (20.9 and 23.6 µs against 21.4 and 22.8). At saturation with 8 clients, p99 was 19 to 33 ms
+against 12 to 14 ms, at the higher rate. In those runs the client used 11 to 12 µs and 2.6 to 2.7 allocations per append.
+
+So 1,000,000/s needs about 8 clients and an idle host, and one of three runs missed it. With other work on about two thirds of
+the cores, 8 clients reached 642,000 to 739,000/s with p99 of 186 to 313 ms; beside race tests too, 410,000 to 528,000/s.
+One client stops near 450,000/s. A mutex per stream was not tried.
+
+## Many clients
+First version, one run: 3,000 clients with one tenant each used 94 KB of heap and stack and 12.6 goroutines per client, and
+0.7 ms of CPU per second in total when idle. At 30,000/s nothing batches, and an append costs 191 µs.
+
+## Failover
+While a group has no leader its appends wait in the client, and one goroutine polls the replicas with `GetRoutes`, so
+payloads are not resent to followers. A node with unanswered requests is probed after 250 ms, and avoided 250 ms later.
+
+Longest gap between acknowledgments on 3 real nodes on tmpfs, with five `Writer`s of up to 500 appends/s each, on a busy host.
+Six faults each, three of them with the client under the race detector. Every append kept its order, and `Tail` saw each once.
+
+| Fault of a leader | Gap, ms |
+|---|---|
+| Kill | 34 to 66 |
+| Pause | 555 to 621 |
+| Partition from its peers | 775 to 858 |
