@@ -63,6 +63,16 @@ func TestRefusalAfterUnknownAttemptStaysUnknown(t *testing.T) {
 	f.expectRefusal("forwarded first attempt", getError(f.nodes[2].log.Append(f.admin, newAppend("alpha", "key", "x"))), fairlogv1.Reason_THROTTLED)
 }
 
+func TestRefusalAfterUnknownFenceStaysUnknown(t *testing.T) {
+	f := startFixture(t)
+	f.runOnLoop(func() {
+		f.follower.mock.keyFailure = fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "deposed")
+		f.leader.mock.keyFailure = newThrottled("over its rate of fences")
+	})
+	_, err := f.follower.log.ResolveKey(f.admin, &fairlogv1.KeyRequest{Tenant: "alpha", IdempotencyKey: "key"})
+	f.expectFailure("forwarded ResolveKey", client.GetFailure(err), fairlogv1.Outcome_UNKNOWN, fairlogv1.Reason_LEADERSHIP_LOST)
+}
+
 func TestWaitingImportsDelayNeitherPointAppendsNorOtherTenants(t *testing.T) {
 	f := startFixture(t)
 	alphaID := f.leader.metadata.GetTenantByName("alpha").Id

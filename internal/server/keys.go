@@ -37,7 +37,9 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 	case !shouldForward(ctx, failure):
 		return response, failure
 	case resolve:
-		return forwardRequest(ctx, s, (*client.Client).ForwardResolveKey, request)
+		// The local fence can still commit, so a refusal of the forwarded attempt is not the call's outcome.
+		response, forwardedFailure := forwardRequest(ctx, s, (*client.Client).ForwardResolveKey, request)
+		return response, mergeFailures(failure, forwardedFailure)
 	default:
 		return forwardRequest(ctx, s, (*client.Client).ForwardLookupKey, request)
 	}

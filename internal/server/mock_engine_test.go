@@ -32,6 +32,7 @@ type mockEngine struct {
 	syncFailure  *fairlogv1.Failure
 	chunkSizes   []int
 	isSlow       bool
+	keyFailure   *fairlogv1.Failure // Answers every key query, if set.
 }
 
 func (e *mockEngine) checkLeader() *fairlogv1.Failure {
@@ -129,6 +130,8 @@ func (e *mockEngine) CancelAppend(request *nodeapi.Append) {
 
 func (e *mockEngine) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
 	switch stored := e.findKey(query.TenantID, query.Key); {
+	case e.keyFailure != nil:
+		done(nil, e.keyFailure)
 	case e.checkLeader() != nil:
 		done(nil, e.checkLeader())
 	case stored != nil:
