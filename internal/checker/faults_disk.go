@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"syscall"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -92,10 +93,14 @@ func (i *injector) restoreOldCopy(ctx context.Context, nodeID uint32) (func() er
 	}, err
 }
 
-// flipBits flips one bit in the part of a file that has been written.
+// drawWrittenIndex returns an index in the part of a preallocated file that has been written.
+func (i *injector) drawWrittenIndex(data []byte) int {
+	return int(i.random.Float64() * float64(len(bytes.TrimRight(data, "\x00"))))
+}
+
 func (i *injector) flipBits(_ context.Context, nodeID uint32) (func() error, error) {
 	return i.makeFileDamage(nodeID, func(path string, data []byte) error {
-		index := i.random.IntN(len(bytes.TrimRight(data, "\x00")))
+		index := i.drawWrittenIndex(data)
 		data[index] ^= 1 << i.random.IntN(8)
 		i.logFault("flip a bit of byte %d of %s", index, path)
 		return os.WriteFile(path, data, 0o600)
@@ -104,7 +109,7 @@ func (i *injector) flipBits(_ context.Context, nodeID uint32) (func() error, err
 
 func (i *injector) truncateFile(_ context.Context, nodeID uint32) (func() error, error) {
 	return i.makeFileDamage(nodeID, func(path string, data []byte) error {
-		size := i.random.IntN(len(bytes.TrimRight(data, "\x00")))
+		size := i.drawWrittenIndex(data)
 		i.logFault("truncate %s from %d to %d bytes", path, len(data), size)
 		return os.Truncate(path, int64(size))
 	}), nil
@@ -117,35 +122,27 @@ func (i *injector) deleteFile(_ context.Context, nodeID uint32) (func() error, e
 	}), nil
 }
 
+// damagePatterns make the few large files as likely a target as the many small ones.
+var damagePatterns = []string{"wal/*", "wal/*", "offset-index/*", "key-index/*", "*"}
+
 // makeFileDamage applies damage to a random file of a node that has a nonzero byte.
 func (i *injector) makeFileDamage(nodeID uint32, damage func(path string, data []byte) error) func() error {
+	// The draws do not depend on the files, so the later faults of a seed stay the same.
+	pattern, random := drawElement(i.random, damagePatterns), i.newRandom(i.random.Uint64())
 	return func() error {
 		i.damagedID = nodeID
-		paths, err := listDataFiles(i.describeNode(nodeID).DataDirectory)
-		if err != nil {
-			return err
-		}
-		// One draw, whatever the number of files, keeps the later faults of a seed the same.
-		for _, index := range i.newRandom(i.random.Uint64()).Perm(len(paths)) {
-			data, err := os.ReadFile(paths[index])
-			if err != nil {
+		directory := i.describeNode(nodeID).DataDirectory
+		names, err := fs.Glob(os.DirFS(directory), pattern)
+		for _, index := range random.Perm(len(names)) {
+			path := filepath.Join(directory, names[index])
+			data, err := os.ReadFile(path)
+			if err != nil && !errors.Is(err, syscall.EISDIR) {
 				return err
 			}
 			if len(bytes.TrimRight(data, "\x00")) > 0 {
-				return damage(paths[index], data)
+				return damage(path, data)
 			}
 		}
-		return nil
-	}
-}
-
-func listDataFiles(directory string) ([]string, error) {
-	var paths []string
-	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, file fs.DirEntry, err error) error {
-		if err == nil && !file.IsDir() && !strings.HasPrefix(path, "quarantined/") {
-			paths = append(paths, filepath.Join(directory, path))
-		}
 		return err
-	})
-	return paths, err
+	}
 }

@@ -36,7 +36,7 @@ func (l *tenantLog) checkKeyLinearizability() {
 			if o.Outcome == Unknown || o.Kind == Resolve && o.MayRetry && o.Outcome == Succeeded {
 				steps = append(steps, porcupine.Operation{Input: makeDelayedStep(o), Call: int64(o.Start), Return: math.MaxInt64})
 			}
-			if step := makeAnsweredStep(o, calls); step != nil {
+			if step := makeAnsweredStep(o); step != nil {
 				steps = append(steps, porcupine.Operation{Input: step, Call: int64(o.Start), Return: int64(o.End)})
 			}
 		}
@@ -69,8 +69,8 @@ func makeDelayedStep(o *Operation) keyStep {
 	}
 }
 
-// makeAnsweredStep returns nil if o's response says nothing about the key. calls are all of the key's operations.
-func makeAnsweredStep(o *Operation, calls []*Operation) keyStep {
+// makeAnsweredStep returns nil if o's response says nothing about the key.
+func makeAnsweredStep(o *Operation) keyStep {
 	switch {
 	case o.Kind == Append && o.Outcome == Succeeded:
 		return func(s keyState) (bool, keyState) {
@@ -82,11 +82,7 @@ func makeAnsweredStep(o *Operation, calls []*Operation) keyStep {
 	case o.Outcome == Conflict:
 		return requireState(func(s keyState) bool { return s.payload != 0 && s.payload != o.Payload })
 	case o.isRefusedWith("KEY_FENCED"):
-		// A ResolveKey displaces a queued attempt before its own fence commits.
-		isDisplaced := slices.ContainsFunc(calls, func(other *Operation) bool {
-			return other.Kind == Resolve && other.Start < o.End && (other.End > o.Start || other.Outcome == Unknown)
-		})
-		return requireState(func(s keyState) bool { return s.payload == 0 && (isDisplaced || !s.isAccepting(o)) })
+		return requireState(func(s keyState) bool { return s.payload == 0 && !s.isAccepting(o) })
 	case o.KeyState == "NOT_FOUND", o.isRefusedWith("OFFSET_MISMATCH"), o.isRefusedWith("PREDECESSOR_MISSING") && !o.IsPipelined:
 		return requireState(func(s keyState) bool { return s.payload == 0 })
 	case o.KeyState == "STORED":
