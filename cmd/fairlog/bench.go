@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/bench"
 	"github.com/hollowmere/fairlog/internal/bench/report"
 	"github.com/hollowmere/fairlog/internal/bench/workload"
+	"github.com/hollowmere/fairlog/internal/experiment"
+	"github.com/hollowmere/fairlog/internal/gctuner"
 )
 
 func init() { rootCommand.AddCommand(newBenchCommand()) }
@@ -42,6 +45,8 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			if err != nil {
 				return newUsageError("%w", err)
 			}
+			runtime.GOMAXPROCS(experiment.Get("GENPROCS", 0))
+			gctuner.Start(uint64(experiment.Get("GENGARBAGE", 1024)) << 20)
 			if options.StartTime, err = parseStartTime(startAt); err != nil {
 				return err
 			}

@@ -129,7 +129,6 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.connect(func(tenantNames []string) (logClient, error) { return r.cluster.newWarmClient(ctx, tenantNames) }); err != nil {
 		return err
 	}
-	adjustGarbageCollector()
 	r.monitor.sampleNodes(ctx, sampleTimeout)
 	r.clock.start = time.Now()
 	r.measurement.StartTime = r.clock.start

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/bench/report"
 	"github.com/hollowmere/fairlog/internal/bench/workload"
@@ -68,9 +69,10 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 		label := unsafeNameCharacters.ReplaceAllString(spec.Name, "_")
 		for index := options.ShardIndex; spec.SameTenantsAs == "" && index < spec.Tenants; index += options.ShardCount {
 			t := &tenant{
-				name:   fmt.Sprintf("%sp%d-%.64s-%d", tenantPrefix, populationIndex+1, label, index+1),
-				index:  uint32(len(g.tenants)),
-				weight: uint32(spec.Weight),
+				name:      fmt.Sprintf("%sp%d-%.64s-%d", tenantPrefix, populationIndex+1, label, index+1),
+				index:     uint32(len(g.tenants)),
+				weight:    uint32(spec.Weight),
+				retention: *spec.Retention,
 			}
 			g.tenants = append(g.tenants, t)
 			tenantsByOwner[spec.Name] = append(tenantsByOwner[spec.Name], t)
@@ -100,6 +102,9 @@ func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, 
 	for index := g.measurement.ShardIndex; index < spec.Tenants; index += g.measurement.ShardCount {
 		t := tenants[len(p.members)]
 		t.hasLastAckReader = t.hasLastAckReader || spec.Class == workload.ClassRead && spec.Read.From == workload.ReadFromLastAck
+		if size := spec.RecordBytes; size != nil {
+			t.largeRecordBytes = max(t.largeRecordBytes, uint64(min(float64(size.Median)*math.Exp(4*size.Sigma), fairlogv1.MaxPayloadBytes)))
+		}
 		p.members = append(p.members, member{tenant: t, latencies: new(report.Histogram)})
 		cumulativeRate += spec.Rate * spec.GetTenantShare(index) / totalShare
 		p.cumulativeRates = append(p.cumulativeRates, cumulativeRate)

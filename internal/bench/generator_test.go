@@ -181,7 +181,6 @@ func BenchmarkMillionAppendsPerSecond(b *testing.B) {
 duration: 5s
 populations: [{name: a, tenants: 2700, rate: 1000000, skew: {zipf: 0.6}, record_bytes: {median: 1000, sigma: 0.2}, in_share: true}]
 `, 0, 1, instantLog{})
-		adjustGarbageCollector()
 		startCPUSeconds := getOwnCPUSeconds()
 		g.generateLoad(b.Context())
 		b.ReportMetric((getOwnCPUSeconds()-startCPUSeconds)/5, "cores")

@@ -108,7 +108,6 @@ func (m *monitor) run(ctx context.Context) {
 				return
 			}
 			m.extendTimeline(second-1, m.sampleNodes(ctx, sampleTimeout))
-			adjustGarbageCollector()
 		}
 	})
 	// The counters are subtracted at the start of the scored window and added at its end.

@@ -14,11 +14,14 @@ import (
 
 // tenant is one tenant of this generator.
 type tenant struct {
-	name     string
-	index    uint32 // In generator.tenants.
-	weight   uint32
-	groupID  uint32
-	activity *groupActivity
+	name      string
+	index     uint32 // In generator.tenants.
+	weight    uint32
+	groupID   uint32
+	activity  *groupActivity
+	retention workload.Retention
+	// largeRecordBytes exceeds the mean record size of every population that writes to the tenant.
+	largeRecordBytes uint64
 	// hasLastAckReader says that a population reads from last_ack, so that writers maintain lastAck.
 	hasLastAckReader bool
 

@@ -132,7 +132,7 @@ func (s *sender) runClosedLoop(ctx context.Context) {
 	}
 	loadContext, cancel := context.WithDeadline(ctx, g.clock.start.Add(g.workload.Duration))
 	defer cancel()
-	for {
+	for p.MaxAppends == 0 || s.history.entryCount*uint64(s.senderCount*g.measurement.ShardCount) < p.MaxAppends {
 		select {
 		case <-loadContext.Done():
 			return

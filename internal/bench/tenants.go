@@ -16,16 +16,16 @@ const (
 	cleanupTimeout  = time.Minute
 )
 
-// createTenants tells the cluster each tenant's weight and the retention, and nothing else of the workload.
+// createTenants tells the cluster each tenant's weight and retention, and nothing else of the workload.
 func (r *run) createTenants(ctx context.Context) error {
-	var retentionAge *durationpb.Duration
-	if age := r.workload.Cluster.RetentionAge; age > 0 {
-		retentionAge = durationpb.New(age)
-	}
 	for batch := range slices.Chunk(r.tenants, tenantBatchSize) {
 		request := new(fairlogv1.CreateTenantsRequest)
 		for _, t := range batch {
-			request.Tenants = append(request.Tenants, &fairlogv1.CreateTenantRequest{Name: t.name, Weight: t.weight, RetentionAge: retentionAge})
+			settings := &fairlogv1.CreateTenantRequest{Name: t.name, Weight: t.weight, RetentionBytes: uint64(t.retention.Bytes)}
+			if t.retention.Age > 0 {
+				settings.RetentionAge = durationpb.New(t.retention.Age)
+			}
+			request.Tenants = append(request.Tenants, settings)
 		}
 		response, err := r.cluster.client.Cluster().CreateTenants(ctx, request)
 		if err != nil {

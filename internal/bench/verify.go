@@ -25,6 +25,8 @@ const (
 	maxDiagnosedCount = maxFailuresPerKind
 	// retentionTolerance permits retention to act that much early, for differences between the nodes' clocks.
 	retentionTolerance = time.Second
+	// maxRecordOverheadBytes exceeds what the stored form, with a generated key, adds to a record.
+	maxRecordOverheadBytes = 128
 )
 
 // appendReference locates an append in its tenant's log and in its sender's history.
@@ -283,11 +285,16 @@ func (v *verifier) collectRetained() []appendReference {
 	})
 }
 
-// checkTrimPermitted checks that an append which was found trimmed at instant had reached retention_age.
+// checkTrimPermitted checks that an append which was found trimmed at instant had reached
+// retention_age, or that the log from it on can have exceeded retention_bytes.
 func (v *verifier) checkTrimPermitted(r appendReference, instant time.Duration) {
-	retentionAge := v.workload.Cluster.RetentionAge
-	if retentionAge == 0 || v.senders[r.senderIndex].history.isSentAfter(r.sequence, instant-retentionAge+retentionTolerance) {
-		v.failures.addf("%s at offset %d is trimmed, which retention_age %v does not permit", v.describeAppend(r), r.offset, retentionAge)
+	t := v.tenants[v.getEntry(r).getTenantIndex()]
+	age, limitBytes := t.retention.Age, uint64(t.retention.Bytes)
+	isOld := age > 0 && !v.senders[r.senderIndex].history.isSentAfter(r.sequence, instant-age+retentionTolerance)
+	isExcess := limitBytes > 0 && (v.logs[t.index].endOffset-r.offset)*(t.largeRecordBytes+maxRecordOverheadBytes) > limitBytes
+	if !isOld && !isExcess {
+		v.failures.addf("%s at offset %d is trimmed, which retention_age %v does not permit, nor retention_bytes %d",
+			v.describeAppend(r), r.offset, age, limitBytes)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/metadata"
 )
 
@@ -101,7 +102,7 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 // getNodeProcessorCount returns the GOMAXPROCS of each of nodeCount nodes that share coreCount cores.
 // With every core for every node, idle Go schedulers spin and one node's garbage collector delays the others.
 func getNodeProcessorCount(coreCount, nodeCount int) int {
-	return min(coreCount, max(4, (coreCount+nodeCount-1)/nodeCount))
+	return min(coreCount, experiment.Get("PROCS", max(4, (coreCount+nodeCount-1)/nodeCount)))
 }
 
 // Restart starts a node that is down. It does not wait until the node is ready.
@@ -128,7 +129,7 @@ func (c *Cluster) Restart(nodeID uint32) error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if os.Getenv("GOMAXPROCS") == "" {
-		processorCount := getNodeProcessorCount(runtime.GOMAXPROCS(0), len(c.nodes))
+		processorCount := getNodeProcessorCount(runtime.NumCPU(), len(c.nodes))
 		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(processorCount))
 	}
 	if err := command.Start(); err != nil {

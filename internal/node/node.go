@@ -14,6 +14,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/eventloop"
+	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/metadata"
@@ -29,8 +30,9 @@ const (
 	ticksPerSecond = int(time.Second / tickPeriod)
 	// proposalInterval is the least time between proposal rounds while an earlier round is
 	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
-	proposalInterval = 500 * time.Microsecond
 )
+
+var proposalInterval = time.Duration(experiment.Get("PROPOSAL", 500)) * time.Microsecond
 
 // Config holds what a node is built from. Every field but Observer is required.
 type Config struct {

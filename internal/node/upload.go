@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/admission"
+	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxGroupUploads   = 16
 	maxNodeUploads    = 64
 )
+
+var minChunkBytes = experiment.Get("CHUNK", 32) << 10
 
 // uploadSet holds a node's bulk appends.
 type uploadSet struct {
@@ -108,10 +111,10 @@ func (n *Node) AddChunk(request *nodeapi.Append, data []byte) {
 	}
 	u.receivedBytes += uint32(len(data))
 	// Small chunks are joined, so that they cannot multiply the entries and index pieces of an append.
-	if len(u.partial) > 0 || len(data) < fairlogv1.MaxChunkBytes/2 {
+	if len(u.partial) > 0 || len(data) < minChunkBytes {
 		data, u.partial = append(u.partial, data...), nil
 	}
-	if len(data) < fairlogv1.MaxChunkBytes/2 && u.receivedBytes < request.BodyBytes {
+	if len(data) < minChunkBytes && u.receivedBytes < request.BodyBytes {
 		u.partial = data
 		return
 	}

@@ -118,6 +118,7 @@ func checkMappingKeys(node *yaml.Node, structType reflect.Type, depth int) error
 func (w *Workload) applyScale() error {
 	for _, p := range w.Populations {
 		p.Rate *= w.Scale
+		p.MaxAppends = uint64(math.Ceil(float64(p.MaxAppends) * w.Scale))
 		if p.Concurrency > 0 {
 			p.Concurrency = max(1, int(math.Round(float64(p.Concurrency)*w.Scale)))
 		}

@@ -122,6 +122,10 @@ func (w *Workload) resolveSharedTenants(p *Population) error {
 func (w *Workload) normalizePopulation(p *Population) error {
 	p.Weight, p.Clients = cmp.Or(p.Weight, 1), cmp.Or(p.Clients, 4)
 	p.Class, p.Keys = cmp.Or(p.Class, ClassPoint), cmp.Or(p.Keys, KeysRandom)
+	if p.Retention != nil && p.SameTenantsAs != "" {
+		return fmt.Errorf("retention is set, but population %q creates the tenants", p.SameTenantsAs)
+	}
+	p.Retention = cmp.Or(p.Retention, &Retention{Age: w.Cluster.RetentionAge})
 	p.RecordsPerAppend = cmp.Or(p.RecordsPerAppend, 1)
 	p.Read.From, p.Read.MaxBytes = cmp.Or(p.Read.From, ReadFromStart), cmp.Or(p.Read.MaxBytes, 1<<20)
 	p.Retry.Attempts, p.Retry.HonorRetryAfter = cmp.Or(p.Retry.Attempts, 1), cmp.Or(p.Retry.HonorRetryAfter, new(true))
@@ -132,6 +136,7 @@ func (w *Workload) normalizePopulation(p *Population) error {
 	if err := cmp.Or(
 		checkRange("tenants", p.Tenants, 1, MaxTenantCount),
 		checkRange("weight", p.Weight, 1, maxWeight),
+		checkRange("retention.age", p.Retention.Age, 0, math.MaxInt64),
 		checkChoice("class", p.Class, ClassPoint, ClassBulk, ClassRead),
 		checkRange("rate", p.Rate, 0, maxRate),
 		checkRange("concurrency", p.Concurrency, 0, maxOutstandingCount),
@@ -149,6 +154,9 @@ func (w *Workload) normalizePopulation(p *Population) error {
 	p.Active = mergeWindows(p.Active, w.Duration)
 	if (p.Rate > 0) == (p.Concurrency > 0) {
 		return fmt.Errorf("rate is %v and concurrency is %d, expected exactly one above 0", p.Rate, p.Concurrency)
+	}
+	if p.MaxAppends > 0 && (p.Concurrency == 0 || p.Class == ClassRead) {
+		return fmt.Errorf("max_appends is %d, but the population is not a closed loop of appends", p.MaxAppends)
 	}
 	if p.Skew != nil && (p.Skew.Zipf == 0 || !isInRange(p.Skew.Zipf, 0, math.MaxFloat64)) {
 		return fmt.Errorf("skew.zipf is %v, expected a number above 0", p.Skew.Zipf)

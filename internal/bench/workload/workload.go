@@ -76,10 +76,12 @@ type Population struct {
 	Name             string      `yaml:"name"`
 	Tenants          int         `yaml:"tenants"`
 	Weight           int         `yaml:"weight"`
+	Retention        *Retention  `yaml:"retention"`       // Not nil after Parse.
 	SameTenantsAs    string      `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
 	Class            string      `yaml:"class"`
 	Rate             float64     `yaml:"rate"`
 	Concurrency      int         `yaml:"concurrency"`
+	MaxAppends       uint64      `yaml:"max_appends"` // Ends a closed loop early. 0 is no limit.
 	Skew             *Skew       `yaml:"skew"`
 	Arrival          Arrival     `yaml:"arrival"`
 	RecordBytes      *RecordSize `yaml:"record_bytes"`
@@ -90,6 +92,12 @@ type Population struct {
 	Retry            Retry       `yaml:"retry"`
 	Read             Read        `yaml:"read"`
 	InShare          bool        `yaml:"in_share"`
+}
+
+// Retention is the retention of a population's tenants. 0 is no limit.
+type Retention struct {
+	Age   time.Duration `yaml:"age"`
+	Bytes ByteCount     `yaml:"bytes"`
 }
 
 // Skew is the distribution of operations over tenants.
