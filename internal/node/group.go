@@ -26,7 +26,7 @@ type group struct {
 	leadership *leadership // Set while the replica leads and may serve.
 
 	deferred     []deferredRequest // Wait for this replica to win its election and apply its inherited log.
-	leaderCommit uint64            // The commit index in the last append message.
+	leaderCommit uint64            // The commit index in the last append message, or else in the first heartbeat.
 	quorumSince  time.Duration     // Since when a majority has confirmed this disk; 0 before.
 
 	outgoing outgoingSnapshot
@@ -65,6 +65,9 @@ func (g *group) stepMessage(message *replica.Message) {
 	case raftpb.MsgSnap:
 		g.receiveSnapshot(message)
 		return
+	case raftpb.MsgHeartbeat:
+		// Later heartbeats can overtake the appends, which would make a current replica look behind.
+		g.leaderCommit = cmp.Or(g.leaderCommit, message.Index)
 	case raftpb.MsgApp:
 		g.leaderCommit = message.Commit
 		if len(message.Entries) > 0 && g.node.isWriteBacklogged() {

@@ -16,6 +16,7 @@ type Entry struct {
 }
 
 // Message is a Raft message between two replicas. The fields have their meaning in raftpb.Message.
+// In MsgHeartbeat, Index is the leader's commit index, which Commit caps at the follower's log.
 // In MsgSnap, Context is an encoded Snapshot.
 type Message struct {
 	Type                                    raftpb.MessageType

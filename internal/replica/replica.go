@@ -274,6 +274,9 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgApp: // SendEntries builds these.
 	default:
 		converted := convertFromRaft(r.groupID, message)
+		if converted.Type == raftpb.MsgHeartbeat {
+			converted.Index = r.log.appliedIndex
+		}
 		r.host.SendMessage(&converted)
 	}
 }
