@@ -54,6 +54,7 @@ func (s *simulation) checkFrame(p *process, frame []byte) {
 	s.addToFingerprint(xxhash.Sum64(frame))
 	history := &s.model.raft
 	visitRaftMessages(frame, &history.message, func(message *replica.Message) {
+		s.fireTrigger(p, message)
 		termKey := entryKey{groupID: message.GroupID, term: message.Term}
 		senderKey := entryKey{groupID: message.GroupID, term: message.Term, replicaID: message.From}
 		switch message.Type {

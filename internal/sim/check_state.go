@@ -64,11 +64,15 @@ func (s *simulation) waitUntil(check Check, timeout time.Duration, findObstacle 
 
 func (s *simulation) describeCluster() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "metadata version %d: %v, moving: %v\n", s.metadata.GetVersion(), s.metadata.GetGroups(), s.metadata.GetMovingTenants())
+	fmt.Fprintf(&text, "metadata version %d, moving: %v\n", s.metadata.GetVersion(), s.metadata.GetMovingTenants())
+	for _, group := range s.metadata.GetGroups() {
+		fmt.Fprintf(&text, "group %d: desired %x, members %x\n", group.Id, group.DesiredReplicas, group.MemberReplicas)
+	}
 	for _, m := range s.listMachines() {
-		fmt.Fprintf(&text, "node %d, disk %d, registered as %v\n", m.id, m.diskID, s.metadata.GetNode(m.id))
+		record := s.metadata.GetNode(m.id)
+		fmt.Fprintf(&text, "node %d, %v, disk %x, registered disk %x\n", m.id, record.GetLifecycle(), m.diskID, record.GetDiskId())
 		if p := m.process; p.isServing() {
-			fmt.Fprintf(&text, "  metadata version %d, %+v\n", p.metadata.GetVersion(), p.engine.Audit())
+			fmt.Fprintf(&text, "  metadata version %d, isCopy=%v, audit %v\n", p.metadata.GetVersion(), p.store.IsCopy(), p.engine.Audit())
 			for _, report := range p.engine.GetReport().Replicas {
 				fmt.Fprintf(&text, "  %v\n", report)
 			}

@@ -14,7 +14,7 @@ const maxRetryDelay = 400 * time.Millisecond
 // Clients reach every node, so they also talk to leaders that have been replaced.
 func (s *simulation) drawRoute(t *tenant) route {
 	nodeID := t.leaderHint
-	if nodeID == 0 || s.drawChance(0.1) {
+	if nodeID == 0 || s.workload.isErratic && s.drawChance(0.1) {
 		members := s.metadata.GetGroup(s.metadata.GetTenant(t.id).GetGroupId()).MemberReplicas
 		nodeID = metadata.GetNodeID(drawElement(s.random, members...))
 	}
@@ -36,10 +36,14 @@ func (s *simulation) updateRoute(t *tenant, r route, failure *fairlogv1.Failure)
 	default:
 		t.leaderHint = r.machine.id
 	}
-	if failure.GetLeaderNodeId() != 0 {
-		return s.drawDuration(0, 20*time.Millisecond)
+	switch {
+	case failure.GetLeaderNodeId() != 0:
+		return s.drawNetworkDelay()
+	case failure.GetRetryAfter() != nil && !s.workload.isErratic:
+		return failure.RetryAfter.AsDuration()
+	default:
+		return s.drawDuration(0, maxRetryDelay)
 	}
-	return s.drawDuration(0, maxRetryDelay)
 }
 
 func (s *simulation) drawAttemptOptions(w *write) (options attemptOptions) {

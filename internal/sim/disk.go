@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -14,7 +15,7 @@ import (
 const (
 	dataDirectory    = "/data"
 	walDirectory     = dataDirectory + "/wal/"
-	diskBytes        = 256 << 20
+	diskBytes        = 8 << 30
 	diskAccessTime   = 50 * time.Microsecond
 	stallPollingTime = 20 * time.Millisecond
 )
@@ -48,6 +49,20 @@ func (d *disk) setMemory(memory *vfs.Memory) {
 func (d *disk) setFreeBytes(freeBytes int64) {
 	d.isFull = freeBytes < diskBytes
 	d.memory.SetCapacity(d.memory.GetUsedBytes() + freeBytes)
+}
+
+// losePower drops or tears what is unsynced. Files whose removal is undone cannot overfill a disk.
+func (d *disk) losePower() {
+	d.memory.Crash()
+	if freeBytes, _, _ := d.memory.GetSpace(dataDirectory); freeBytes == 0 {
+		d.setFreeBytes(0)
+	}
+}
+
+// hasReserve reports whether the data directory holds space for a restart.
+func (d *disk) hasReserve() bool {
+	paths := d.memory.ListFiles(dataDirectory)
+	return slices.Contains(paths, dataDirectory+"/reserve") && slices.Contains(paths, dataDirectory+"/restart-reserve")
 }
 
 // sleep suspends the current job, if there is one, and reports whether its process is still alive.

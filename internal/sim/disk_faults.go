@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,7 @@ type backup struct {
 	diskID       uint64
 	takenAt      time.Duration
 	isBlockLevel bool
+	attemptIDs   []uint64 // Unsynced in the original, and durable in the copy.
 }
 
 func (s *simulation) slowDisk(m *machine) {
@@ -86,39 +88,45 @@ func (s *simulation) bootAmongWitnesses(m *machine) {
 	s.after(witnessTime/2, m.restartNode)
 }
 
-func (m *machine) takeBackup(isBlockLevel bool) {
-	if m.diskID == 0 || m.isDamaged {
-		return
-	}
-	m.backup = &backup{memory: m.disk.memory.Clone(), diskID: m.diskID, takenAt: m.simulation.now, isBlockLevel: isBlockLevel}
+func (m *machine) takeBackup(isBlockLevel bool) *backup {
+	clone := m.disk.memory.Clone
 	if isBlockLevel {
-		m.backup.memory = m.disk.memory.CloneKeepingInodes()
+		clone = m.disk.memory.CloneKeepingInodes
+	}
+	return &backup{
+		memory: clone(), diskID: m.diskID, takenAt: m.simulation.now, isBlockLevel: isBlockLevel,
+		attemptIDs: slices.Concat(slices.Collect(maps.Values(m.disk.unsyncedAttempts))...),
 	}
 }
 
-// rollBackDisk stops the node, and replaces its disk by the backup.
-func (m *machine) rollBackDisk() {
+// rollBackDisk stops the node, and replaces its disk by b.
+func (m *machine) rollBackDisk(b *backup) {
 	m.stopNode(true)
-	m.disk.setMemory(m.backup.memory)
-	m.diskID, m.isDamaged, m.backup = m.backup.diskID, true, nil
+	m.disk.setMemory(b.memory)
+	m.simulation.model.recordSynced(m.id, b.attemptIDs)
+	m.diskID, m.isDamaged = b.diskID, true
 }
 
-func (s *simulation) restoreBackup(*machine) bool {
-	for _, m := range s.listMachines() {
-		if m.backup == nil || !m.mayLoseData() || !m.haveWitnessesSurvived(m.backup.takenAt) {
-			continue
-		}
-		isBlockLevel := m.backup.isBlockLevel
-		s.writeTrace("node %d: restoring the backup of %v, isBlockLevel=%v", m.id, m.backup.takenAt, isBlockLevel)
-		if m.rollBackDisk(); isBlockLevel {
-			s.bootAmongWitnesses(m)
-		} else {
-			s.injector.restored = m
-			s.scheduleRepair(m.restartNode)
-		}
-		return true
+// scheduleRollback takes a backup of m, and restores it later if the cluster can survive that.
+func (s *simulation) scheduleRollback(m *machine) bool {
+	if m.diskID == 0 || m.isDamaged {
+		return false
 	}
-	return false
+	b := m.takeBackup(s.drawChance(0.4))
+	s.scheduleRepair(func() {
+		if m.isRetired || !s.mayInject(true) || !m.mayLoseData() || !m.haveWitnessesSurvived(b.takenAt) {
+			return
+		}
+		if m.rollBackDisk(b); b.isBlockLevel {
+			s.recordEvent("fault: restored block-level backup", m.id)
+			s.bootAmongWitnesses(m)
+			return
+		}
+		s.recordEvent("fault: restored file-level backup", m.id)
+		s.injector.restored, s.injector.trigger = m, nil
+		s.scheduleRepair(m.restartNode)
+	})
+	return true
 }
 
 // eraseDisk stops the node, and gives it an empty disk.
@@ -137,12 +145,37 @@ func (s *simulation) wipeDisk(m *machine) bool {
 	return true
 }
 
-// replaceMachine destroys m, and adds another machine to its zone.
+// wipeConsecutively wipes m, and another disk as soon as the cluster reports that it has replaced m's replicas.
+func (s *simulation) wipeConsecutively(m *machine) bool {
+	next, generation := drawElement(s.random, s.listMachines()...), s.injector.generation
+	var wipeNext func()
+	wipeNext = func() {
+		switch {
+		case s.injector.generation != generation || next.isRetired:
+		case s.mayInject(true) && s.wipeDisk(next):
+			s.recordEvent("fault: wiped disk", next.id)
+			if other := drawElement(s.random, s.listMachines()...); s.drawChance(0.5) {
+				s.crashNode(other, true)
+			}
+		default:
+			s.after(2*time.Millisecond, wipeNext)
+		}
+	}
+	if next == m || !s.wipeDisk(m) {
+		return false
+	}
+	wipeNext()
+	return true
+}
+
+// replaceMachine destroys m. Its replicas are rebuilt on a new or an existing machine of its zone.
 func (s *simulation) replaceMachine(m *machine) bool {
 	if !m.mayLoseData() || s.metadata.GetNode(m.id) == nil || len(s.machines) >= 2*maxNodeCount {
 		return false
 	}
-	s.addNode(m.zone)
+	if s.drawChance(0.5) {
+		s.addNode(m.zone)
+	}
 	s.removeNode(m)
 	return true
 }

@@ -19,6 +19,7 @@ type injector struct {
 	// calmUntil suspends all faults. See disk_faults.go.
 	calmUntil time.Duration
 	restored  *machine // Runs on a file-level copy that its peers have not judged yet.
+	trigger   *trigger
 	fastClock *machine // The one machine whose clock may be days ahead.
 }
 
@@ -45,6 +46,7 @@ func (s *simulation) listFaults() []fault {
 		{"power loss", 4, true, alwaysPossible(func(m *machine) { s.crashNode(m, true) })},
 		{"power loss on all nodes", 1, true, alwaysPossible(func(*machine) { s.crashAllNodes() })},
 		{"armed power loss", 4, true, alwaysPossible(func(m *machine) { m.disk.crashCountdown = 1 + s.random.IntN(30) })},
+		{"armed message trigger", 6, true, alwaysPossible(s.armTrigger)},
 		{"fsync error", 1, true, alwaysPossible(func(m *machine) { m.disk.failsNextSync = true })},
 		{"graceful restart", 1, true, s.restartGracefully},
 		{"pause", 4, false, s.pauseNode},
@@ -57,8 +59,8 @@ func (s *simulation) listFaults() []fault {
 		{"slow disk", 3, false, alwaysPossible(s.slowDisk)},
 		{"stalled disk", 3, false, alwaysPossible(s.stallDisk)},
 		{"full disk", 2, false, alwaysPossible(s.fillDisk)},
-		{"backup", 2, false, alwaysPossible(func(m *machine) { m.takeBackup(s.drawChance(0.5)) })},
-		{"rolled-back disk", 3, true, s.restoreBackup},
+		{"backup", 3, false, s.scheduleRollback},
+		{"consecutive wipes", 1, true, s.wipeConsecutively},
 		{"wiped disk", 2, true, s.wipeDisk},
 		{"corruption", 2, true, s.corruptDisk},
 		{"replaced machine", 1, true, s.replaceMachine},
@@ -87,15 +89,19 @@ func (s *simulation) injectFaults(duration time.Duration) {
 		if leader := s.findLeader(s.drawGroupID()); leader != nil && s.drawChance(0.3) {
 			m = leader
 		}
-		if s.now >= s.injector.calmUntil && (!f.crashes || !s.isCopyUnconfirmed()) && f.inject(m) {
+		if s.mayInject(f.crashes) && f.inject(m) {
 			s.recordEvent("fault: "+f.name, m.id)
 		}
 	}
 }
 
+func (s *simulation) mayInject(crashes bool) bool {
+	return s.now >= s.injector.calmUntil && (!crashes || !s.isCopyUnconfirmed())
+}
+
 func (s *simulation) drawGroupID() uint32 { return uint32(s.random.IntN(len(s.metadata.GetGroups()))) }
 
-// scheduleRepair ends a fault after a random time, from shorter than an election to longer than a commit timeout.
+// scheduleRepair ends a fault, unless healFaults does so first. The delay ranges from shorter than an election to longer than a commit timeout.
 func (s *simulation) scheduleRepair(repair func()) {
 	generation := s.injector.generation
 	s.after(s.drawDuration(0, drawElement(s.random, 100*time.Millisecond, time.Second, time.Second, 3*time.Second, 8*time.Second)), func() {
@@ -108,6 +114,7 @@ func (s *simulation) scheduleRepair(repair func()) {
 // healFaults ends every fault that can end, and starts every node.
 func (s *simulation) healFaults() {
 	s.injector.generation++
+	s.injector.trigger = nil
 	s.healNetwork()
 	for _, m := range s.listMachines() {
 		d := &m.disk

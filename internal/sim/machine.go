@@ -29,7 +29,6 @@ type machine struct {
 
 	diskID    uint64 // Of the last boot; 0 for an empty disk.
 	isDamaged bool   // A fault has changed the content of diskID.
-	backup    *backup
 	crashedAt time.Duration
 }
 
@@ -64,7 +63,7 @@ func (m *machine) startProcess() {
 	s := m.simulation
 	s.recordEvent("boot", m.id)
 	p := &process{simulation: s, machine: m, startedAt: s.now, metadata: metadata.NewState()}
-	m.process = p
+	m.process, p.mayLackSpace = p, m.disk.isFull && (m.isDamaged || !m.disk.hasReserve())
 	options := s.settings.storage
 	options.Loop, options.FS, options.Directory, options.NodeID = p, diskFS{m.disk.memory, &m.disk}, dataDirectory, m.id
 	options.Random, options.Logger, options.OnFatal = newRandom(s.random.Uint64()), slog.New(logHandler{m}), p.handleFatalError
@@ -106,7 +105,7 @@ func (p *process) handleFatalError(err error) {
 	s.writeTrace("node %d: fatal error: %v", m.id, err)
 	isCorrupt := errors.Is(err, vfs.ErrCorrupt)
 	isExpected := isCorrupt && m.isDamaged || !isCorrupt && p.hasInjectedError ||
-		vfs.IsNoSpace(err) && m.disk.isFull && p.store == nil && (m.diskID == 0 || m.isDamaged)
+		vfs.IsNoSpace(err) && p.store == nil && p.mayLackSpace
 	if !isExpected {
 		s.fail(checkRecovery, "node %d stopped without an injected cause: %v", m.id, err)
 	}
@@ -129,7 +128,7 @@ func (p *process) crash(isPowerLoss bool) {
 		s.jobs.runWorker(p.workers[0])
 	}
 	if isPowerLoss {
-		m.disk.memory.Crash()
+		m.disk.losePower()
 	} else {
 		m.disk.memory.KillProcess()
 		p.closeConnections()
@@ -143,7 +142,7 @@ func (m *machine) stopNode(isPowerLoss bool) {
 	if m.process != nil {
 		m.process.crash(isPowerLoss)
 	} else if isPowerLoss {
-		m.disk.memory.Crash()
+		m.disk.losePower()
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 	"slices"
 	"sort"
@@ -62,6 +63,10 @@ type key struct {
 type storedAppend struct {
 	record.Append
 	attempt *attempt
+}
+
+func (a *storedAppend) String() string {
+	return fmt.Sprintf("attempt %d at offset %d", a.attempt.id, a.FirstOffset)
 }
 
 // attempt is one request to store a write.

@@ -111,12 +111,19 @@ func (s *simulation) drainNode(m *machine) {
 	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_DrainNode{DrainNode: &fairlogv1.NodeRequest{NodeId: m.id}}}, nil)
 }
 
-// removeNode destroys m, and removes it from the cluster.
+// removeNode destroys m, and removes it from the cluster. If that is refused for long, the operator
+// follows the advice in the refusal, and adds a node to the zone.
 func (s *simulation) removeNode(m *machine) {
+	const attemptsPerAddedNode = 25
 	m.stopNode(true)
 	m.isRetired = true
-	s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_RemoveNode{RemoveNode: &fairlogv1.NodeRequest{NodeId: m.id}}},
-		func() bool { return s.metadata.GetNode(m.id).GetLifecycle() == metadatapb.Node_REMOVED }, nil)
+	attemptCount := 0
+	s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_RemoveNode{RemoveNode: &fairlogv1.NodeRequest{NodeId: m.id}}}, func() bool {
+		if attemptCount++; attemptCount%attemptsPerAddedNode == 0 {
+			s.addNode(m.zone)
+		}
+		return s.metadata.GetNode(m.id).GetLifecycle() == metadatapb.Node_REMOVED
+	}, nil)
 }
 
 // hasMember reports whether some group lists a replica on m that satisfies accept.

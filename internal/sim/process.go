@@ -26,6 +26,7 @@ type process struct {
 	isPowerFailing   bool // It dies before its next event.
 	isShuttingDown   bool
 	hasInjectedError bool
+	mayLackSpace     bool // It boots on a full disk, and has no reserve or must create a new directory.
 	isPaused         bool
 	resumedAt        time.Duration
 

@@ -52,6 +52,6 @@ func drawSettings(random *rand.Rand) settings {
 		diskBandwidth:   drawElement(random, 100e6, 1e9),
 		requestInterval: drawElement(random, 10*millisecond, 20*millisecond, 60*millisecond),
 		faultInterval:   drawElement(random, 150*millisecond, 400*millisecond, time.Second),
-		faultTime:       drawElement(random, 4*time.Second, 8*time.Second, 14*time.Second),
+		faultTime:       drawElement(random, 5*time.Second, 10*time.Second, 20*time.Second),
 	}
 }

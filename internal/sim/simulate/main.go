@@ -17,6 +17,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/sim"
 )
 
+const heapBytesPerWorker = 384 << 20
+
 func main() {
 	firstSeed := flag.Uint64("first-seed", 1, "the first seed")
 	seedCount := flag.Uint64("seed-count", 1000, "the number of consecutive seeds")
@@ -27,7 +29,9 @@ func main() {
 	if *isTracing {
 		trace, *seedCount = os.Stdout, 1
 	}
-	debug.SetGCPercent(400)
+	// A run keeps little and allocates much, so the default pacing would collect all the time.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) * heapBytesPerWorker)
 	startTime := time.Now()
 	counts, failureCount := runSeeds(*firstSeed, *seedCount, trace)
 	if *showsCounts {

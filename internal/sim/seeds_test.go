@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+)
+
+func TestFixedSeedsPass(t *testing.T) {
+	seedCount := uint64(60)
+	if testing.Short() {
+		seedCount = 6
+	}
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := Run(seed, nil); err != nil {
+				t.Fatalf("%v\nreproduce with: go run ./internal/sim/simulate -trace -first-seed %d", err, seed)
+			}
+		})
+	}
+}
+
+func TestSeedReproducesItsRun(t *testing.T) {
+	t.Parallel()
+	var previous Result
+	for seed := uint64(101); seed <= 105; seed++ {
+		expected, _ := Run(seed, nil)
+		if actual, _ := Run(seed, nil); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("second run of seed %d = %+v, expected %+v", seed, actual, expected)
+		}
+		if expected.Fingerprint == previous.Fingerprint {
+			t.Fatalf("seeds %d and %d have the same fingerprint", seed-1, seed)
+		}
+		previous = expected
+	}
+}
