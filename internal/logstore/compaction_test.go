@@ -81,7 +81,7 @@ func TestUntrimmedLogDoesNotPinSegments(t *testing.T) {
 	h.verifyLogs()
 }
 
-func TestLiveDataIsClusteredOnlyWhenOldAndDiskIsIdle(t *testing.T) {
+func TestLiveDataIsClusteredOnlyWhenOldAndDiskIsNotBusy(t *testing.T) {
 	h := newHarness(t, 1, testSegmentBytes, 10, 0)
 	h.addRounds(300)
 	h.runIdle(4 * time.Minute)

@@ -14,30 +14,15 @@ type maintenanceState struct {
 	isStarted    bool
 	isSpaceLow   bool
 	writtenBytes uint64
-
-	// The WAL's end position at sampleTime, and its growth in bytes per second before that.
-	sampleTime     time.Duration
-	samplePosition uint64
-	walRate        float64
 }
 
-// isDiskBusy reports whether the WAL writes at more than a quarter of the pacer's budget, which
-// shrinks when flushes are delayed. On a healthy disk that is 16 MB/s or more.
-func (s *Store) isDiskBusy() bool {
-	state := &s.maintenance
-	if elapsed := s.loop.Now() - state.sampleTime; elapsed > s.options.CompactionAge/300 {
-		position := s.options.WAL.GetEndPosition()
-		state.walRate = float64(position-state.samplePosition) / elapsed.Seconds()
-		state.sampleTime, state.samplePosition = s.loop.Now(), position
-	}
-	return state.walRate > float64(s.pacer.GetRate())/4 || s.options.WAL.IsSlow()
-}
+// isDiskBusy reports whether WAL flushes are delayed, so that the disk has no room for optional work.
+func (s *Store) isDiskBusy() bool { return s.pacer.IsCongested() || s.options.WAL.IsSlow() }
 
 // Start begins background merges and compaction. Call it after replay.
 func (s *Store) Start() {
 	if !s.maintenance.isStarted {
 		s.maintenance.isStarted = true
-		s.maintenance.sampleTime, s.maintenance.samplePosition = s.loop.Now(), s.options.WAL.GetEndPosition()
 		s.scheduleMaintenance()
 	}
 }

@@ -87,11 +87,8 @@ func (p *Pacer) Go(priority Priority, costBytes int, work, done func()) {
 	p.startJobs(priority)
 }
 
-// IsBusy reports whether the WAL has flushed recently, so that the budget applies.
-func (p *Pacer) IsBusy() bool { return p.loop.Now() < p.busyUntil }
-
-// GetRate returns the budget in bytes per second that applies while the WAL is not idle.
-func (p *Pacer) GetRate() uint64 { return uint64(p.rate) }
+// IsCongested reports whether delayed WAL flushes hold the budget below its initial rate.
+func (p *Pacer) IsCongested() bool { return p.loop.Now() < p.busyUntil && p.rate < initialRate }
 
 // RecordFlush adjusts the budget for a WAL flush that took flushTime on a disk whose unloaded
 // flushes take baseline.

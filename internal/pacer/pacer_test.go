@@ -62,3 +62,20 @@ func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
 		t.Fatalf("%d jobs finished with %d at once, expected 100 with %d", doneCount, peakCount, classLimits[Read].concurrency)
 	}
 }
+
+func TestOnlyDelayedFlushesAreCongestion(t *testing.T) {
+	loop := eventloop.NewManual()
+	pacer := New(loop)
+	for _, flushTime := range []time.Duration{time.Millisecond, 10 * time.Millisecond, time.Millisecond, 10 * time.Millisecond} {
+		for range 200 {
+			loop.Advance(10 * time.Millisecond)
+			pacer.RecordFlush(flushTime, time.Millisecond)
+		}
+		if actual, expected := pacer.IsCongested(), flushTime > time.Millisecond; actual != expected {
+			t.Fatalf("IsCongested after flushes of %v = %t, expected %t", flushTime, actual, expected)
+		}
+	}
+	if loop.Advance(time.Second); pacer.IsCongested() {
+		t.Fatal("IsCongested of an idle WAL = true, expected false")
+	}
+}
