@@ -15,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/gctuner"
 	"github.com/hollowmere/fairlog/internal/server"
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 func init() { rootCommand.AddCommand(newServeCommand()) }
@@ -70,6 +71,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of gRPC and HTTP connections")
 	flags.IntVar(&config.MaxCalls, "max-calls", server.DefaultMaxCalls, "limit of open streams and running requests")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "limit of a graceful shutdown")
+	flags.DurationVar(&config.ScrubPeriod, "scrub-period", storage.DefaultScrubPeriod, "time in which the background scrub verifies all stored data")
 	flags.StringVar(&logLevel, "log-level", "info", "'debug', 'info', 'warn' or 'error'")
 	flags.StringVar(&logFormat, "log-format", "text", "'text' or 'json'")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let administrators inject disk and network faults; for tests only")

@@ -30,6 +30,7 @@ type Config struct {
 	MaxConnections  int
 	MaxCalls        int
 	ShutdownTimeout time.Duration
+	ScrubPeriod     time.Duration // 0 selects storage.DefaultScrubPeriod.
 
 	EnableFaultInjection bool
 	DiskModel            vfs.DiskModel
@@ -53,6 +54,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--max-connections is %d and --max-calls is %d: expected at least 1", c.MaxConnections, c.MaxCalls)
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout is %v: expected a positive duration", c.ShutdownTimeout)
+	case c.ScrubPeriod != 0 && c.ScrubPeriod < time.Second:
+		return fmt.Errorf("--scrub-period is %v: expected at least 1s", c.ScrubPeriod)
 	case c.DiskModel.FsyncLatency < 0 || c.ZoneRoundTrip < 0:
 		return fmt.Errorf("--model-fsync-latency is %v and --model-zone-rtt is %v: expected 0 or more", c.DiskModel.FsyncLatency, c.ZoneRoundTrip)
 	case !c.EnableFaultInjection && (c.DiskModel != vfs.DiskModel{} || c.ZoneRoundTrip != 0):

@@ -135,7 +135,7 @@ func (d *daemon) openStore() (err error) {
 	}
 	options := storage.Options{
 		Loop: d.loop, FS: filesystem, Directory: d.config.DataDirectory, ClusterID: d.key.GetClusterID(), NodeID: d.config.NodeID,
-		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal,
+		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, ScrubPeriod: d.config.ScrubPeriod,
 	}
 	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
 		if d.store, err = storage.Open(options); !errors.Is(err, vfs.ErrLocked) || time.Now().After(deadline) {

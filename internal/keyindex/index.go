@@ -102,6 +102,7 @@ type Index struct {
 	filterBytes uint64
 	nextRunID   uint64
 	builds      []*build
+	scrub       *scrubCursor // Nil before the first step.
 
 	checkpointState
 	mergeState

@@ -3,7 +3,6 @@ package logstore
 import (
 	"cmp"
 	"container/heap"
-	"fmt"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/pacer"
@@ -25,6 +24,7 @@ const (
 
 // compactionLog is one log's input and output in a compaction.
 type compactionLog struct {
+	id      uint64
 	entries cursor    // At the next entry to copy.
 	output  blockList // The entries in the data file.
 }
@@ -64,6 +64,7 @@ type compaction struct {
 	data           *fileWriter
 	isDataDurable  bool
 	index          *tableWriter
+	damages        []Damage // Found since the last prepareStep.
 }
 
 // window is the appends that are being copied.
@@ -104,6 +105,8 @@ func (s *Store) startCompaction(sources []*table, inputs []tableInput, isOptiona
 }
 
 func (c *compaction) prepareStep(s *Store) int {
+	s.recordDamages(c.damages)
+	c.damages = nil
 	if s.maintenance.isSpaceLow || c.isOptional && s.isDiskBusy() || len(s.tables.current) > maxTableCount {
 		c.isStopping = true
 	}
@@ -152,7 +155,7 @@ func (c *compaction) openCursors() error {
 	c.isOpened = true
 	for index := range c.inputs {
 		input := &c.inputs[index]
-		log := &compactionLog{entries: cursor{files: &c.files, incarnation: input.incarnation, tables: c.sources}}
+		log := &compactionLog{id: input.logID, entries: cursor{files: &c.files, incarnation: input.incarnation, tables: c.sources}}
 		found, err := log.entries.seekOffset(input.startOffset)
 		if err != nil {
 			return err
@@ -213,7 +216,8 @@ func (c *compaction) selectWindow() error {
 	return nil
 }
 
-// readBatch reads the next batch, and verifies the window after the last one.
+// readBatch reads the next batch, and verifies the window after the last one. A damaged append without
+// a patch is copied as it is: it still fails verification, and so it does not block the others.
 func (c *compaction) readBatch() error {
 	w := &c.window
 	if err := readFragments(c.walReader, &c.files, w.batches[0].fragments, w.buffer); err != nil {
@@ -225,9 +229,7 @@ func (c *compaction) readBatch() error {
 	rest := w.buffer
 	for _, selected := range w.entries {
 		sizeBytes := selected.end.Byte - selected.start.Byte
-		if err := verifyAppends(rest[:sizeBytes], selected.start, selected.end); err != nil {
-			return fmt.Errorf("compact append at position %#x: %w", w.pieces[selected.firstPiece].Position, err)
-		}
+		c.damages = c.files.directory.restoreAppend(c.damages, selected.log.id, selected.start, selected.end, rest[:sizeBytes])
 		rest = rest[sizeBytes:]
 	}
 	w.unwritten = w.buffer

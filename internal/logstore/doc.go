@@ -11,6 +11,7 @@
 //
 //	index file  "FLIX", version, sections (blocks, then fences), directory, zero padding
 //	data file   "FLDA", version, stored appends (package record), zero padding
+//	patch file  "FLPA", version, one stored append, which replaces a damaged copy
 //	manifest    "FLLM", version, counters, logs, tables, CRC-32C
 //
 // The manifest holds the CRC-32C of each directory. Each fence holds its own CRC-32C and that of its

@@ -73,7 +73,7 @@ func (t *flushTask) runStep() (bool, error) {
 		t.writer.inputs = make([]tableInput, 0, len(t.logs))
 		for index := range t.logs {
 			log := &t.logs[index]
-			t.writer.inputs = append(t.writer.inputs, tableInput{log.incarnation, max(log.startOffset, log.flushedOffset), &log.memory})
+			t.writer.inputs = append(t.writer.inputs, tableInput{log.id, log.incarnation, max(log.startOffset, log.flushedOffset), &log.memory})
 		}
 	}
 	if isDone, err := t.writer.runStep(); !isDone {
@@ -131,6 +131,7 @@ func (s *Store) CommitManifest() {
 	s.replaceTables(&s.tables.committed, s.tables.flushed)
 	s.replaceTables(&s.tables.flushed, nil)
 	s.replaceTables(&s.tables.uncertain, nil)
+	s.removeObsoletePatches()
 	s.tables.hasFlushed, s.hasReleasedSegments, s.committedChangeCount = false, false, s.flushedChangeCount
 }
 

@@ -135,7 +135,9 @@ func (s *Store) removeUnlistedFiles() error {
 		return err
 	}
 	for _, name := range names {
-		if !isListed[name] {
+		if id, isPatch := parsePatchName(name); isPatch {
+			s.repairs.patches = append(s.repairs.patches, id)
+		} else if !isListed[name] {
 			if err := s.directory.fs.Remove(s.directory.getPath(name)); err != nil {
 				return err
 			}

@@ -256,7 +256,7 @@ func makeInputs(plan maintenancePlan, tables []*table, logs []logState) []tableI
 	var inputs []tableInput
 	for index, startOffset := range startOffsets {
 		if offsets.offsets[index] > startOffset {
-			inputs = append(inputs, tableInput{incarnation: logs[index].incarnation, startOffset: startOffset})
+			inputs = append(inputs, tableInput{logID: logs[index].id, incarnation: logs[index].incarnation, startOffset: startOffset})
 		}
 	}
 	return inputs

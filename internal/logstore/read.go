@@ -34,11 +34,13 @@ type readRequest struct {
 
 	reservedBytes  int
 	tables         []*table
-	pinnedPosition uint64 // The first unflushed position when the read became active.
+	memory         *blockList // The log's entries in memory when the read became active.
+	pinnedPosition uint64     // The first unflushed position when the read became active.
 	batches        []batch
 	jobCount       int
 	plan           readPlan
 	data           []byte
+	damages        []Damage
 	err            error
 }
 
@@ -54,13 +56,18 @@ func (p *readPlan) getSizeBytes() int { return int(p.end.Byte - p.start.Byte) }
 // Read passes done the whole stored appends from the one that contains offset to the last one that
 // starts below endOffset, verified with record.Decode. It stops before maxBytes (at most 8 MiB), but
 // returns at least one append unless the range is empty. done owns data, and never runs inside the
-// call. Reads that need the disk share it between logs in proportion to weight.
+// call. Reads that need the disk share it between logs in proportion to weight. A read also
+// stops before a damaged append, and fails with ErrDamaged if it starts at one.
 func (s *Store) Read(logID, offset, endOffset uint64, maxBytes int, weight uint32, done func(data []byte, err error)) {
 	log := s.logsByID[logID]
 	if log == nil {
 		s.loop.Post(func() { done(nil, nil) })
 		return
 	}
+	s.startRead(log, offset, endOffset, maxBytes, weight, done)
+}
+
+func (s *Store) startRead(log *openLog, offset, endOffset uint64, maxBytes int, weight uint32, done func([]byte, error)) *readRequest {
 	request := &readRequest{
 		log: log, offset: offset, endOffset: min(endOffset, log.end.Offset),
 		maxBytes: min(max(maxBytes, 1), maxReadBytes), weight: max(weight, 1), done: done,
@@ -70,11 +77,12 @@ func (s *Store) Read(logID, offset, endOffset uint64, maxBytes int, weight uint3
 		request.err = ErrTrimmed
 	case offset >= request.endOffset, s.readCached(request):
 	case s.enqueueRead(request):
-		return
+		return request
 	default:
 		request.err = ErrBusy
 	}
 	s.loop.Post(func() { s.answerRead(request) })
+	return request
 }
 
 // readCached completes a small read whose entries and data are all in memory.
@@ -88,10 +96,10 @@ func (s *Store) readCached(request *readRequest) bool {
 		return false
 	}
 	data := make([]byte, plan.getSizeBytes())
-	if len(s.copyCached(plan.fragments, data)) > 0 {
+	if len(s.copyCached(plan.fragments, data)) > 0 || verifyAppends(data, plan.start, plan.end) != nil {
 		return false
 	}
-	request.data, request.err = data, verifyAppends(data, plan.start, plan.end)
+	request.data, request.plan = data, plan
 	return true
 }
 
@@ -133,6 +141,7 @@ func (r *readRequest) makePlan(entries *cursor, limitBytes, fragmentLimit int) (
 }
 
 func (s *Store) answerRead(request *readRequest) {
+	s.recordDamages(request.damages)
 	if request.err != nil {
 		request.data, request.err = nil, fmt.Errorf("read log %d at offset %d: %w", request.log.id, request.offset, request.err)
 		s.reportDamage(request.err)

@@ -116,6 +116,7 @@ func (s *Store) deactivateRead(request *readRequest) {
 // planRead is not paced: the index is about 1% of the data, and mostly in the page cache.
 func (s *Store) planRead(request *readRequest) {
 	snapshot := request.log.logState
+	request.memory = &snapshot.memory
 	s.loop.Go(func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
@@ -186,8 +187,8 @@ func (s *Store) finishReadJob(request *readRequest, err error) {
 	}
 	if request.jobCount == 0 && len(request.batches) == 0 {
 		s.loop.Go(func() {
-			if request.err == nil {
-				request.err = verifyAppends(request.data, request.plan.start, request.plan.end)
+			if request.err == nil && verifyAppends(request.data, request.plan.start, request.plan.end) != nil {
+				request.err = s.directory.restoreRead(request)
 			}
 		}, func() {
 			s.finishRead(request)

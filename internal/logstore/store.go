@@ -29,7 +29,8 @@ type Options struct {
 	WAL    *wal.WAL   // Required.
 	Random *rand.Rand // Required.
 	Logger *slog.Logger
-	// OnFatal receives damage that is found after Open, as an error that wraps vfs.ErrCorrupt.
+	// OnFatal receives damage that is found after Open, as an error that wraps vfs.ErrCorrupt. Damage
+	// to the bytes of an append goes to TakeDamage instead.
 	OnFatal func(error)
 	// MemtableBytes is the size of unflushed index entries at which NeedsFlush is true. Default 8 MiB.
 	MemtableBytes int
@@ -82,6 +83,8 @@ type Store struct {
 	reads       readScheduler
 	boundaries  boundaryQueue
 	maintenance maintenanceState
+	repairs     repairState
+	scrub       scrubCursor
 }
 
 // memtableUsage summarizes a set of unflushed entries.
@@ -102,6 +105,7 @@ func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory stri
 	s := &Store{
 		loop: loop, pacer: diskPacer, directory: storeDirectory{fs, directory}, options: options,
 		logsByID: map[uint64]*openLog{},
+		repairs:  repairState{damages: map[appendID]Damage{}},
 		tables:   tableSet{dataFileReferences: map[dataFile]int{}},
 		memtable: memtableUsage{firstPosition: noPosition},
 		flushing: memtableUsage{firstPosition: noPosition},
@@ -264,6 +268,8 @@ type Stats struct {
 	IndexBytes, CompactedBytes uint64
 	// CompactionWrittenBytes counts what merges and compactions have written since Open.
 	CompactionWrittenBytes uint64
+	// DamagedAppendCount counts the appends that wait for Repair, and RepairedAppendCount the repairs since Open.
+	DamagedAppendCount, RepairedAppendCount uint64
 }
 
 // GetStats returns the current sizes. Its cost is proportional to the table count.
@@ -275,6 +281,8 @@ func (s *Store) GetStats() Stats {
 		MemoryBytes:            uint64(len(s.logs)*int(unsafe.Sizeof(openLog{})) + s.memtable.sizeBytes + s.flushing.sizeBytes),
 		CompactedBytes:         s.tables.dataFileBytes,
 		CompactionWrittenBytes: s.maintenance.writtenBytes,
+		DamagedAppendCount:     uint64(len(s.repairs.damages)),
+		RepairedAppendCount:    s.repairs.repairedCount,
 	}
 	for _, referenced := range s.tables.referenced {
 		stats.IndexBytes += referenced.getFileBytes()

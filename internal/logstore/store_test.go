@@ -91,7 +91,11 @@ func TestDamageIsNeverServed(t *testing.T) {
 		err := h.openStore()
 		for logID := 0; err == nil && logID < len(h.logs); logID++ {
 			var data []byte
-			if data, err = h.readLog(logID, 0, maxReadBytes); err == nil && !bytes.Equal(data, h.logs[logID].readAppends(0, math.MaxUint64, maxReadBytes)) {
+			data, err = h.readLog(logID, 0, maxReadBytes)
+			expected := h.logs[logID].readAppends(0, math.MaxUint64, maxReadBytes)
+			if damage, found := h.store.TakeDamage(); found && h.fatalError == nil && bytes.Equal(data, expected[:damage.Start.Byte]) {
+				return true
+			} else if err == nil && !bytes.Equal(data, expected) {
 				t.Fatalf("log %d returned wrong data", logID)
 			} else if err != nil && h.fatalError == nil {
 				t.Fatalf("OnFatal was not called for %v", err)
@@ -115,16 +119,6 @@ func TestDamageIsNeverServed(t *testing.T) {
 				t.Errorf("a flipped bit at offset %d of %q was not detected", offset, path)
 			}
 		}
-	}
-}
-
-func TestCompactionReportsDamagedSource(t *testing.T) {
-	h := newHarness(t, 1, testSegmentBytes, 3, 0)
-	h.addRounds(100)
-	h.crashAndRestart()
-	h.requireNoError(h.fs.FlipBit(h.fs.ListFiles("wal")[0], 500, 0))
-	if h.runIdle(11 * time.Minute); !errors.Is(h.fatalError, vfs.ErrCorrupt) || h.store.GetStats().CompactedBytes > 0 {
-		t.Errorf("fatalError = %v with %+v, expected ErrCorrupt and no compacted bytes", h.fatalError, h.store.GetStats())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 // tableInput is the part of one log that goes into a new table: from startOffset to the end of the
 // writer's source tables and of memory.
 type tableInput struct {
+	logID       uint64
 	incarnation uint64
 	startOffset uint64
 	memory      *blockList

@@ -95,6 +95,7 @@ type Node struct {
 	statistics  statistics
 
 	durableWaiters []durableWaiter
+	isRepairing    bool
 }
 
 var _ nodeapi.Engine = (*Node)(nil)
@@ -224,6 +225,7 @@ func (n *Node) runTick() {
 	}
 	n.tickUploads(now)
 	n.tickSnapshotCopies()
+	n.startNextRepair()
 	n.self.status.BackloggedWeight = n.scheduler.Tick(now, tickPeriod)
 	n.tickBalance(now)
 	n.tickPeers(now)

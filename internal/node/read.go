@@ -58,6 +58,8 @@ func (t *tenant) checkStorageResult(err error) *fairlogv1.Failure {
 		return nil
 	case errors.Is(err, logstore.ErrBusy):
 		return t.refuseAsThrottled(50*time.Millisecond, "the tenant has too many disk reads waiting")
+	case errors.Is(err, logstore.ErrDamaged):
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d: %v", t.node.id, err).WithRetryAfter(4 * tickPeriod)
 	default:
 		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read its disk: %v", t.node.id, err).WithRetryAfter(time.Second)
 	}

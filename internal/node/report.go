@@ -19,7 +19,7 @@ func convertToMilliseconds(duration time.Duration) float64 {
 // GetReport implements nodeapi.Engine.
 func (n *Node) GetReport() *fairlogv1.NodeReport {
 	now := n.loop.Now()
-	health, space, keys := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats()
+	health, space, keys, logs := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats(), n.store.Logs.GetStats()
 	report := &fairlogv1.NodeReport{
 		NodeId: n.id, Ready: n.isReady() && !n.failed && !n.self.status.Stopping, MetadataVersion: n.metadata.GetVersion(),
 		Disk: &fairlogv1.DiskReport{
@@ -27,6 +27,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			OldestFsyncAgeMs: convertToMilliseconds(health.OldestFlushAge), FsyncCount: health.FlushCount, UnsyncedBytes: health.UnsyncedBytes,
 			UsedBytes: space.UsedBytes, FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes,
 			KeyCount: keys.KeyCount, KeyMemoryBytes: keys.MemoryBytes,
+			DamagedAppendCount: logs.DamagedAppendCount, RepairedAppendCount: logs.RepairedAppendCount, ScrubbedBytes: n.store.GetScrubbedBytes(),
 		},
 		Tenants:     n.rankTenants(now),
 		QueuedBytes: uint64(n.queuedBytes), StoredAppendCount: n.statistics.storedCount,

@@ -114,6 +114,9 @@ func (m metricWriter) addDisk(disk *fairlogv1.DiskReport) {
 	m.addGauge("disk_total_bytes", "Size of the data directory's filesystem.", float64(disk.GetTotalBytes()))
 	m.addGauge("keys", "Idempotency keys in the index.", float64(disk.GetKeyCount()))
 	m.addGauge("key_memory_bytes", "Memory of the key index.", float64(disk.GetKeyMemoryBytes()))
+	m.addGauge("damaged_appends", "Stored appends that fail verification and wait for another replica's copy.", float64(disk.GetDamagedAppendCount()))
+	m.addCounter("repaired_appends_total", "Damaged appends replaced by another replica's copy.", float64(disk.GetRepairedAppendCount()))
+	m.addCounter("scrubbed_bytes_total", "Bytes verified by the background scrub.", float64(disk.GetScrubbedBytes()))
 }
 
 func (m metricWriter) addReplicas(replicas []*fairlogv1.ReplicaReport) {

@@ -69,7 +69,11 @@ func TestDamageOnAMinorityIsRepaired(t *testing.T) {
 					}
 					s.a.damageFile(findPath(s.a), damageKind(kind), offset)
 					s.finishRun()
-					s.assertTrue(s.counts["quarantine"] == 1, "quarantine count = %d, expected 1", s.counts["quarantine"])
+					expectedCount := 1
+					if name == "segment" && damageKind(kind) == flippedBit {
+						expectedCount = 0 // Only the append is replaced.
+					}
+					s.assertTrue(s.counts["quarantine"] == expectedCount, "quarantine count = %d, expected %d", s.counts["quarantine"], expectedCount)
 				})
 			})
 		}

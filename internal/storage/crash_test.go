@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/disktest"
+	"github.com/hollowmere/fairlog/internal/logstore"
 	"github.com/hollowmere/fairlog/internal/vfs"
 	"github.com/hollowmere/fairlog/internal/wal"
 )
@@ -103,7 +104,7 @@ func TestDamageToAnyFileIsDetectedOrHarmless(t *testing.T) {
 				err = f.verifyContent()
 			}
 			switch {
-			case errors.Is(err, vfs.ErrCorrupt):
+			case errors.Is(err, vfs.ErrCorrupt), errors.Is(err, logstore.ErrDamaged) && name == "flipped":
 			case err != nil:
 				t.Errorf("%s %s: error = %v, expected ErrCorrupt", path, name, err)
 			case f.GetDiskID() != testIdentity.DiskID && !f.HasQuarantined():

@@ -33,6 +33,7 @@ func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, wal.DefaultSegmentBytes)
 	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, defaultCheckpointInterval)
+	options.ScrubPeriod = cmp.Or(options.ScrubPeriod, DefaultScrubPeriod)
 	if err := wal.ValidateSegmentBytes(options.SegmentBytes); err != nil {
 		return nil, err
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	SegmentBytes uint64
 	// CheckpointInterval is the mean time between checkpoints while there are changes. Default 3 s.
 	CheckpointInterval time.Duration
+	// ScrubPeriod is the time in which the scrub verifies all appends and index blocks. Default 7 days.
+	ScrubPeriod time.Duration
 	// Logs and Keys hold the sizes of the indexes. Open sets their other fields.
 	Logs logstore.Options
 	Keys keyindex.Options
@@ -83,6 +85,8 @@ type Store struct {
 	metadata    []byte   // Of that checkpoint.
 	checkpoints checkpointState
 	space       spaceState
+
+	scrubbedBytes uint64
 }
 
 // GetPacer returns the budget for background I/O on this disk.
@@ -141,6 +145,7 @@ func (s *Store) Start(source Source) {
 	s.scheduleNextCheckpoint()
 	s.WAL.Start()
 	s.Logs.Start()
+	s.startScrubbers()
 	s.runTick()
 }
 

@@ -149,7 +149,8 @@ func EstimateReadBytes(locations []Location) int {
 }
 
 // ReadRecords calls done in a later event with copies of whole records, each given by the Location
-// that Append or Replay returned. Records from the disk are verified, and damage also calls OnFatal.
+// that Append or Replay returned. Records from the disk are verified, and a mismatch gives
+// ErrDamagedRecord. A missing or truncated segment also calls OnFatal.
 func (w *WAL) ReadRecords(locations []Location, done func(records [][]byte, err error)) {
 	totalBytes := 0
 	for _, location := range locations {
@@ -194,7 +195,7 @@ func (r *Reader) readStoredRecords(ranges []Location, destinations [][]byte) err
 	}
 	for index, stored := range destinations {
 		if payload, isValid := decodeRecord(stored, ranges[index].Position); !isValid || recordHeaderBytes+len(payload) != len(stored) {
-			return fmt.Errorf("%w: WAL record at position %d fails its checksum", vfs.ErrCorrupt, ranges[index].Position+recordHeaderBytes)
+			return fmt.Errorf("read position %d: %w", ranges[index].Position+recordHeaderBytes, ErrDamagedRecord)
 		}
 	}
 	return nil

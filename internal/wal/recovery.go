@@ -154,8 +154,10 @@ func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint
 			syncedPosition, lastWrittenNumber = max(syncedPosition, header.syncedPosition), number
 		}
 	}
-	firstNumber := l.getNumber(syncedPosition)
-	frames := scanner{window: window, salt: epoch.Salt, end: l.getStart(firstNumber)}
+	frames, err := newScanner(window, epoch.Salt, syncedPosition)
+	if err != nil {
+		return 0, err
+	}
 	for isFound := true; isFound; {
 		if isFound, err = frames.readNextFrame(); err != nil {
 			return 0, err

@@ -11,12 +11,28 @@ import (
 type scanner struct {
 	window *window
 	salt   uint64
-	// end is the end of the current frame. Before the first frame it is the start of a segment.
+	// end is the end of the current frame. Before the first frame it is the start of that frame.
 	end uint64
 
 	position uint64
 	data     []byte
 	records  []Location
+}
+
+// newScanner starts at the last frame header below position in the segment of position, or else at
+// the start of that segment. Earlier frames are not verified, so damage to them does not fail a restart.
+func newScanner(window *window, salt, position uint64) (scanner, error) {
+	frames := scanner{window: window, salt: salt, end: window.layout.getStart(window.layout.getNumber(position))}
+	for candidate := frames.end; candidate < position; candidate += vfs.BlockBytes {
+		data, err := window.readBytes(candidate, frameHeaderBytes)
+		if err != nil {
+			return scanner{}, err
+		}
+		if _, isValid := decodeFrameHeader(data, salt, candidate); isValid {
+			frames.end = candidate
+		}
+	}
+	return frames, nil
 }
 
 // readNextFrame advances to the next frame, or returns false at the end of the chain.
@@ -57,7 +73,10 @@ func (w *WAL) Replay(position uint64, visit func(payload []byte, location Locati
 		if epoch.EndPosition <= max(position, epoch.StartPosition) {
 			continue
 		}
-		frames := scanner{window: window, salt: epoch.Salt, end: max(epoch.StartPosition, w.layout.getStart(w.layout.getNumber(position)))}
+		frames, err := newScanner(window, epoch.Salt, max(epoch.StartPosition, position))
+		if err != nil {
+			return err
+		}
 		for frames.end < epoch.EndPosition {
 			isFound, err := frames.readNextFrame()
 			if err != nil {

@@ -51,6 +51,9 @@ const (
 // ErrReclaimed reports a Location in a segment that has been freed.
 var ErrReclaimed = errors.New("WAL segment has been reclaimed")
 
+// ErrDamagedRecord reports a record that fails its checksum in ReadRecords. The WAL remains usable.
+var ErrDamagedRecord = errors.New("WAL record fails its checksum")
+
 // Location is a record's payload, or a part of it.
 type Location struct {
 	Position uint64
@@ -93,8 +96,8 @@ type Options struct {
 	RetainPosition uint64
 	// SyncedPosition is a position that is known to have been durable.
 	SyncedPosition uint64
-	// OnFatal is called once, after a failed write or sync or when ReadRecords finds damage. The
-	// durable position never advances afterwards.
+	// OnFatal is called once, after a failed write or sync or when ReadRecords finds a segment missing
+	// or truncated. The durable position never advances afterwards.
 	OnFatal func(error)
 	// OnNoSpace is called when there is no space for a segment. isStalled says that writes are
 	// waiting for one. The WAL retries by itself.

@@ -201,7 +201,7 @@ func TestReadRecordsReportsDamage(t *testing.T) {
 	f := newFixture(t, 1, MinSegmentBytes)
 	f.commitRecords(10, 100)
 	f.flipBit(f.records[1].location.Position + 50)
-	if err := f.readRecords(f.records); !errors.Is(err, vfs.ErrCorrupt) || !errors.Is(f.fatalErr, vfs.ErrCorrupt) {
-		t.Fatalf("error = %v and fatal error = %v, expected ErrCorrupt", err, f.fatalErr)
+	if err := f.readRecords(f.records); !errors.Is(err, ErrDamagedRecord) || f.fatalErr != nil {
+		t.Fatalf("error = %v and fatal error = %v, expected ErrDamagedRecord and nil", err, f.fatalErr)
 	}
 }

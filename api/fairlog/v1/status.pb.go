@@ -206,8 +206,14 @@ type DiskReport struct {
 	TotalBytes       uint64  `protobuf:"varint,9,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	KeyCount         uint64  `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	KeyMemoryBytes   uint64  `protobuf:"varint,11,opt,name=key_memory_bytes,json=keyMemoryBytes,proto3" json:"key_memory_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Stored appends that fail verification, and for which no other replica has supplied a copy yet.
+	DamagedAppendCount uint64 `protobuf:"varint,12,opt,name=damaged_append_count,json=damagedAppendCount,proto3" json:"damaged_append_count,omitempty"`
+	// Damaged appends that were replaced by another replica's copy since the start.
+	RepairedAppendCount uint64 `protobuf:"varint,13,opt,name=repaired_append_count,json=repairedAppendCount,proto3" json:"repaired_append_count,omitempty"`
+	// What the background scrub has verified since the start.
+	ScrubbedBytes uint64 `protobuf:"varint,14,opt,name=scrubbed_bytes,json=scrubbedBytes,proto3" json:"scrubbed_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -313,6 +319,27 @@ func (x *DiskReport) GetKeyCount() uint64 {
 func (x *DiskReport) GetKeyMemoryBytes() uint64 {
 	if x != nil {
 		return x.KeyMemoryBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetDamagedAppendCount() uint64 {
+	if x != nil {
+		return x.DamagedAppendCount
+	}
+	return 0
+}
+
+func (x *DiskReport) GetRepairedAppendCount() uint64 {
+	if x != nil {
+		return x.RepairedAppendCount
+	}
+	return 0
+}
+
+func (x *DiskReport) GetScrubbedBytes() uint64 {
+	if x != nil {
+		return x.ScrubbedBytes
 	}
 	return 0
 }
@@ -1114,7 +1141,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x81\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8e\x04\n" +
 	"\n" +
 	"DiskReport\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12 \n" +
@@ -1134,7 +1161,10 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"totalBytes\x12\x1b\n" +
 	"\tkey_count\x18\n" +
 	" \x01(\x04R\bkeyCount\x12(\n" +
-	"\x10key_memory_bytes\x18\v \x01(\x04R\x0ekeyMemoryBytes\"\xb7\x01\n" +
+	"\x10key_memory_bytes\x18\v \x01(\x04R\x0ekeyMemoryBytes\x120\n" +
+	"\x14damaged_append_count\x18\f \x01(\x04R\x12damagedAppendCount\x122\n" +
+	"\x15repaired_append_count\x18\r \x01(\x04R\x13repairedAppendCount\x12%\n" +
+	"\x0escrubbed_bytes\x18\x0e \x01(\x04R\rscrubbedBytes\"\xb7\x01\n" +
 	"\rProcessReport\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +

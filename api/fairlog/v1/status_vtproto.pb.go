@@ -94,6 +94,9 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.TotalBytes = m.TotalBytes
 	r.KeyCount = m.KeyCount
 	r.KeyMemoryBytes = m.KeyMemoryBytes
+	r.DamagedAppendCount = m.DamagedAppendCount
+	r.RepairedAppendCount = m.RepairedAppendCount
+	r.ScrubbedBytes = m.ScrubbedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -544,6 +547,21 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScrubbedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedBytes))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.RepairedAppendCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairedAppendCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.DamagedAppendCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedAppendCount))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.KeyMemoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyMemoryBytes))
@@ -1422,6 +1440,15 @@ func (m *DiskReport) SizeVT() (n int) {
 	}
 	if m.KeyMemoryBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyMemoryBytes))
+	}
+	if m.DamagedAppendCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DamagedAppendCount))
+	}
+	if m.RepairedAppendCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepairedAppendCount))
+	}
+	if m.ScrubbedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2431,6 +2458,63 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeyMemoryBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedAppendCount", wireType)
+			}
+			m.DamagedAppendCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedAppendCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedAppendCount", wireType)
+			}
+			m.RepairedAppendCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairedAppendCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedBytes", wireType)
+			}
+			m.ScrubbedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubbedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4970,6 +5054,63 @@ func (m *DiskReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeyMemoryBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedAppendCount", wireType)
+			}
+			m.DamagedAppendCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedAppendCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedAppendCount", wireType)
+			}
+			m.RepairedAppendCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairedAppendCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedBytes", wireType)
+			}
+			m.ScrubbedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubbedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
