@@ -9,8 +9,12 @@ import (
 	"github.com/hollowmere/fairlog/internal/transport"
 )
 
-// leaderRetryDelay is the wait before a call tries a group's next replica.
-const leaderRetryDelay = 20 * time.Millisecond
+const (
+	// leaderRetryDelay is the wait before a call tries a group's next replica.
+	leaderRetryDelay = 20 * time.Millisecond
+	// calleeSilenceTimeout ends a repeatable call to a node whose periodic statuses have stopped.
+	calleeSilenceTimeout = time.Second
+)
 
 // callTable holds this node's requests to other nodes.
 type callTable struct {
@@ -22,6 +26,17 @@ type callTable struct {
 type call struct {
 	deadline time.Duration
 	done     func(*peerpb.Response)
+
+	callee       *peer
+	calleeBootID uint64 // 0 if it was unknown when the call started.
+	isRepeatable bool
+}
+
+// isLost reports whether the call should end before its deadline, which allows for a slow disk. A
+// group can lack a quorum until a copy ends, so the copy must not wait for a node that has gone.
+func (c *call) isLost(now time.Duration) bool {
+	hasRestarted := c.calleeBootID != 0 && c.callee.status.BootId != c.calleeBootID
+	return c.isRepeatable && (hasRestarted || c.callee.sharesGroup && !c.callee.isHeard(now, calleeSilenceTimeout))
 }
 
 func getTransportClass(method peerpb.Request_Method) transport.Class {
@@ -38,7 +53,11 @@ func (n *Node) callNode(nodeID uint32, request *peerpb.Request, timeout time.Dur
 	n.calls.nextID++
 	request = request.CloneVT()
 	request.Id = n.calls.nextID
-	n.calls.pending[request.Id] = &call{deadline: n.loop.Now() + timeout, done: done}
+	callee := n.getPeer(nodeID)
+	n.calls.pending[request.Id] = &call{
+		deadline: n.loop.Now() + timeout, done: done, callee: callee, calleeBootID: callee.status.BootId,
+		isRepeatable: getTransportClass(request.Method) == transport.Bulk || request.Method == peerpb.Request_PREPARE_MOVE,
+	}
 	n.sendEnvelope(nodeID, getTransportClass(request.Method), &peerpb.Envelope{Request: request})
 }
 
@@ -95,7 +114,7 @@ func (n *Node) handleResponse(response *peerpb.Response) {
 
 func (n *Node) tickCalls(now time.Duration) {
 	for _, id := range listSortedKeys(n.calls.pending) {
-		if now >= n.calls.pending[id].deadline {
+		if pending := n.calls.pending[id]; now >= pending.deadline || pending.isLost(now) {
 			n.handleResponse(&peerpb.Response{Id: id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the node that was called did not answer in time")})
 		}
 	}

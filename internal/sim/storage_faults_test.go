@@ -6,7 +6,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
+	"github.com/hollowmere/fairlog/internal/transport"
+	"github.com/hollowmere/fairlog/internal/vfs"
 )
 
 func TestTwoZonesResumeAfterPowerLossOnAllNodes(t *testing.T) {
@@ -135,8 +138,31 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 		s.c.stopNode(false)
 		s.advance(5 * time.Second) // Until the checkpoints have ended, so that the next sync is the WAL's.
 		p, w := s.b.process, s.newPayment()
-		s.b.disk.failsNextSync, s.b.isHeldDown = true, true
+		s.b.disk.failingOperation, s.b.isHeldDown = vfs.OperationSync, true
 		s.submitTo(s.a, w).expectReason(fairlogv1.Reason_LEADERSHIP_LOST)
 		s.assertTrue(p.isDead && w.key.stored == nil, "isDead = %v and stored = %v, expected a stopped node and no commit", p.isDead, w.key.stored)
+	})
+}
+
+func TestSnapshotCopyResumesSoonAfterItsSourceRestarts(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendRecords(20)
+		isFetching, link := false, s.getLink(s.c.id, s.a.id)
+		link.dropsFrame = func(class transport.Class, frame []byte) bool {
+			envelope := &peerpb.Envelope{}
+			isFetch := class == transport.Bulk && envelope.UnmarshalVT(frame[1:]) == nil &&
+				envelope.GetRequest().GetMethod() == peerpb.Request_FETCH_RECORDS
+			isFetching = isFetching || isFetch
+			return isFetch
+		}
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.waitFor("the first fetch", func() bool { return isFetching })
+		s.a.stopNode(false)
+		link.dropsFrame = nil
+		s.a.restartNode()
+		restartTime := s.now
+		s.waitFor("the refill", func() bool { return s.c.getReplicaReport().Role == "follower" })
+		s.assertTrue(s.now-restartTime < 5*time.Second, "the refill took %v after the restart of its source, expected under 5s", s.now-restartTime)
 	})
 }
