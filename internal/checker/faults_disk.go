@@ -25,10 +25,6 @@ type diskDamage func(i *injector, ctx context.Context, nodeID uint32) (apply fun
 func makeDiskFault(prepareDamage diskDamage) func(*injector, context.Context) error {
 	return func(i *injector, ctx context.Context) error {
 		nodeID := i.drawDestructibleNode()
-		applyDamage, err := prepareDamage(i, ctx, nodeID)
-		if err != nil {
-			return err
-		}
 		var isolatedIDs, stoppedIDs []uint32
 		if zones := i.listOtherZones(nodeID); i.random.IntN(2) == 0 {
 			isolatedIDs, stoppedIDs = i.listZoneNodes(zones[0]), i.listZoneNodes(zones[1])
@@ -37,6 +33,10 @@ func makeDiskFault(prepareDamage diskDamage) func(*injector, context.Context) er
 			if err := i.impairNode(ctx, isolatedID, &fairlogv1.SetFaultsRequest{Partition: true}); err != nil {
 				return err
 			}
+		}
+		applyDamage, err := prepareDamage(i, ctx, nodeID)
+		if err != nil {
+			return err
 		}
 		sleepFor(ctx, time.Second)
 		if err := i.killNodes(append(stoppedIDs, nodeID)...); err != nil {
@@ -78,19 +78,20 @@ func (i *injector) wipeDisk(_ context.Context, nodeID uint32) (func() error, err
 	}, nil
 }
 
+// restoreOldCopy takes its copy after zone C is isolated, so C has witnessed nothing later than the copy.
 func (i *injector) restoreOldCopy(ctx context.Context, nodeID uint32) (func() error, error) {
 	if err := i.killNodes(nodeID); err != nil {
 		return nil, err
 	}
 	copyDirectory, err := i.cluster.CopyDataDirectory(nodeID)
-	if err = cmp.Or(err, i.healNodes(ctx)); err != nil {
+	if err = cmp.Or(err, i.setFaults(ctx, nodeID, nil)); err != nil {
 		return nil, err
 	}
-	_, err = i.waitUntilHealthy(ctx)
+	i.holdFault(ctx)
 	return func() error {
 		i.logFault("restore an old copy of node %d", nodeID)
 		return i.cluster.RestoreDataDirectory(nodeID, copyDirectory)
-	}, err
+	}, nil
 }
 
 // drawWrittenIndex returns an index in the part of a preallocated file that has been written.

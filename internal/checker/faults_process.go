@@ -53,6 +53,46 @@ func (i *injector) killAllNodes(ctx context.Context) error {
 	return nil
 }
 
+// setFaultsBriefly applies request to nodeIDs, and waits while writes accumulate behind it.
+func (i *injector) setFaultsBriefly(ctx context.Context, nodeIDs []uint32, request *fairlogv1.SetFaultsRequest) error {
+	for _, nodeID := range nodeIDs {
+		if err := i.impairNode(ctx, nodeID, request); err != nil {
+			return err
+		}
+	}
+	sleepFor(ctx, drawDuration(i.random, 30*time.Millisecond, 200*time.Millisecond))
+	return nil
+}
+
+// killAllWithUnwrittenData approximates a power loss: what the nodes wrote last never reaches their files.
+func (i *injector) killAllWithUnwrittenData(ctx context.Context) error {
+	if err := i.setFaultsBriefly(ctx, i.memberIDs, &fairlogv1.SetFaultsRequest{DiskStall: true}); err != nil {
+		return err
+	}
+	return i.killAllNodes(ctx)
+}
+
+// isolateBeforeCommit isolates a node whose proposals have reached its followers and are not yet
+// synced there. They commit under the next leader, without the node's knowledge.
+func (i *injector) isolateBeforeCommit(ctx context.Context) error {
+	nodeID := i.drawNode()
+	peerIDs := i.listUnimpairedNodes()
+	if err := i.setFaultsBriefly(ctx, peerIDs, &fairlogv1.SetFaultsRequest{FsyncStall: true}); err != nil {
+		return err
+	}
+	if err := i.impairNode(ctx, nodeID, &fairlogv1.SetFaultsRequest{Partition: true}); err != nil {
+		return err
+	}
+	i.logFault("release the fsyncs of nodes %v", peerIDs)
+	for _, peerID := range peerIDs {
+		if err := i.setFaults(ctx, peerID, nil); err != nil {
+			return err
+		}
+	}
+	sleepFor(ctx, time.Second)
+	return nil
+}
+
 func (i *injector) pauseNode(context.Context) error {
 	nodeID := i.drawNode()
 	i.logFault("pause node %d", nodeID)

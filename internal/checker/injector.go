@@ -27,6 +27,8 @@ var faults = []fault{
 	{"kill", false, (*injector).killNode},
 	{"kill-zone", false, (*injector).killZone},
 	{"kill-all", false, (*injector).killAllNodes},
+	{"stall-and-kill-all", false, (*injector).killAllWithUnwrittenData},
+	{"isolate-before-commit", false, (*injector).isolateBeforeCommit},
 	{"pause", false, (*injector).pauseNode},
 	{"isolate", false, (*injector).isolateNode},
 	{"cut-link", false, (*injector).cutLink},
