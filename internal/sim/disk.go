@@ -28,11 +28,11 @@ type disk struct {
 	memory    *vfs.Memory
 	busyUntil time.Duration // End of the queued transfers.
 
-	syncDelay     time.Duration // Added to each sync.
-	isSyncStalled bool
-	isStalled     bool
-	isFull        bool
-	failsNextSync bool
+	syncDelay        time.Duration // Added to each sync.
+	isSyncStalled    bool
+	isStalled        bool
+	isFull           bool
+	failingOperation vfs.Operation // The next such operation fails with EIO; "" for none.
 	// crashCountdown, if positive, is the number of modifications before the power fails.
 	crashCountdown int
 
@@ -49,6 +49,12 @@ func (d *disk) setMemory(memory *vfs.Memory) {
 func (d *disk) setFreeBytes(freeBytes int64) {
 	d.isFull = freeBytes < diskBytes
 	d.memory.SetCapacity(d.memory.GetUsedBytes() + freeBytes)
+}
+
+// repairDisk ends the faults that do not change the content.
+func (d *disk) repairDisk() {
+	d.syncDelay, d.isSyncStalled, d.isStalled, d.failingOperation, d.crashCountdown = 0, false, false, "", 0
+	d.setFreeBytes(diskBytes)
 }
 
 // losePower drops or tears what is unsynced. Files whose removal is undone cannot overfill a disk.
@@ -95,11 +101,13 @@ func (d *disk) delayOperation(operation vfs.Operation, _ string) error {
 	switch {
 	case !isAlive || p != nil && p.isPowerFailing:
 		return errProcessDead
-	case p == nil || operation == vfs.OperationRead || operation == vfs.OperationOpen:
+	case p == nil:
 		return nil
-	case isSync && d.failsNextSync:
-		d.failsNextSync, p.hasInjectedError = false, true
+	case operation == d.failingOperation:
+		d.failingOperation, p.hasInjectedError = "", true
 		return syscall.EIO
+	case operation == vfs.OperationRead || operation == vfs.OperationOpen:
+		return nil
 	}
 	if d.crashCountdown--; d.crashCountdown == 0 {
 		s.recordEvent("power loss in a disk operation", d.machine.id)

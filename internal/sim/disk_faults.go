@@ -38,9 +38,25 @@ func (s *simulation) stallDisk(m *machine) {
 	s.scheduleRepair(func() { m.disk.isSyncStalled, m.disk.isStalled = false, false })
 }
 
+// fillDisk simulates a program that takes the free space once, or also all that the node frees later.
 func (s *simulation) fillDisk(m *machine) {
-	m.disk.setFreeBytes(drawElement[int64](s.random, 0, 100<<10, 1<<20, 3<<20))
+	freeBytes, isGreedy := drawElement[int64](s.random, 0, 100<<10, 1<<20, 3<<20), s.drawChance(0.5)
+	var refill func()
+	refill = func() {
+		if m.disk.isFull {
+			m.disk.setFreeBytes(freeBytes)
+			s.after(100*time.Millisecond, refill)
+		}
+	}
+	if m.disk.setFreeBytes(freeBytes); isGreedy {
+		refill()
+	}
 	s.scheduleRepair(func() { m.disk.setFreeBytes(diskBytes) })
+}
+
+func (s *simulation) failOperation(m *machine) {
+	m.disk.failingOperation = drawElement(s.random, vfs.OperationOpen, vfs.OperationRead, vfs.OperationWrite, vfs.OperationAllocate,
+		vfs.OperationRename, vfs.OperationRemove, vfs.OperationSyncDirectory)
 }
 
 // hasLostData reports whether some group may count on data that m no longer has.
@@ -65,7 +81,7 @@ func (m *machine) mayLoseData() bool {
 func (m *machine) haveWitnessesSurvived(since time.Duration) bool {
 	return !slices.ContainsFunc(m.simulation.listMachines(), func(other *machine) bool {
 		p, d := other.process, &other.disk
-		return other != m && (!p.isServing() || p.isShuttingDown || d.crashCountdown > 0 || d.failsNextSync || other.crashedAt > max(since, 0))
+		return other != m && (!p.isServing() || p.isShuttingDown || d.crashCountdown > 0 || d.failingOperation != "" || other.crashedAt > max(since, 0))
 	})
 }
 
@@ -78,13 +94,15 @@ func (s *simulation) isCopyUnconfirmed() bool {
 	return s.injector.restored != nil
 }
 
-// bootAmongWitnesses starts the stopped node m in a cluster without faults.
+// bootAmongWitnesses ends all faults, and starts m once the delayed frames have arrived.
 func (s *simulation) bootAmongWitnesses(m *machine) {
 	s.injector.calmUntil = s.now + 2*witnessTime
-	m.isRetired = true // So that healFaults does not start it before the delayed frames have arrived.
-	s.healFaults()
-	m.isRetired = false
-	m.disk.syncDelay, m.disk.isSyncStalled, m.disk.isStalled, m.disk.failsNextSync = 0, false, false, false
+	s.endFaults()
+	for _, other := range s.listMachines() {
+		if other != m {
+			other.restartNode()
+		}
+	}
 	s.after(witnessTime/2, m.restartNode)
 }
 
@@ -168,7 +186,8 @@ func (s *simulation) wipeConsecutively(m *machine) bool {
 	return true
 }
 
-// replaceMachine destroys m. Its replicas are rebuilt on a new or an existing machine of its zone.
+// replaceMachine takes m away. Its replicas are rebuilt on a new or an existing machine of its zone.
+// It may come back with its old data.
 func (s *simulation) replaceMachine(m *machine) bool {
 	if !m.mayLoseData() || s.metadata.GetNode(m.id) == nil || len(s.machines) >= 2*maxNodeCount {
 		return false
@@ -177,6 +196,13 @@ func (s *simulation) replaceMachine(m *machine) bool {
 		s.addNode(m.zone)
 	}
 	s.removeNode(m)
+	if s.drawChance(0.5) {
+		s.scheduleRepair(func() {
+			s.recordEvent("fault: return of a replaced machine", m.id)
+			m.isStillRunning = true
+			m.restartNode()
+		})
+	}
 	return true
 }
 
@@ -214,7 +240,9 @@ func (s *simulation) corruptDisk(m *machine) bool {
 		return false
 	}
 	path, kind := drawElement(s.random, paths...), damageKind(s.random.IntN(int(damageKindCount)))
+	m.disk.memory.SetHook(nil)
 	sizeBytes, err := vfs.GetFileSize(m.disk.memory, path)
+	m.disk.memory.SetHook(m.disk.delayOperation)
 	isWAL := strings.HasPrefix(path, walDirectory)
 	if err != nil || sizeBytes == 0 || isWAL && !m.haveWitnessesSurvived(m.getLastRunningTime()-witnessTime) {
 		return false

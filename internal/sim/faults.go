@@ -5,6 +5,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/vfs"
 )
 
 // maxClockSkew is below the margin that the nodes allow for a clock that is behind.
@@ -14,7 +15,7 @@ const maxClockSkew = 20 * time.Minute
 type injector struct {
 	taskCount   int // Operator commands that are being repeated.
 	tenantCount int
-	// generation counts the calls of healFaults, which end the faults whose repairs are still scheduled.
+	// generation counts the calls of endFaults, which end the faults whose repairs are still scheduled.
 	generation int
 	// calmUntil suspends all faults. See disk_faults.go.
 	calmUntil time.Duration
@@ -47,7 +48,8 @@ func (s *simulation) listFaults() []fault {
 		{"power loss on all nodes", 1, true, alwaysPossible(func(*machine) { s.crashAllNodes() })},
 		{"armed power loss", 4, true, alwaysPossible(func(m *machine) { m.disk.crashCountdown = 1 + s.random.IntN(30) })},
 		{"armed message trigger", 6, true, alwaysPossible(s.armTrigger)},
-		{"fsync error", 1, true, alwaysPossible(func(m *machine) { m.disk.failsNextSync = true })},
+		{"fsync error", 1, true, alwaysPossible(func(m *machine) { m.disk.failingOperation = vfs.OperationSync })},
+		{"I/O error", 2, true, alwaysPossible(s.failOperation)},
 		{"graceful restart", 1, true, s.restartGracefully},
 		{"pause", 4, false, s.pauseNode},
 		{"isolation", 4, false, alwaysPossible(s.isolateNode)},
@@ -86,7 +88,7 @@ func (s *simulation) injectFaults(duration time.Duration) {
 	s.advance(s.drawDuration(0, time.Second))
 	for end := s.now + duration; s.now < end; s.advance(time.Duration(s.random.ExpFloat64() * float64(s.settings.faultInterval))) {
 		f, m := drawElement(s.random, enabled...), drawElement(s.random, s.listMachines()...)
-		if leader := s.findLeader(s.drawGroupID()); leader != nil && s.drawChance(0.3) {
+		if leader := s.findLeader(s.drawGroupID()); leader != nil && !leader.isRetired && s.drawChance(0.3) {
 			m = leader
 		}
 		if s.mayInject(f.crashes) && f.inject(m) {
@@ -101,7 +103,7 @@ func (s *simulation) mayInject(crashes bool) bool {
 
 func (s *simulation) drawGroupID() uint32 { return uint32(s.random.IntN(len(s.metadata.GetGroups()))) }
 
-// scheduleRepair ends a fault, unless healFaults does so first. The delay ranges from shorter than an election to longer than a commit timeout.
+// scheduleRepair ends a fault, unless endFaults does so first. The delay ranges from shorter than an election to longer than a commit timeout.
 func (s *simulation) scheduleRepair(repair func()) {
 	generation := s.injector.generation
 	s.after(s.drawDuration(0, drawElement(s.random, 100*time.Millisecond, time.Second, time.Second, 3*time.Second, 8*time.Second)), func() {
@@ -113,15 +115,19 @@ func (s *simulation) scheduleRepair(repair func()) {
 
 // healFaults ends every fault that can end, and starts every node.
 func (s *simulation) healFaults() {
+	s.endFaults()
+	for _, m := range s.listMachines() {
+		m.restartNode()
+	}
+}
+
+func (s *simulation) endFaults() {
 	s.injector.generation++
 	s.injector.trigger = nil
 	s.healNetwork()
 	for _, m := range s.listMachines() {
-		d := &m.disk
-		d.syncDelay, d.isSyncStalled, d.isStalled, d.failsNextSync, d.crashCountdown = 0, false, false, false, 0
-		d.setFreeBytes(diskBytes)
+		m.disk.repairDisk()
 		m.process.resumeLoop()
-		m.restartNode()
 	}
 }
 

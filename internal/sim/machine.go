@@ -22,8 +22,9 @@ type machine struct {
 	disk       disk
 	process    *process // Nil while the node is down.
 
-	isHeldDown bool // Nothing restarts the node until this is cleared.
-	isRetired  bool // The machine is gone for good.
+	isHeldDown     bool // Nothing restarts the node until this is cleared.
+	isRetired      bool // The operator has given the machine up.
+	isStillRunning bool // It has come back nevertheless.
 
 	clockOffset, maxClockOffset time.Duration
 
@@ -57,7 +58,7 @@ func (m *machine) getAddress() string { return fmt.Sprintf("node%d.invalid:7400"
 
 // startProcess boots the node as the daemon does, if it may run and is not running.
 func (m *machine) startProcess() {
-	if m.process != nil || m.isHeldDown || m.isRetired {
+	if m.process != nil || m.isHeldDown || m.isRetired && !m.isStillRunning {
 		return
 	}
 	s := m.simulation

@@ -125,7 +125,7 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
 	a, w := stored.attempt, stored.attempt.write
 	switch name := w.key.name; {
-	case 2*bits.OnesCount64(a.syncedNodes) <= placement.ReplicaCount:
+	case 2*bits.OnesCount64(a.syncedNodes) <= min(placement.ReplicaCount, s.settings.nodeCount):
 		s.fail(checkDurability, "key %s was committed while only the nodes in bit set %b had synced it", name, a.syncedNodes)
 	case stored.FirstOffset != t.endOffset || stored.FirstByte != t.endByte:
 		s.fail(checkOrder, "key %s is at offset %d, but tenant %d ends at %d", name, stored.FirstOffset, t.id, t.endOffset)
@@ -153,7 +153,7 @@ func (s *simulation) getLatestAgreedTime() int64 {
 		offsets = append(offsets, m.maxClockOffset)
 	}
 	slices.Sort(offsets)
-	return s.getWallTime() + int64(offsets[len(offsets)-2])
+	return s.getWallTime() + int64(offsets[max(len(offsets)-2, 0)])
 }
 
 // mayBeTrimmed reports whether a trim or the tenant's retention can have dropped a.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -22,11 +23,11 @@ func (s *script) storeColdAppends() (first, second *write) {
 	return first, second
 }
 
-// damageAppend flips a bit in the envelope of each copy of w that m stores.
-func (s *script) damageAppend(m *machine, w *write) {
-	memory, copyCount := m.disk.memory, 0
-	pattern := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(w.key.stored.CommitTime)), w.key.stored.Digest)
-	for _, path := range memory.ListFiles(dataDirectory) {
+// flipStoredAppend flips a bit in the envelope of each copy of stored in a directory of m.
+func (s *script) flipStoredAppend(m *machine, directory string, stored *storedAppend) (copyCount int) {
+	memory := m.disk.memory
+	pattern := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(stored.CommitTime)), stored.Digest)
+	for _, path := range memory.ListFiles(directory) {
 		memory.SetHook(nil)
 		content, err := vfs.ReadFile(memory, path)
 		mustSucceed(err)
@@ -36,8 +37,12 @@ func (s *script) damageAppend(m *machine, w *write) {
 			copyCount++
 		}
 	}
-	s.assertTrue(copyCount > 0, "node %d has no copy of key %s", m.id, w.key.name)
 	m.isDamaged = false // So that the recovery check fails a quarantine.
+	return copyCount
+}
+
+func (s *script) damageAppend(m *machine, w *write) {
+	s.assertTrue(s.flipStoredAppend(m, dataDirectory, w.key.stored) > 0, "node %d has no copy of key %s", m.id, w.key.name)
 }
 
 func (m *machine) getDiskReport() *fairlogv1.DiskReport { return m.process.engine.GetReport().Disk }
@@ -159,6 +164,40 @@ func TestScrubQuarantinesADamagedIndex(t *testing.T) {
 				s.storeColdAppends()
 				s.b.damageFile(s.b.disk.memory.ListFiles(dataDirectory + directory)[0], flippedBit, 10)
 				s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
+			})
+		})
+	}
+}
+
+func TestRepairsConvergeUnderCrashesPartitionsAndMoves(t *testing.T) {
+	for seed := uint64(1); seed <= 200; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			sizes := makeScriptSettings()
+			sizes.groupCount, sizes.storage.ScrubPeriod, sizes.storage.Logs.CompactionAge = 2, 3*time.Second, time.Second
+			runScriptWith(t, sizes, func(s *script) {
+				s.random = newRandom(seed)
+				s.startPayments(20 * time.Millisecond)
+				s.advance(3 * time.Second)
+				flipCount := 0
+				for range 40 {
+					// Each append is damaged on one node at most, so its other copy of the commit stays valid.
+					index := s.random.IntN(len(s.tenant.appends))
+					flipCount += s.flipStoredAppend(s.machines[index%3], dataDirectory+"/offset-index", s.tenant.appends[index])
+					m := drawElement(s.random, s.machines...)
+					drawElement(s.random,
+						func() { s.crashNode(m, true) },
+						func() { m.disk.crashCountdown = 1 + s.random.IntN(30) },
+						func() { s.isolateNode(m) },
+						func() { s.moveRandomTenant(m) },
+						func() {
+							s.sendRead(routeTo(m), s.tenant, nodeapi.ReadRequest{MaxBytes: 1 << 20}, func(nodeapi.ReadResult, *fairlogv1.Failure) {})
+						},
+					)()
+					s.advance(s.drawDuration(0, time.Second))
+				}
+				s.assertTrue(flipCount >= 10, "flipCount = %d, expected at least 10", flipCount)
+				s.healFaults()
+				s.advance(10 * time.Second)
 			})
 		})
 	}

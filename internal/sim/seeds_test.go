@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 )
 
 func TestFixedSeedsPass(t *testing.T) {
@@ -33,5 +34,33 @@ func TestSeedReproducesItsRun(t *testing.T) {
 			t.Fatalf("seeds %d and %d have the same fingerprint", seed-1, seed)
 		}
 		previous = expected
+	}
+}
+
+func TestSmallClustersGrowToThreeReplicas(t *testing.T) {
+	t.Parallel()
+	for nodeCount := 1; nodeCount <= 2; nodeCount++ {
+		random := newRandom(uint64(nodeCount))
+		sizes := drawSettings(random)
+		sizes.nodeCount = nodeCount
+		s := newSimulation(random, sizes, nil)
+		if err := s.runScenario(func() {
+			s.createTenant(s.drawTenantRequest())
+			s.startWorkload()
+			for _, zone := range zones[nodeCount:] {
+				s.advance(time.Second)
+				s.crashAllNodes()
+				s.advance(2 * time.Second)
+				s.addNode(zone)
+			}
+			s.finishRun()
+		}); err != nil {
+			t.Fatalf("with %d founding nodes: %v", nodeCount, err)
+		}
+		for _, group := range s.metadata.GetGroups() {
+			if actual, expected := len(group.MemberReplicas), len(zones); actual != expected {
+				t.Fatalf("replica count of group %d = %d, expected %d", group.Id, actual, expected)
+			}
+		}
 	}
 }

@@ -8,13 +8,17 @@ import (
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 )
 
-const maxActiveOperations = 32
+const (
+	maxActiveOperations = 32
+	maxBurstCount       = 1
+)
 
 // workload is the state of the random clients.
 type workload struct {
 	isRunning   bool
 	isErratic   bool // Clients time out early, cancel, stall and send delayed duplicates.
 	activeCount int
+	burstCount  int
 	operations  []func(t *tenant, done func()) // Each appears as often as its weight.
 }
 
@@ -26,7 +30,7 @@ func (s *simulation) startWorkload() {
 		run    func(*tenant, func())
 	}{
 		{20, s.runPointAppend}, {1, s.runBulkAppend}, {3, s.runPipeline}, {3, s.runConditionalAppend}, {6, s.runRepeatedAppend},
-		{3, s.runResolve}, {4, s.runLookup}, {10, s.runRead}, {1, s.runTail}, {1, s.runTrim},
+		{3, s.runResolve}, {4, s.runLookup}, {10, s.runRead}, {1, s.runTail}, {1, s.runTrim}, {1, s.runBurst},
 	} {
 		for range choice.weight * drawElement(s.random, 0, 1, 1, 1, 3) {
 			s.workload.operations = append(s.workload.operations, choice.run)
@@ -80,7 +84,28 @@ func (s *simulation) drawPointWrite(t *tenant) *write {
 func (s *simulation) runPointAppend(t *tenant, done func()) { s.storeWrite(s.drawPointWrite(t), done) }
 
 func (s *simulation) runBulkAppend(t *tenant, done func()) {
-	s.storeWrite(s.newWrite(t, 2+s.random.IntN(drawElement(s.random, 2, 2, 2, 2, 2, 2, 9)), 33000+s.random.IntN(10000)), done)
+	maxRecordCount := drawElement(s.random, 2, 2, 2, 2, 2, 2, 9)
+	if s.drawChance(0.02) {
+		maxRecordCount = 50 // More than one grant, and more than one fetch of a copy.
+	}
+	s.storeWrite(s.newWrite(t, 2+s.random.IntN(maxRecordCount), 33000+s.random.IntN(10000)), done)
+}
+
+// runBurst now and then sends enough appends at once to be throttled, and to fill several pages of keys.
+func (s *simulation) runBurst(t *tenant, done func()) {
+	remainingCount := 1
+	if s.workload.burstCount < maxBurstCount && s.drawChance(0.05) {
+		s.workload.burstCount++
+		remainingCount += s.random.IntN(2500)
+	}
+	finishWrite := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
+	for range remainingCount {
+		s.storeWrite(s.newWrite(t, 1, 8), finishWrite)
+	}
 }
 
 func (s *simulation) runPipeline(t *tenant, done func()) {
