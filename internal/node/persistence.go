@@ -84,7 +84,7 @@ func (n *Node) GetPinnedPosition() uint64 {
 }
 
 func (n *Node) tickPersistence() {
-	if n.isTickDue(2, 0) {
+	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
 		if changes := n.marks.TakeChanges(); changes != nil {
 			n.appendRecord(nil, changes, recordMarks)
 		}
