@@ -24,7 +24,7 @@ func (osFS) Open(path string, flags OpenFlags) (File, error) {
 	if flags&Direct != 0 {
 		file, err := os.OpenFile(path, mode|directFlag, 0o600)
 		if err == nil {
-			return osFile{file}, nil
+			return directFile{osFile{file}}, nil
 		}
 		if !errors.Is(err, unix.EINVAL) { // EINVAL: the filesystem has no direct I/O.
 			return nil, err
@@ -100,6 +100,9 @@ func (osFS) GetSpace(path string) (freeBytes, totalBytes uint64, err error) {
 }
 
 type osFile struct{ *os.File }
+
+// directFile is an osFile whose reads always wait for the disk.
+type directFile struct{ osFile }
 
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
