@@ -81,6 +81,16 @@ func TestUntrimmedLogDoesNotPinSegments(t *testing.T) {
 	h.verifyLogs()
 }
 
+func TestLittleExpiringDataDoesNotPinSegments(t *testing.T) {
+	h := newHarness(t, 1, testSegmentBytes, 20, 0)
+	h.store.SetRetention(1, 9*time.Minute, 0)
+	h.runRetention(8*time.Minute, 10*time.Second, 2)
+	if actual, limit := h.getLiveSegmentCount(), 50; actual > limit {
+		t.Errorf("liveSegmentCount = %d, expected at most %d", actual, limit)
+	}
+	h.verifyLogs()
+}
+
 func TestLiveDataIsClusteredOnlyWhenOldAndDiskIsNotBusy(t *testing.T) {
 	h := newHarness(t, 1, testSegmentBytes, 10, 0)
 	h.addRounds(300)

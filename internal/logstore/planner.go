@@ -15,7 +15,7 @@ const (
 	tableSizeDivisor     = 64
 	minTableSegmentCount = 64
 	// A table is pruned once 1/negligibleDivisor of it is dead, and compacted only while at most
-	// that share of its live bytes is about to expire.
+	// that share of its live bytes, or of the space that it keeps, is about to expire.
 	negligibleDivisor = 8
 	// sparseWALUtilization is the live share of its segments below which a table is compacted early.
 	sparseWALUtilization = 1.0 / 3
@@ -59,7 +59,18 @@ type tableUsage struct {
 	*table
 	age                                    time.Duration
 	indexedBytes, liveBytes, expiringBytes uint64
-	isSparse                               bool // It keeps much more space than liveBytes.
+	keptBytes                              uint64 // Its share of the WAL segments that it references.
+	isSparse                               bool   // It keeps much more space than liveBytes.
+}
+
+// isWorthWaiting reports whether compaction should wait for retention to trim more of the table. It
+// should not if a part will stay in any case, and the expiring rest is negligible beside the space kept.
+func (p *planner) isWorthWaiting(usage *tableUsage) bool {
+	comparedBytes := usage.liveBytes
+	if usage.age >= p.getMergeAge() && usage.expiringBytes < usage.liveBytes {
+		comparedBytes = max(comparedBytes, usage.keptBytes)
+	}
+	return usage.expiringBytes > comparedBytes/negligibleDivisor
 }
 
 // maintenancePlan selects the adjacent tables [first, end) for a merge or a compaction.
@@ -126,6 +137,9 @@ func (p *planner) markSparseTables() {
 		utilization := ownUtilization
 		for _, edge := range getEdges(usage) {
 			utilization += (edgeUtilization[edge] - ownUtilization) * float64(p.segmentBytes) / float64(usage.getWALBytes())
+		}
+		if utilization > 0 {
+			usage.keptBytes = uint64(float64(usage.liveBytes) / utilization)
 		}
 		usage.isSparse = utilization < sparseWALUtilization
 	}
@@ -230,7 +244,7 @@ func (p *planner) chooseCompaction(minAge time.Duration, isEligible func(*tableU
 		end := first
 		for ; end < min(len(p.usages), first+maxInputCount); end++ {
 			usage := &p.usages[end]
-			if usage.liveBytes > 0 && (usage.age < minAge || usage.expiringBytes > usage.liveBytes/negligibleDivisor || !isEligible(usage)) {
+			if usage.liveBytes > 0 && (usage.age < minAge || p.isWorthWaiting(usage) || !isEligible(usage)) {
 				break
 			}
 		}
