@@ -29,8 +29,9 @@ type group struct {
 	leaderCommit uint64            // The commit index in the last append message, or else in the first heartbeat.
 	quorumSince  time.Duration     // Since when a majority has confirmed this disk; 0 before.
 
-	outgoing outgoingSnapshot
-	incoming *incomingSnapshot
+	outgoing    outgoingSnapshot
+	incoming    *incomingSnapshot
+	repeatUntil time.Duration // Until when another snapshot continues the last one; see repeatWindow.
 	// copiedLogs has the logs that an uninstalled snapshot has added data to, each with the time up
 	// to which its keys have been copied.
 	copiedLogs map[uint64]int64

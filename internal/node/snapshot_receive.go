@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/logstore"
@@ -17,6 +18,9 @@ const (
 	// A node copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each.
 	maxSnapshotCopies = 4
 	maxLogCopies      = 2
+	// A snapshot within repeatWindow of its group's previous one may use as many further slots. Were it to
+	// queue behind the other groups, a rebuild would have to outrun the writes of all groups together.
+	repeatWindow = 30 * time.Second
 	// copiedRecordBytes is the size of the WAL records that hold copied appends.
 	copiedRecordBytes = 64 << 10
 )
@@ -78,9 +82,12 @@ func (n *Node) tickSnapshotCopies() {
 		}
 	}
 	for _, g := range n.groups {
-		s := g.incoming
+		s, limit := g.incoming, maxSnapshotCopies
+		if n.loop.Now() < g.repeatUntil {
+			limit *= 2
+		}
 		// The metadata group's snapshot names a metadata version, which arrives like any other.
-		if s == nil || s.started || runningCount >= maxSnapshotCopies || n.self.getSpaceLevel() == storage.SpaceFull ||
+		if s == nil || s.started || runningCount >= limit || n.self.getSpaceLevel() == storage.SpaceFull ||
 			g.id == metadata.GroupID && n.metadata.GetVersion() < s.state.MetadataVersion {
 			continue
 		}
@@ -150,6 +157,8 @@ func (s *incomingSnapshot) install() {
 		return
 	}
 	g.incoming, s.snapshot.State = nil, s.state.Encode()
+	g.repeatUntil = g.node.loop.Now() + repeatWindow
+	g.node.logger.Info("copied a snapshot", "group", g.id, "index", s.snapshot.Index)
 	// The snapshot is committed, so it is valid under a later leader too.
 	if leaderID := g.replica.GetLeaderID(); leaderID != 0 && !g.replica.IsLeader() && g.replica.GetTerm() >= s.snapshot.Term {
 		g.replica.StepSnapshot(leaderID, g.replica.GetTerm(), s.snapshot)
