@@ -9,8 +9,12 @@ import (
 const (
 	// maxInShareBytes is the hard cap on a group's uncommitted point writes.
 	maxInShareBytes = 8 << 20
-	// congestionDelay is the age above the baseline at which an uncommitted entry shows congestion.
-	congestionDelay = 7 * time.Millisecond
+	// A group has a standing queue once every commit for standingInterval has taken standingDelay
+	// longer than its baseline. Single slow commits are noise, which throttling would not cure.
+	standingDelay    = 5 * time.Millisecond
+	standingInterval = 100 * time.Millisecond
+	// overdueDelay is the age above the baseline at which an uncommitted entry shows a stall.
+	overdueDelay = 30 * time.Millisecond
 	// stallDelay is the age of an unacknowledged entry at which its replica counts as slow, whatever its disk reports.
 	stallDelay = 200 * time.Millisecond
 	// ledgerRetention is how long a committed entry stays in the ledger.
@@ -69,6 +73,7 @@ type Group struct {
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
 	committedCount int            // Of ledger.
 	baseline       time.Duration  // Of the commit delay.
+	queueSince     time.Duration  // Since when each commit has been delayed; 0 if the last was not.
 
 	// Valid during Dispatch.
 	members []Member
@@ -82,8 +87,13 @@ func (g *Group) RecordProposal(now time.Duration, index uint64) {
 }
 
 // RecordCommit states that the entries up to index are committed.
-func (g *Group) RecordCommit(index uint64) {
+func (g *Group) RecordCommit(now time.Duration, index uint64) {
 	for g.committedCount < len(g.ledger) && g.ledger[g.committedCount].index <= index {
+		if now-g.ledger[g.committedCount].proposedAt < g.baseline*3/2+standingDelay {
+			g.queueSince = 0
+		} else if g.queueSince == 0 {
+			g.queueSince = now
+		}
 		g.committedCount++
 	}
 }
@@ -115,12 +125,16 @@ func (g *Group) countUncommittedPointBytes() int {
 
 // isDelayed reports whether the oldest uncommitted entry is overdue.
 func (g *Group) isDelayed(now time.Duration) bool {
-	return g.committedCount < len(g.ledger) && now-g.ledger[g.committedCount].proposedAt > 2*g.baseline+congestionDelay
+	return g.committedCount < len(g.ledger) && now-g.ledger[g.committedCount].proposedAt > 2*g.baseline+overdueDelay
+}
+
+func (g *Group) hasStandingQueue(now time.Duration) bool {
+	return g.queueSince > 0 && now-g.queueSince > standingInterval && g.committedCount < len(g.ledger)
 }
 
 // isCongested reports whether further point writes would add to a queue.
 func (g *Group) isCongested(now time.Duration) bool {
-	return g.isDelayed(now) || g.scheduler.pointBytes > g.scheduler.pointLimit
+	return g.isDelayed(now) || g.hasStandingQueue(now) || g.scheduler.pointBytes > g.scheduler.pointLimit
 }
 
 // refreshMembers adds what the group has outstanding to its replicas' windows.

@@ -53,7 +53,7 @@ const (
 )
 
 // minPointLimit is the least value of Scheduler.pointLimit.
-const minPointLimit = 384 << 10
+const minPointLimit = 512 << 10
 
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
@@ -196,10 +196,12 @@ func (s *Scheduler) Tick(now, period time.Duration) (backloggedWeight uint64) {
 	for _, g := range s.groups {
 		weight += g.tick(now, period)
 	}
-	// Under a backlog, pointBytes can stand at the limit, and must not raise it.
-	if sample := float64(s.pointBytes); !s.hasBacklog || sample < s.usualPointBytes {
-		s.usualPointBytes += (sample - s.usualPointBytes) / 20
+	// An overload holds pointBytes at the limit, and must lower it instead of raising it.
+	sample := float64(s.pointBytes)
+	if slices.ContainsFunc(s.groups, func(g *Group) bool { return g.hasStandingQueue(now) && !g.isDelayed(now) }) {
+		sample = 0
 	}
-	s.pointLimit = max(minPointLimit, int(2.5*s.usualPointBytes))
+	s.usualPointBytes += (sample - s.usualPointBytes) / 10
+	s.pointLimit = max(minPointLimit, int(4*s.usualPointBytes))
 	return uint64(weight)
 }

@@ -121,7 +121,7 @@ func (m *modelGroup) runFor(duration time.Duration) {
 				request.tenant.maxLatency = max(request.tenant.maxLatency, m.now-request.startAt)
 			}
 		}
-		m.group.RecordCommit(uint64(m.commitIndex))
+		m.group.RecordCommit(m.now, uint64(m.commitIndex))
 		m.scheduler.Refresh(m.now)
 		for _, tenant := range m.tenants {
 			for tenant.outstandingCount < tenant.concurrency {

@@ -5,7 +5,9 @@ import "time"
 const (
 	// burstBytes and burstTime size the burst that a tenant may send within its share when the node is congested.
 	burstBytes = 32 << 10
-	burstTime  = 5 * time.Millisecond
+	burstTime  = 15 * time.Millisecond
+	// rateHeadroom lets a tenant's rate vary around its uncontendedRate.
+	rateHeadroom = 1.25
 	// leadBytes is how far a tenant may be ahead of the backlogged tenants' service, per unit of its
 	// weight and in total, and still count as within its max-min share.
 	leadBytes = 32 << 10
@@ -26,7 +28,7 @@ type Tenant struct {
 	weight, guaranteedRate, limitRate float64
 
 	shareBucket Bucket
-	// uncontendedRate is what the tenant has been sending without congesting the node or passing its
+	// uncontendedRate is what the tenant has been sending without a standing queue and within its
 	// max-min share. It refills shareBucket during a short congestion, and decays during a long one.
 	uncontendedRate Rate
 	drainRate       Rate // Of overShare.
@@ -95,13 +97,15 @@ func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 	if !s.hasBacklog {
 		tag = virtualTime
 	}
-	if tag-virtualTime <= leadBytes && !g.isCongested(now) {
-		t.uncontendedRate.Add(now, cost)
-	} else {
-		rate := max(t.guaranteedRate, t.uncontendedRate.Get(now))
+	isAhead := tag-virtualTime > leadBytes
+	if isAhead || g.isCongested(now) {
+		rate := max(t.guaranteedRate, rateHeadroom*t.uncontendedRate.Get(now))
 		if t.shareBucket.Take(now, cost, rate, burstBytes+rate*burstTime.Seconds()) > 0 {
 			return false
 		}
+	}
+	if !isAhead && !g.hasStandingQueue(now) {
+		t.uncontendedRate.Add(now, cost)
 	}
 	t.overShare.startTag = tag + float64(cost)/t.weight
 	return true

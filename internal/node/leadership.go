@@ -203,14 +203,14 @@ func (l *leadership) proposeBatch() bool {
 
 // completeProposal answers the requests of this term's entry at index, which has just been applied.
 func (l *leadership) completeProposal(index uint64) {
-	l.credits.RecordCommit(index)
+	now := l.node.loop.Now()
+	l.credits.RecordCommit(now, index)
 	if len(l.proposals) == 0 || l.proposals[0].index != index {
 		return
 	}
 	applied := l.proposals[0]
 	l.proposals[0] = proposal{}
 	l.proposals = l.proposals[1:]
-	now := l.node.loop.Now()
 	for _, op := range applied.operations {
 		op.completeApplied(now)
 	}

@@ -32,6 +32,8 @@ const (
 	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
 )
 
+var debugLog, batchCount = experiment.Get("DEBUG", 0) == 1, 0
+
 var proposalInterval = time.Duration(experiment.Get("PROPOSAL", 500)) * time.Microsecond
 
 // Config holds what a node is built from. Every field but Observer is required.
@@ -150,6 +152,9 @@ func (n *Node) finishBatch() {
 		return
 	}
 	now := n.loop.Now()
+	if debugLog {
+		batchCount++
+	}
 	n.releaseDurable()
 	n.runProposalRound(now)
 	for _, g := range n.groups {
@@ -230,6 +235,13 @@ func (n *Node) runTick() {
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()
+	if debugLog && n.isTickDue(ticksPerSecond, 0) {
+		r := n.GetReport()
+		n.statistics.inShareLatency = latencyWindow{}
+		n.logger.Info("DEBUG", "p50", r.InShareP50Ms, "p99", r.InShareP99Ms, "fsync50", r.Disk.FsyncP50Ms, "fsync99", r.Disk.FsyncP99Ms, "flushes", r.Disk.FsyncCount, "batches", batchCount,
+			"queued", r.QueuedBytes, "leaders", n.self.status.LeaderCount, "windows", r.Windows)
+		batchCount = 0
+	}
 }
 
 // isTickDue reports true once in periodTicks. phase spreads the work of many callers over the period.
