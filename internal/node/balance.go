@@ -77,7 +77,10 @@ func (n *Node) tickBalance(now time.Duration) {
 		for _, l := range leaderships {
 			isLeaving := !slices.Contains(n.metadata.GetGroup(l.group.id).GetDesiredReplicas(), l.group.replica.GetID())
 			// A node with a slow disk cannot be in the successor's quorum, so the other follower must be fit too.
-			isUseful := !status.Slow || status.Stopping || len(l.listSuccessors()) > len(l.group.replica.GetConfiguration().Voters)/2
+			isUseful := !status.Slow || status.Stopping || l.group.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+				p := n.getPeer(metadata.GetNodeID(replicaID))
+				return !p.status.Slow && p.getSpaceLevel() != storage.SpaceFull && l.group.replica.IsCurrent(replicaID)
+			})
 			if (isUnfit || isLeaving) && isUseful && l.transferToBest(nil) && !status.Stopping {
 				n.logger.Info("handing off leadership", "group", l.group.id, "slow_disk", status.Slow, "leaving", isLeaving)
 				break // One at a time, so that the elections do not queue behind each other.
