@@ -36,6 +36,7 @@ func drawSettings(random *rand.Rand) settings {
 		storage: storage.Options{
 			SegmentBytes:       drawElement[uint64](random, 512<<10, 512<<10, 1<<20),
 			CheckpointInterval: drawElement(random, 200*millisecond, time.Second, 3*time.Second),
+			ScrubPeriod:        drawElement(random, 0, 0, 0, 20*time.Second),
 			Logs: logstore.Options{
 				MemtableBytes: drawElement(random, 4<<10, 1<<20),
 				CompactionAge: drawElement(random, time.Second, 5*time.Second, time.Minute),
