@@ -55,7 +55,8 @@ type Client struct {
 	groups            map[uint32]*group
 	nodes             []*node
 	nodesByID         map[uint32]*node
-	preferredNode     *node  // Serves the calls of anyTenant while it is up.
+	preferredNode     *node // Serves the calls of anyTenant while it is up.
+	nextDiscoveryTime time.Duration
 	lastNodeError     string // Why the last node was marked down.
 }
 

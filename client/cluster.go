@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -15,7 +16,40 @@ import (
 // package's errors. A call that changes the cluster is not repeated once it may have had an effect:
 // its error then matches ErrOutcomeUnknown.
 func (c *Client) Cluster() fairlogv1.ClusterServiceClient {
-	return fairlogv1.NewClusterServiceClient(anyNodeConnection{client: c})
+	return fairlogv1.NewClusterServiceClient(administrationConnection{anyNodeConnection{client: c}})
+}
+
+// discoveryInterval is the minimum time between the node lookups of administration calls.
+const discoveryInterval = time.Second
+
+// administrationConnection keeps the list of nodes current. Other calls do that with their route lookups.
+type administrationConnection struct{ anyNodeConnection }
+
+func (a administrationConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if err := a.anyNodeConnection.Invoke(ctx, method, request, response, options...); err != nil {
+		return err
+	}
+	c := a.client
+	c.lock()
+	isDue := c.now >= c.nextDiscoveryTime
+	if isDue {
+		c.nextDiscoveryTime = c.now + discoveryInterval
+	}
+	c.mutex.Unlock()
+	if isDue {
+		_ = c.discoverNodes(ctx, &RetryPolicy{Attempts: 1, Timeout: c.config.SilenceTimeout}) // A later call repeats it.
+	}
+	return nil
+}
+
+func (c *Client) discoverNodes(ctx context.Context, policy *RetryPolicy) error {
+	response, err := c.fetchRoutes(ctx, nil, policy)
+	if err == nil {
+		c.lock()
+		c.applyTopology(response)
+		c.mutex.Unlock()
+	}
+	return err
 }
 
 // ConnectNode returns the client's connection to one node, for calls such as GetNodeReport. The
@@ -26,12 +60,10 @@ func (c *Client) ConnectNode(ctx context.Context, nodeID uint32) (grpc.ClientCon
 	node := c.nodesByID[nodeID]
 	c.mutex.Unlock()
 	if node == nil {
-		response, err := c.fetchRoutes(ctx, nil, nil)
-		if err != nil {
+		if err := c.discoverNodes(ctx, nil); err != nil {
 			return nil, err
 		}
 		c.lock()
-		c.applyTopology(response)
 		node = c.nodesByID[nodeID]
 		c.mutex.Unlock()
 	}

@@ -152,6 +152,16 @@ func TestClusterCallsFailOverButChangesAreNotRepeated(t *testing.T) {
 	}
 }
 
+func TestClusterCallsOutliveTheirEndpoints(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	c := cluster.newClient(client.Config{Endpoints: []string{cluster.nodes[1].address}})
+	_, err := c.Cluster().GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
+	requireNoError(t, err)
+	cluster.nodes[1].server.Stop()
+	_, err = c.Cluster().GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
+	requireNoError(t, err)
+}
+
 func TestConnectNodeReachesThatNode(t *testing.T) {
 	c, ctx := startCluster(t).newClient(client.Config{}), newContext(t)
 	connection, err := c.ConnectNode(ctx, 2)
