@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	// A node copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each.
+	// A node copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each. One source,
+	// whose disk limits the rate, serves at most half of them.
 	maxSnapshotCopies = 4
 	maxLogCopies      = 2
 	// A snapshot within repeatWindow of its group's previous one may use as many further slots. Were it to
@@ -75,15 +77,18 @@ func (s *incomingSnapshot) freeTrimmed() {
 
 // tickSnapshotCopies starts the waiting snapshots that the node has room for.
 func (n *Node) tickSnapshotCopies() {
-	runningCount := 0
+	runningCount, countsBySource := 0, map[uint32]int{}
 	for _, g := range n.groups {
 		if g.incoming != nil && g.incoming.started {
 			runningCount++
+			countsBySource[metadata.GetNodeID(g.incoming.sourceID)]++
 		}
 	}
 	for _, g := range n.groups {
 		s, limit := g.incoming, maxSnapshotCopies
-		if n.loop.Now() < g.repeatUntil {
+		if g.id == metadata.GroupID { // It has no logs to copy.
+			limit = math.MaxInt
+		} else if n.loop.Now() < g.repeatUntil {
 			limit *= 2
 		}
 		// The metadata group's snapshot names a metadata version, which arrives like any other.
@@ -91,8 +96,13 @@ func (n *Node) tickSnapshotCopies() {
 			g.id == metadata.GroupID && n.metadata.GetVersion() < s.state.MetadataVersion {
 			continue
 		}
+		sourceNodeID := metadata.GetNodeID(s.sourceID)
+		if countsBySource[sourceNodeID] >= limit/2 {
+			continue
+		}
 		runningCount++
-		n.logger.Info("copying a snapshot", "group", g.id, "index", s.snapshot.Index, "from", metadata.GetNodeID(s.sourceID))
+		countsBySource[sourceNodeID]++
+		n.logger.Info("copying a snapshot", "group", g.id, "index", s.snapshot.Index, "from", sourceNodeID)
 		s.started, s.remaining, s.runningCount = true, s.state.ListLogIDs(), maxLogCopies
 		for range maxLogCopies {
 			s.copyNextLog()
