@@ -104,7 +104,7 @@ func (g *group) tick(now time.Duration) {
 		g.startIfConfirmed(now)
 		return
 	}
-	g.replica.Tick(n.isUnfitToLead())
+	g.replica.Tick(n.tickCount, n.isUnfitToLead())
 	g.replica.Compact(n.store.WAL.GetFirstPosition())
 	g.observeRole()
 	g.expireDeferred(now)

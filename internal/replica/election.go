@@ -6,9 +6,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// electionTicks is the number of ticks after which a follower suspects a silent leader, and the
-// period in which a leader must hear from a majority.
-const electionTicks = 9
+const (
+	// electionTicks is the number of ticks after which a follower suspects a silent leader. Rounded up
+	// to whole heartbeat periods, it is also the period in which a leader must hear from a majority.
+	electionTicks = 9
+	// HeartbeatTicks is the heartbeat period. Heartbeats are most of an idle node's CPU time: see journal/scale.md.
+	HeartbeatTicks = 2
+)
 
 // electionTimer replaces raft's timer, whose random source cannot be seeded.
 type electionTimer struct {
@@ -28,11 +32,14 @@ func (t *electionTimer) waitForElection(random *rand.Rand) {
 	t.failedCount++
 }
 
-// Tick advances the timers. A replica with reluctant set gives the others time to campaign first.
-func (r *Replica) Tick(reluctant bool) {
+// Tick advances the timers. tickCount is the node's, so that all its leaders send their heartbeats in
+// one frame. A replica with reluctant set gives the others time to campaign first.
+func (r *Replica) Tick(tickCount int, reluctant bool) {
 	if r.IsLeader() {
-		r.node.Tick()
-		r.processReady()
+		if tickCount%HeartbeatTicks == 0 {
+			r.node.Tick()
+			r.processReady()
+		}
 		r.tickFollowers()
 		return
 	}

@@ -20,6 +20,7 @@ type testMember struct {
 	stalled         bool
 	isolated        bool
 	uncached        bool
+	tickCount       int
 	pendingReads    []func()
 
 	applied []string
@@ -153,7 +154,8 @@ func (c *testCluster) deliverMessage(message *Message) {
 
 func (c *testCluster) tickReplica(id uint64, tickCount int) {
 	for range tickCount {
-		c.members[id].replica.Tick(false)
+		c.members[id].tickCount++
+		c.members[id].replica.Tick(c.members[id].tickCount, false)
 		c.deliverAll()
 	}
 }

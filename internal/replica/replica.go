@@ -105,7 +105,7 @@ func (r *Replica) Start() {
 func (r *Replica) newRawNode() *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.id,
-		ElectionTick:              electionTicks,
+		ElectionTick:              (electionTicks + HeartbeatTicks - 1) / HeartbeatTicks,
 		HeartbeatTick:             1,
 		Storage:                   &r.log,
 		Applied:                   r.log.appliedIndex,
@@ -143,9 +143,6 @@ func (r *Replica) HasAppliedInheritedLog() bool {
 
 // GetLeaderID returns the ID of the leader, or 0 if none is known.
 func (r *Replica) GetLeaderID() uint64 { return r.leaderID }
-
-// GetVote returns the ID of the replica that this one voted for in its current term, or 0.
-func (r *Replica) GetVote() uint64 { return r.log.vote }
 
 // GetTerm returns the current term.
 func (r *Replica) GetTerm() uint64 { return r.log.term }

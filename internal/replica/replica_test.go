@@ -70,7 +70,7 @@ func TestHeartbeatRevealsAnOldDisk(t *testing.T) {
 	cluster.propose(1, "a")
 	follower.durablePosition = oldPosition
 	follower.restart(2, testVoters)
-	cluster.tickReplica(1, 1)
+	cluster.tickReplica(1, HeartbeatTicks)
 	if len(follower.errors) == 0 || !errors.Is(follower.errors[0], vfs.ErrCorrupt) {
 		t.Fatalf("errors = %v, expected vfs.ErrCorrupt", follower.errors)
 	}
@@ -106,7 +106,7 @@ func TestNewLeaderReplacesAnUncommittedTail(t *testing.T) {
 	cluster.propose(2, "c")
 	cluster.members[1].restart(1, testVoters)
 	cluster.checkApplied(1, "a", "b")
-	cluster.tickReplica(2, 1)
+	cluster.tickReplica(2, HeartbeatTicks)
 	cluster.checkApplied(1, "a", "b", "c")
 }
 

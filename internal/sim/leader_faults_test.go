@@ -178,6 +178,7 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 	}
 	sizes := makeScriptSettings()
 	sizes.diskBandwidth = 40e6
+	sizes.storage.Logs.CompactionAge = time.Hour // Compacting the payments would take bandwidth from the second measurement only.
 	runScriptWith(t, sizes, func(s *script) {
 		measureCapacity := func() int {
 			imports := s.startImports(4)
@@ -193,6 +194,11 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 		payments, uploads := s.startPayments(2*time.Millisecond), s.startWriters(1, 2, 35000)
 		for change := range 1000 {
 			leader := s.waitForLeader()
+			term := leader.getReplicaReport().Term
+			isReplaced := func() bool {
+				successor := s.findLeader(scriptGroupID)
+				return successor != nil && successor.getReplicaReport().Term > term
+			}
 			switch change % 50 {
 			case 0:
 				leader.setIsolated(true)
@@ -204,7 +210,7 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 					return s.findLeader(scriptGroupID) != leader
 				})
 			}
-			s.waitForLeader(leader)
+			s.waitFor("the next term", isReplaced)
 			leader.setIsolated(false)
 			s.advance(5 * time.Millisecond)
 		}
