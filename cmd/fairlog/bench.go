@@ -45,7 +45,7 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			if err != nil {
 				return newUsageError("%w", err)
 			}
-			runtime.GOMAXPROCS(experiment.Get("GENPROCS", 0))
+			runtime.GOMAXPROCS(experiment.Get("GENPROCS", 10))
 			gctuner.Start(uint64(experiment.Get("GENGARBAGE", 1024)) << 20)
 			if options.StartTime, err = parseStartTime(startAt); err != nil {
 				return err

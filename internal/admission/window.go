@@ -19,7 +19,7 @@ const (
 )
 
 var (
-	targetQueueDelay = time.Duration(experiment.Get("TARGET", 2500)) * time.Microsecond
+	targetQueueDelay = time.Duration(experiment.Get("TARGET", 3500)) * time.Microsecond
 	fixedWindowBytes = experiment.Get("FIXED", 0) << 10
 	refillOnCommit   = experiment.Get("REFILL", 0) == 1
 	schedulerKind    = experiment.Get("SCHEDULER", 0) // 1: one flat fair queue. 2: FIFO.

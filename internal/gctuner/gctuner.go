@@ -6,8 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-
-	"github.com/hollowmere/fairlog/internal/experiment"
 )
 
 // minPercent keeps the cost of collections bounded when the live heap is many times the budget.
@@ -15,11 +13,8 @@ const minPercent = 10
 
 // Start keeps the allocation between two collections near garbageBytes, unless GOGC is set. With a
 // fixed percentage, a small heap is collected many times a second and a large one takes twice its
-// size. It also backs the heap with huge pages. Call it once, before the heap has grown.
+// size. Call it once.
 func Start(garbageBytes uint64) {
-	if experiment.Get("HUGE", 1) == 1 {
-		adviseHugePages(int(garbageBytes) + 512<<20)
-	}
 	if os.Getenv("GOGC") == "" {
 		adjustPercent(garbageBytes)
 	}

@@ -102,7 +102,7 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 // getNodeProcessorCount returns the GOMAXPROCS of each of nodeCount nodes that share coreCount cores.
 // With every core for every node, idle Go schedulers spin and one node's garbage collector delays the others.
 func getNodeProcessorCount(coreCount, nodeCount int) int {
-	return min(coreCount, experiment.Get("PROCS", max(4, (coreCount+nodeCount-1)/nodeCount)))
+	return min(coreCount, experiment.Get("PROCS", max(8, (coreCount+nodeCount-1)/nodeCount)))
 }
 
 // Restart starts a node that is down. It does not wait until the node is ready.

@@ -118,7 +118,7 @@ func (op *operation) checkPredecessor() {
 		return
 	}
 	key := t.node.indexes.Hasher.MakeKey(t.record.Id, op.request.AfterKey)
-	if predecessor := t.locks[key.Hash]; predecessor != nil && predecessor != op {
+	if predecessor := t.leadership.locks[key.Hash]; predecessor != nil && predecessor != op {
 		if predecessor.stage == stageProposed && predecessor.request != nil {
 			op.enqueue()
 		} else {

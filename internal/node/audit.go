@@ -67,8 +67,9 @@ func (g *group) addToAudit(audit *Audit) {
 	audit.UnappliedBytes += len(l.batch)
 	audit.RequestCount += len(l.barriers) + len(l.proposals)
 	audit.CopyCount += len(l.moves)
+	audit.RequestCount += len(l.locks)
 	for _, t := range l.tenants {
-		audit.RequestCount += len(t.locks) + t.queryCount + t.pendingUploadCount
+		audit.RequestCount += t.queryCount + t.pendingUploadCount
 		audit.WatcherCount += len(t.watchers)
 	}
 }

@@ -58,11 +58,8 @@ func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found
 
 // isKeyExpired reports whether a key that was first sent at firstSentTime may have been forgotten.
 func (t *tenant) isKeyExpired(firstSentTime int64) bool {
-	if firstSentTime == 0 {
-		return false
-	}
-	log := t.leadership.group.state.Logs[t.logID]
-	return log != nil && log.KeyHorizon > 0 && firstSentTime < log.KeyHorizon+int64(clockSkewMargin)
+	horizon := t.getApplied().KeyHorizon
+	return firstSentTime != 0 && horizon > 0 && firstSentTime < horizon+int64(clockSkewMargin)
 }
 
 func (t *tenant) describeKey(value keyindex.Value, found bool, firstSentTime int64) *fairlogv1.KeyResponse {

@@ -8,6 +8,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/groupstate"
+	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -30,6 +31,9 @@ type leadership struct {
 
 	tenants      []*tenant // In order of creation.
 	tenantsByLog map[uint64]*tenant
+	// locks has the one operation that may decide each key. It holds the key from its lookup until it
+	// is applied or refused, which makes the lookup atomic with the proposal. A hash covers the tenant ID.
+	locks map[keyindex.Hash]*operation
 
 	// The next entry: its commands, its commit time (0 until one needs it), and who waits for it.
 	batch     groupstate.Batch
@@ -66,7 +70,7 @@ func (g *group) startLeadership() {
 	n := g.node
 	l := &leadership{
 		node: n, group: g, term: g.replica.GetTerm(), startedAt: n.loop.Now(), spaceLevel: g.findSpaceLevel(),
-		tenantsByLog: map[uint64]*tenant{}, moves: map[uint64]*move{},
+		tenantsByLog: map[uint64]*tenant{}, moves: map[uint64]*move{}, locks: map[keyindex.Hash]*operation{},
 	}
 	l.credits = n.scheduler.AddGroup(l, g.replica.GetLastIndex())
 	g.leadership = l
@@ -74,8 +78,6 @@ func (g *group) startLeadership() {
 	n.balance.changedAt = l.startedAt
 	n.logger.Debug("leading", "group", g.id, "term", l.term)
 }
-
-func (l *leadership) isActive() bool { return l.group.leadership == l }
 
 // end answers every request of the term.
 func (l *leadership) end() {

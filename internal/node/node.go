@@ -34,7 +34,7 @@ const (
 
 var debugLog, batchCount = experiment.Get("DEBUG", 0) == 1, 0
 
-var proposalInterval = time.Duration(experiment.Get("PROPOSAL", 500)) * time.Microsecond
+var proposalInterval = time.Duration(experiment.Get("PROPOSAL", 1000)) * time.Microsecond
 
 // Config holds what a node is built from. Every field but Observer is required.
 type Config struct {

@@ -116,13 +116,13 @@ func (op *operation) leavePending(next stage) {
 // lockKey makes op the holder of its key and checks the key, or else queues op behind the holder.
 func (op *operation) lockKey() {
 	t := op.tenant
-	holder := t.locks[op.key.Hash]
+	holder := t.leadership.locks[op.key.Hash]
 	switch {
 	case op.stage != stageChecking:
 	case t.closed != nil:
 		op.refuse(t.closed)
 	case holder == nil:
-		t.locks[op.key.Hash], op.holdsLock = op, true
+		t.leadership.locks[op.key.Hash], op.holdsLock = op, true
 		if value, found, final := t.node.store.Keys.Get(t.logID, op.key); final {
 			op.handleKeyState(value, found)
 		} else {
@@ -184,7 +184,7 @@ func (op *operation) unlockKey() {
 		return
 	}
 	op.holdsLock = false
-	delete(op.tenant.locks, op.key.Hash)
+	delete(op.tenant.leadership.locks, op.key.Hash)
 	waiters := op.waiters
 	op.waiters = nil
 	for _, waiter := range waiters {

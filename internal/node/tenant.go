@@ -7,7 +7,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/groupstate"
-	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/record"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -22,15 +21,14 @@ type tenant struct {
 	share      *admission.Tenant
 	closed     *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
 
+	applied *groupstate.Log // Cache of getApplied.
+
 	// The log as it will be once all proposals are applied.
 	exists    bool
 	phase     groupstate.Phase
 	endOffset uint64
 	endByte   uint64
 
-	// locks has the one operation that may decide each key. It holds the key from its lookup until it
-	// is applied or refused, which makes the lookup atomic with the proposal.
-	locks map[keyindex.Hash]*operation
 	// The operations that are not yet proposed, oldest first, and the cost of their payloads.
 	firstPending, lastPending *operation
 	pendingBytes              int
@@ -48,7 +46,7 @@ type tenant struct {
 func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	t := l.tenantsByLog[logID]
 	if t == nil {
-		t = &tenant{node: l.node, leadership: l, logID: logID, locks: map[keyindex.Hash]*operation{}, share: l.credits.AddTenant(admission.Share{})}
+		t = &tenant{node: l.node, leadership: l, logID: logID, share: l.credits.AddTenant(admission.Share{})}
 		if log := l.group.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
 		}
@@ -61,8 +59,11 @@ func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant 
 
 // getApplied returns the log's applied state, which the caller must not modify.
 func (t *tenant) getApplied() *groupstate.Log {
-	if log := t.leadership.group.state.Logs[t.logID]; log != nil {
-		return log
+	if t.applied == nil {
+		t.applied = t.leadership.group.state.Logs[t.logID]
+	}
+	if t.applied != nil {
+		return t.applied
 	}
 	return &groupstate.Log{TenantID: t.record.Id}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/experiment"
 )
 
 const (
@@ -11,9 +13,12 @@ const (
 	maxFlushBytes = 4 << 20
 	// Once a flush has run for writeAheadDelay, later frames are written without a sync, in pieces
 	// of minWriteAheadBytes to maxWriteAheadBytes. The next flush then has little left to write.
-	writeAheadDelay    = 5 * time.Millisecond
-	minWriteAheadBytes = 256 << 10
 	maxWriteAheadBytes = 1 << 20
+)
+
+var (
+	writeAheadDelay    = time.Duration(experiment.Get("AHEAD", 5000)) * time.Microsecond
+	minWriteAheadBytes = uint64(experiment.Get("AHEADMIN", 256)) << 10
 )
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
