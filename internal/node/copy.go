@@ -45,11 +45,16 @@ type logCopy struct {
 	sink      copySink
 	// done reports the end. isDropped means that the source no longer has the log.
 	done func(ok, isDropped bool)
+
+	// The next records are fetched while the sink stores the last ones. The response is handled only
+	// after that, and never if the sink has ended the copy.
+	isStoring        bool
+	deferredResponse func()
 }
 
 func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.Log, response *peerpb.Response)) {
 	request.GroupId, request.ReplicaId, request.LogId = c.groupID, c.replicaID, c.logID
-	c.node.callNode(metadata.GetNodeID(c.replicaID), request, fetchTimeout, func(response *peerpb.Response) {
+	handleResponse := func(response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
 		switch source := groupstate.DecodeLog(&reader); {
 		case response.Failure.GetReason() == fairlogv1.Reason_THROTTLED:
@@ -58,6 +63,13 @@ func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.
 			c.done(false, response.Failure == nil && len(response.Log) == 0)
 		default:
 			handle(source, response)
+		}
+	}
+	c.node.callNode(metadata.GetNodeID(c.replicaID), request, fetchTimeout, func(response *peerpb.Response) {
+		if c.isStoring {
+			c.deferredResponse = func() { handleResponse(response) }
+		} else {
+			handleResponse(response)
 		}
 	})
 }
@@ -100,8 +112,22 @@ func (c *logCopy) copyRecords() {
 			return
 		}
 		c.offset = appends[len(appends)-1].GetEndOffset()
-		c.sink.storeAppends(response.Data, appends, c.continueWith(c.copyRecords))
+		if c.offset >= c.target.EndOffset {
+			c.sink.storeAppends(response.Data, appends, c.continueWith(c.copyRecords))
+			return
+		}
+		c.isStoring = true
+		c.copyRecords()
+		c.sink.storeAppends(response.Data, appends, c.continueWith(c.finishStoring))
 	})
+}
+
+func (c *logCopy) finishStoring() {
+	resume := c.deferredResponse
+	c.isStoring, c.deferredResponse = false, nil
+	if resume != nil {
+		resume()
+	}
 }
 
 func (c *logCopy) copyKeys(cursor []byte) {
