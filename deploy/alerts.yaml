@@ -24,6 +24,21 @@ groups:
           summary: "The disk of {{ $labels.instance }} is slow"
           description: A second impaired replica in one of its groups would delay commits.
 
+      - alert: FairlogUnrepairedDamage
+        expr: fairlog_damaged_appends > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged appends that it cannot repair"
+          description: Its log names the tenant and offsets. Bring the other replicas of that group back.
+
+      - alert: FairlogDiskDamagesData
+        expr: increase(fairlog_repaired_appends_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged appends"
+          description: Check the disk and the memory of that node.
+
       - alert: FairlogLaggingReplica
         expr: sum by (job, peer) (fairlog_lagging_replicas) > 0
         for: 5m

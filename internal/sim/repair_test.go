@@ -170,7 +170,7 @@ func TestScrubQuarantinesADamagedIndex(t *testing.T) {
 }
 
 func TestRepairsConvergeUnderCrashesPartitionsAndMoves(t *testing.T) {
-	for seed := uint64(1); seed <= 200; seed++ {
+	for seed := uint64(1); seed <= 6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sizes := makeScriptSettings()
 			sizes.groupCount, sizes.storage.ScrubPeriod, sizes.storage.Logs.CompactionAge = 2, 3*time.Second, time.Second

@@ -164,3 +164,19 @@ func FuzzDecodeFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestRestartVerifiesOnlyTheFramesFromTheCheckpointOn(t *testing.T) {
+	const recordCount, retainedIndex = 8, 4
+	for index := range recordCount - 1 {
+		for _, offset := range []uint64{5, frameHeaderBytes + 50} {
+			f := newFixture(t, 1, 16*MinSegmentBytes)
+			f.commitRecords(recordCount, 100)
+			f.flipBit(vfs.AlignDown(f.records[index].location.Position) + offset)
+			f.retainFrom(retainedIndex)
+			count, err := f.restartAndReplay()
+			if index < retainedIndex && (err != nil || count != recordCount-retainedIndex) || index >= retainedIndex && !errors.Is(err, vfs.ErrCorrupt) {
+				t.Fatalf("bit flipped at offset %d of frame %d: replayed %d records with error %v", offset, index, count, err)
+			}
+		}
+	}
+}
