@@ -62,6 +62,28 @@ func TestTailFollowsTenantsAcrossLeaderChanges(t *testing.T) {
 	})
 }
 
+func TestTailWaitsForMetadataWithoutEndingOrDelayingTenants(t *testing.T) {
+	f := startFixture(t)
+	must(f.follower.log.Append(f.admin, newAppend("alpha", "key", "x"))) // Updates the follower's metadata.
+	must(f.leader.cluster.CreateTenant(f.admin, &fairlogv1.CreateTenantRequest{Name: "new"}))
+	must(f.leader.log.Append(f.admin, newAppend("new", "key", "x")))
+	f.runOnLoop(func() { f.follower.mock.syncFailure = newTimeoutUnknown() })
+	tail := openTail(f.admin, f.follower.log, "new", "missing", "alpha")
+	if response := must(tail.Recv()); response.Tenant != "alpha" || len(response.Records) != 1 {
+		t.Fatalf("response without a metadata quorum = %v, expected the record of tenant alpha", response)
+	}
+	f.runOnLoop(func() { f.follower.mock.syncFailure = nil })
+	responses := map[string]*fairlogv1.TailResponse{}
+	for range 2 {
+		response := must(tail.Recv())
+		responses[response.Tenant] = response
+	}
+	if len(responses["new"].GetRecords()) != 1 {
+		t.Errorf("response for tenant new = %v, expected its record", responses["new"])
+	}
+	f.expectFailure("unknown tenant", responses["missing"].GetFailure(), fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_TENANT_NOT_FOUND)
+}
+
 func TestTailWithoutForwardingNamesTheLeader(t *testing.T) {
 	f := startFixture(t)
 	failure := must(openTail(grpcmetadata.AppendToOutgoingContext(f.admin, client.NoForwardHeader, "1"), f.follower.log, "alpha").Recv()).Failure

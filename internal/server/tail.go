@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -39,7 +40,8 @@ type tailPosition struct {
 	name     string
 	tenantID uint64
 	offset   uint64
-	isRemote bool // Another node leads the tenant.
+	isRemote bool               // Another node leads the tenant.
+	failure  *fairlogv1.Failure // Set if the tenant cannot be followed.
 	// readBytes starts small and doubles while the client keeps up, so that a client that never
 	// reads holds little memory.
 	readBytes uint32
@@ -71,9 +73,7 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 		wakeup: make(chan struct{}, 1), cancelByName: map[string]func(){},
 	}
 	context.AfterFunc(ctx, func() { s.loop.Post(stream.cancelWatches) })
-	if err := stream.addPositions(request.Positions); err != nil {
-		return err
-	}
+	stream.addPositions(request.Positions)
 	return stream.servePositions()
 }
 
@@ -97,26 +97,43 @@ func validatePositions(positions []*fairlogv1.TailPosition) *fairlogv1.Failure {
 	return nil
 }
 
-// addPositions queues the positions that the caller may read, and sends the failures of the others.
-func (t *tailStream) addPositions(positions []*fairlogv1.TailPosition) error {
-	syncMetadata := sync.OnceValue(func() *fairlogv1.Failure { return t.server.syncMetadata(t.ctx) })
+// addPositions starts to follow the positions. Those whose tenant this node does not know wait for
+// its metadata, and delay no others.
+func (t *tailStream) addPositions(positions []*fairlogv1.TailPosition) {
+	t.activeCount = len(positions)
+	var unknownPositions []*fairlogv1.TailPosition
+	for _, position := range positions {
+		if tenant, failure := t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId); isTenantMissing(failure) {
+			unknownPositions = append(unknownPositions, position)
+		} else {
+			t.startPosition(position, tenant.GetId(), failure)
+		}
+	}
+	if len(unknownPositions) > 0 {
+		go t.startAfterMetadataUpdate(unknownPositions)
+	}
+}
+
+// startAfterMetadataUpdate outlasts an outage of the metadata group, unless the caller does its own routing.
+func (t *tailStream) startAfterMetadataUpdate(positions []*fairlogv1.TailPosition) {
+	updateFailure := t.server.syncMetadata(t.ctx)
+	for updateFailure != nil && t.caller.mayForward && t.ctx.Err() == nil {
+		time.Sleep(unavailableRetryGap)
+		updateFailure = t.server.syncMetadata(t.ctx)
+	}
 	for _, position := range positions {
 		tenant, failure := t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId)
-		if isTenantMissing(failure) {
-			if failure = syncMetadata(); failure == nil {
-				tenant, failure = t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId)
-			}
-		}
-		if failure != nil {
-			if err := t.call.SendMsg(&fairlogv1.TailResponse{Tenant: position.Tenant, NextOffset: position.Offset, Failure: failure}); err != nil {
-				return err
-			}
-			continue
-		}
-		t.activeCount++
-		t.watchPosition(&tailPosition{name: tenant.Name, tenantID: tenant.Id, offset: position.Offset, readBytes: smallResponseBytes})
+		t.startPosition(position, tenant.GetId(), cmp.Or(updateFailure, failure))
 	}
-	return nil
+}
+
+func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID uint64, failure *fairlogv1.Failure) {
+	position := &tailPosition{name: requested.Tenant, tenantID: tenantID, offset: requested.Offset, failure: failure, readBytes: smallResponseBytes}
+	if failure != nil {
+		t.markReady(position)
+	} else {
+		t.watchPosition(position)
+	}
 }
 
 func (t *tailStream) servePositions() error {
@@ -164,6 +181,9 @@ func (t *tailStream) takeReady() *tailPosition {
 
 // servePosition sends at most one response, and then queues, watches or ends position.
 func (t *tailStream) servePosition(position *tailPosition) error {
+	if position.failure != nil {
+		return t.endPosition(position, position.failure)
+	}
 	if t.caller.watchOnly {
 		// The watch also ends on a node that does not lead the tenant, which the usage query tells apart.
 		t.activeCount--
@@ -206,6 +226,10 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryGap), func() { t.markReady(position) })
 		return nil
 	}
+	return t.endPosition(position, failure)
+}
+
+func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Failure) error {
 	t.activeCount--
 	return t.call.SendMsg(&fairlogv1.TailResponse{Tenant: position.name, NextOffset: position.offset, Failure: failure})
 }
