@@ -1,20 +1,23 @@
 package history
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 )
 
-const (
-	// windowEntryCount bounds one search, whose memory is quadratic in its operations.
-	windowEntryCount = 200
-	// searchTimeout ends a search that has found no linearization. That counts as a violation.
-	searchTimeout = 5 * time.Second
-)
+// windowEntryCount bounds one search, whose memory is quadratic in its operations.
+const windowEntryCount = 200
 
-// logStep requires the end offset to be from, and sets it to to.
-type logStep struct{ from, to uint64 }
+// sequenceModel accepts the steps 0, 1, 2 and so on. The offsets fix the order of a log's
+// operations, so the search only has to fit that order to real time. With the end offset as its
+// state it would also try every subset of the concurrent reads, which takes exponential time.
+var sequenceModel = porcupine.Model{
+	Init: func() any { return 0 },
+	Step: func(state, input, _ any) (bool, any) { return state == input, state.(int) + 1 },
+}
 
 // checkLogLinearizability verifies that the appends and all observations of the end offset have
 // one order that agrees with real time.
@@ -33,9 +36,7 @@ func (l *tenantLog) checkLogLinearizability() {
 	}
 	for first := 0; first < len(l.entries); first += windowEntryCount {
 		last := min(first+windowEntryCount, len(l.entries))
-		if l.ViolationCounts[CheckLogLinearizable] < maxExamplesPerCheck {
-			l.checkWindow(l.entries[first:last], observations[first:last+1])
-		}
+		l.checkWindow(l.entries[first:last], observations[first:last+1])
 	}
 }
 
@@ -43,30 +44,30 @@ func (l *tenantLog) checkLogLinearizability() {
 func (l *tenantLog) checkWindow(entries []*entry, observations [][]*Operation) {
 	var steps []porcupine.Operation
 	var staleEvidence []*Operation
-	for index, e := range entries {
+	addStep := func(start, end time.Duration) {
+		steps = append(steps, porcupine.Operation{Input: len(steps), Call: int64(start), Return: int64(end)})
+	}
+	for index, group := range observations {
+		// Observations of one end offset commute. If any order of them fits, that of their starts does.
+		slices.SortFunc(group, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+		for _, o := range group {
+			if addStep(o.Start, o.End); index < len(entries) && entries[index].witness.End < o.Start {
+				staleEvidence = listOperations(entries[index].witness, o)
+			}
+		}
+		if index == len(entries) {
+			break
+		}
+		e := entries[index]
 		if e.witness.End < e.sentTime {
 			l.addViolation(CheckLogLinearizable, append(listOperations(e.witness), l.operationsByKey[e.key]...),
 				"key %d was sent after offset %d was known to be committed", e.key, e.firstOffset)
 			return
 		}
-		steps = append(steps, porcupine.Operation{Input: logStep{e.firstOffset, e.getEndOffset()}, Call: int64(e.sentTime), Return: int64(e.witness.End)})
-		for _, o := range observations[index] {
-			if e.witness.End < o.Start {
-				staleEvidence = listOperations(e.witness, o)
-			}
-		}
+		addStep(e.sentTime, e.witness.End)
 	}
-	for _, group := range observations {
-		for _, o := range group {
-			steps = append(steps, porcupine.Operation{Input: logStep{o.EndOffset, o.EndOffset}, Call: int64(o.Start), Return: int64(o.End)})
-		}
-	}
-	model := porcupine.Model{
-		Init: func() any { return entries[0].firstOffset },
-		Step: func(state, input, _ any) (bool, any) { return state == input.(logStep).from, input.(logStep).to },
-	}
-	if result := porcupine.CheckOperationsTimeout(model, steps, searchTimeout); result != porcupine.Ok {
-		l.addViolation(CheckLogLinearizable, staleEvidence, "tenant %s has no linearization of offsets %d to %d (search result: %s)",
-			l.tenant, entries[0].firstOffset, entries[len(entries)-1].getEndOffset(), result)
+	if !porcupine.CheckOperations(sequenceModel, steps) {
+		l.addViolation(CheckLogLinearizable, staleEvidence, "tenant %s has no linearization of offsets %d to %d",
+			l.tenant, entries[0].firstOffset, entries[len(entries)-1].getEndOffset())
 	}
 }
