@@ -107,7 +107,7 @@ func (n *Node) tickPeers(now time.Duration) {
 	status.SendWindowBytes = receiveWindowBytes / uint64(max(feederCount, 1))
 	n.self.setStatus(now, status)
 	for _, p := range n.peers {
-		if p != n.self && p.sharesGroup && (n.isTickDue(2, 0) || p.witnessDiskID == 0) {
+		if p != n.self && p.sharesGroup && (n.isTickDue(replica.HeartbeatTicks, 0) || p.witnessDiskID == 0) {
 			n.sendStatus(p, false)
 		}
 	}
@@ -149,11 +149,8 @@ func (g *group) startIfConfirmed(now time.Duration) {
 	}
 	record, configuration := n.metadata.GetGroup(g.id), g.replica.GetConfiguration()
 	// The applied configuration can be so old that its voters are gone. Then the desired ones are the witnesses.
-	isGone := func(replicaID uint64) bool { return !slices.Contains(record.GetMemberReplicas(), replicaID) }
-	if len(configuration.Voters) == 0 || slices.ContainsFunc(configuration.Voters, isGone) || slices.ContainsFunc(configuration.OutgoingVoters, isGone) {
-		configuration = replica.Configuration{Voters: record.GetDesiredReplicas()}
-	}
-	if !configuration.HasQuorum(n.hasConfirmedDisk) {
+	desired := replica.Configuration{Voters: record.GetDesiredReplicas()}
+	if !desired.HasQuorum(n.hasConfirmedDisk) && (len(configuration.Voters) == 0 || !configuration.HasQuorum(n.hasConfirmedDisk)) {
 		return
 	}
 	if g.quorumSince == 0 {
@@ -179,5 +176,5 @@ func (n *Node) hasConfirmedDisk(replicaID uint64) bool {
 	record, p := n.metadata.GetNode(nodeID), n.getPeer(nodeID)
 	// The metadata of an old copy can lack members, which must be asked too.
 	isMetadataOld := n.store.IsCopy() && p.status.MetadataVersion > n.metadata.GetVersion()
-	return p == n.self || replicaID >= record.GetFirstReplicaId() && p.witnessDiskID == record.GetDiskId() && !isMetadataOld
+	return p == n.self || p.witnessDiskID != 0 && replicaID >= record.GetFirstReplicaId() && p.witnessDiskID == record.GetDiskId() && !isMetadataOld
 }
