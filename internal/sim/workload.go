@@ -10,6 +10,7 @@ import (
 
 const (
 	maxActiveOperations = 32
+	maxSyncLatency      = 1100 * time.Millisecond
 	maxBurstCount       = 1
 )
 
@@ -30,7 +31,7 @@ func (s *simulation) startWorkload() {
 		run    func(*tenant, func())
 	}{
 		{20, s.runPointAppend}, {1, s.runBulkAppend}, {3, s.runPipeline}, {3, s.runConditionalAppend}, {6, s.runRepeatedAppend},
-		{3, s.runResolve}, {4, s.runLookup}, {10, s.runRead}, {1, s.runTail}, {1, s.runTrim}, {1, s.runBurst},
+		{3, s.runResolve}, {4, s.runLookup}, {10, s.runRead}, {1, s.runTail}, {1, s.runTrim}, {1, s.runBurst}, {1, s.runAdminQuery},
 	} {
 		for range choice.weight * drawElement(s.random, 0, 1, 1, 1, 3) {
 			s.workload.operations = append(s.workload.operations, choice.run)
@@ -173,4 +174,20 @@ func (s *simulation) runTail(t *tenant, done func()) {
 func (s *simulation) runTrim(t *tenant, done func()) {
 	offset := t.observedStart + s.random.Uint64N(t.endOffset-t.observedStart+1)/drawElement[uint64](s.random, 1, 4)
 	s.sendTrim(s.drawRoute(t), t, drawElement(s.random, offset, offset, offset, t.endOffset), func(*fairlogv1.Failure) { done() })
+}
+
+// runAdminQuery does what the server does for GetTenant.
+func (s *simulation) runAdminQuery(t *tenant, done func()) {
+	s.callEngine(s.drawRoute(t), call{name: "metadata sync", maxLatency: maxSyncLatency}, func(p *process, finish func(*fairlogv1.Failure)) {
+		if usage, _ := p.engine.GetTenantUsage(t.id); usage.GetEndOffset() > t.endOffset {
+			s.fail(checkRead, "node %d reports end offset %d for tenant %d, which ends at %d", p.machine.id, usage.EndOffset, t.id, t.endOffset)
+		}
+		minVersion := s.metadata.GetVersion()
+		p.engine.SyncMetadata(func(failure *fairlogv1.Failure) {
+			if failure == nil && p.metadata.GetVersion() < minVersion {
+				s.fail(checkRead, "node %d has metadata version %d after a sync, expected at least %d", p.machine.id, p.metadata.GetVersion(), minVersion)
+			}
+			finish(failure)
+		})
+	}, func(*fairlogv1.Failure) { done() })
 }

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// A seed stops reproducing its bug as soon as the code changes, so these scripts keep the bugs that seeds found.
+
+func TestSnapshotCarriesChunksThatALaterEntryPublishes(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.stopNode(false)
+		w := s.newWrite(s.tenant, 2, 50000)
+		s.submit(routeTo(s.a), w, attemptOptions{chunkInterval: 2 * time.Second})
+		s.advance(1950 * time.Millisecond) // A checkpoint holds the first chunk, so the restarted leader lacks its entry.
+		s.b.stopNode(true)
+		s.advance(200 * time.Millisecond)
+		s.a.process.crash(false)
+		s.advance(time.Second)
+		s.assertTrue(w.key.stored == nil, "the upload was committed without a quorum")
+		s.c.restartNode()
+		s.waitFor("the commit of the upload", func() bool { return w.key.stored != nil })
+		s.assertTrue(s.counts["log: copying a snapshot"] > 0, "no snapshot was copied")
+	})
+}
+
+func TestPowerLossRightAfterATopologyChangeLeavesAMetadataQuorum(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.addGroup()
+		for _, m := range s.machines {
+			s.waitFor("the new replica", func() bool { return m.process.engine.GetGroupState(2) != nil })
+		}
+		s.advance(5 * time.Millisecond)
+		for _, m := range s.machines {
+			m.stopNode(true)
+		}
+	})
+}
+
+func TestSettledGroupSurvivesTheLossOfItsLeadersDisk(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.b.eraseDisk()
+		s.b.restartNode()
+		s.waitFor("the replacement of the replicas", func() bool { return !s.b.hasLostData() })
+		s.waitForLeader().eraseDisk()
+		for _, m := range s.machines {
+			m.stopNode(true)
+		}
+	})
+}
+
+func TestReplacedLeaderDoesNotCallAStoredKeyFenced(t *testing.T) {
+	runScript(t, func(s *script) {
+		w := s.newWrite(s.tenant, 2, 50000)
+		s.a.setIsolated(true)
+		s.a.process.isPaused = true
+		s.submitTo(s.waitForLeader(s.a), w).expectSuccess()
+		retry := s.submit(routeTo(s.a), w, attemptOptions{stallAtBytes: 1})
+		s.advance(time.Millisecond)
+		s.sendKeyQuery(routeTo(s.a), s.tenant, w.key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+		s.advance(time.Millisecond)
+		s.a.process.resumeLoop()
+		retry.expectReason(fairlogv1.Reason_UNAVAILABLE)
+	})
+}
+
+func TestLeaderWithAStalledDiskHandsOffDuringADrain(t *testing.T) {
+	runScript(t, func(s *script) {
+		added := s.addNode(s.b.zone)
+		s.waitFor("the registration", func() bool { return s.metadata.GetNode(added.id).GetDiskId() != 0 })
+		s.a.disk.isSyncStalled = true
+		s.drainNode(s.b)
+		s.waitFor("the end of the drain", func() bool { return !s.b.hasAnyMember() })
+	})
+}
