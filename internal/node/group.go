@@ -28,6 +28,7 @@ type group struct {
 	deferred     []deferredRequest // Wait for this replica to win its election and apply its inherited log.
 	leaderCommit uint64            // The commit index in the last append message, or else in the first heartbeat.
 	quorumSince  time.Duration     // Since when a majority has confirmed this disk; 0 before.
+	hasCaughtUp  bool              // With some leader, since the boot.
 
 	outgoing    outgoingSnapshot
 	incoming    *incomingSnapshot
@@ -66,6 +67,10 @@ func (g *group) stepMessage(message *replica.Message) {
 	case raftpb.MsgSnap:
 		g.receiveSnapshot(message)
 		return
+	case raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
+		if g.isAbstaining() {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		// Later heartbeats can overtake the appends, which would make a current replica look behind.
 		g.leaderCommit = cmp.Or(g.leaderCommit, message.Index)
@@ -107,6 +112,7 @@ func (g *group) tick(now time.Duration) {
 	g.replica.Tick(n.tickCount, n.isUnfitToLead())
 	g.replica.Compact(n.store.WAL.GetFirstPosition())
 	g.observeRole()
+	g.hasCaughtUp = g.hasCaughtUp || g.replica.HasAppliedCurrentTerm() && g.replica.GetAppliedIndex() >= g.leaderCommit
 	g.expireDeferred(now)
 	if n.isTickDue(ticksPerSecond, g.id) {
 		g.publishRetention()
@@ -189,6 +195,9 @@ func (n *Node) checkStorageError(err error) error {
 
 // SendMessage implements replica.Host.
 func (g *group) SendMessage(message *replica.Message) {
+	if message.Type == raftpb.MsgPreVote && g.isAbstaining() {
+		return
+	}
 	g.node.getPeer(metadata.GetNodeID(message.To)).queueMessage(message)
 }
 

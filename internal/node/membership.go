@@ -54,7 +54,7 @@ func (n *Node) tickMembership(now time.Duration) {
 	case !m.registering && record.Lifecycle != metadatapb.Node_REMOVED && n.isTickDue(4, 0):
 		n.registerDisk(record)
 	}
-	if !m.cleanedUp && n.isTickDue(ticksPerSecond, 0) && n.isReady() && !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.replica.IsStarted() }) {
+	if !m.cleanedUp && n.isTickDue(ticksPerSecond, 0) && n.isReady() && !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.hasCaughtUp }) {
 		m.cleanedUp = true
 		n.store.ConfirmCopy()
 		n.store.DeleteQuarantined()

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/placement"
 	"github.com/hollowmere/fairlog/internal/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/transport"
@@ -33,7 +34,7 @@ func (n *Node) sendStatus(p *peer, needsReply bool) {
 	status := n.self.status.CloneVT()
 	status.DiskId, status.BootId, status.UnixNano = n.mark.DiskID, n.mark.BootID, n.loop.UnixNano()
 	status.WitnessedBootId, status.WitnessedMark = p.status.BootId, n.marks.GetMark(p.id, p.status.DiskId).Encode(nil)
-	status.NeedsReply = needsReply || p.witnessDiskID == 0
+	status.NeedsReply, status.IsCopy = needsReply || p.witnessDiskID == 0, n.store.IsCopy()
 	if p.witnessDiskID != 0 {
 		status.Mark = n.mark.Encode(nil)
 	}
@@ -177,4 +178,21 @@ func (n *Node) hasConfirmedDisk(replicaID uint64) bool {
 	// The metadata of an old copy can lack members, which must be asked too.
 	isMetadataOld := n.store.IsCopy() && p.status.MetadataVersion > n.metadata.GetVersion()
 	return p == n.self || p.witnessDiskID != 0 && replicaID >= record.GetFirstReplicaId() && p.witnessDiskID == record.GetDiskId() && !isMetadataOld
+}
+
+// isAbstaining reports whether the replica must stay out of elections. No mark reveals a copy that
+// lacks only a leader's last flush, although that flush can have counted toward a commit. So a copy
+// lets the others elect a leader and catches up with it, unless they need its vote for good.
+func (g *group) isAbstaining() bool {
+	n := g.node
+	if !n.store.IsCopy() || g.hasCaughtUp {
+		return false
+	}
+	record := n.metadata.GetGroup(g.id)
+	return len(record.GetDesiredReplicas()) >= placement.ReplicaCount && !slices.ContainsFunc(record.GetMemberReplicas(), func(replicaID uint64) bool {
+		owner := n.metadata.GetNode(metadata.GetNodeID(replicaID))
+		status := n.getPeer(owner.Id).status
+		hasOtherDisk := replicaID < owner.FirstReplicaId || status.DiskId != 0 && status.DiskId != owner.DiskId
+		return owner.Id != n.id && (hasOtherDisk || status.IsCopy || owner.Lifecycle == metadatapb.Node_REMOVED)
+	})
 }

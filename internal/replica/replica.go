@@ -141,6 +141,11 @@ func (r *Replica) HasAppliedInheritedLog() bool {
 	return r.IsLeader() && r.log.appliedIndex >= r.termStartIndex
 }
 
+// HasAppliedCurrentTerm reports whether the replica has a leader, and has applied an entry of its term.
+func (r *Replica) HasAppliedCurrentTerm() bool {
+	return r.leaderID != 0 && r.log.getInfo(r.log.appliedIndex).term == r.log.term
+}
+
 // GetLeaderID returns the ID of the leader, or 0 if none is known.
 func (r *Replica) GetLeaderID() uint64 { return r.leaderID }
 

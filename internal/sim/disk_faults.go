@@ -130,7 +130,10 @@ func (s *simulation) scheduleRollback(m *machine) bool {
 	if m.diskID == 0 || m.isDamaged {
 		return false
 	}
-	b := m.takeBackup(s.drawChance(0.4))
+	if s.drawChance(0.5) { // So that commits depend on what m is about to lose.
+		s.isolateNode(drawElement(s.random, s.listMachines()...))
+	}
+	b := m.takeBackup(s.drawChance(0.3))
 	s.scheduleRepair(func() {
 		if m.isRetired || !s.mayInject(true) || !m.mayLoseData() || !m.haveWitnessesSurvived(b.takenAt) {
 			return

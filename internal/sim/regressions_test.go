@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
@@ -73,5 +75,36 @@ func TestLeaderWithAStalledDiskHandsOffDuringADrain(t *testing.T) {
 		s.a.disk.isSyncStalled = true
 		s.drainNode(s.b)
 		s.waitFor("the end of the drain", func() bool { return !s.b.hasAnyMember() })
+	})
+}
+
+// The leader's own fsync counts toward a commit before any peer has seen the mark that covers it.
+func TestCopyOfALeaderFromJustBeforeACommitDoesNotVote(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.setIsolated(true)
+		s.advance(time.Second)
+		b, w := s.a.takeBackup(false), s.newPayment()
+		s.submitTo(s.a, w)
+		for w.key.stored == nil {
+			s.advance(10 * time.Microsecond)
+		}
+		s.a.rollBackDisk(b)
+		s.dropMessages(s.b, raftpb.MsgPreVote)
+		s.c.setIsolated(false)
+		s.a.restartNode()
+		s.advance(5 * time.Second)
+		s.assertTrue(s.a.isDamaged && s.findLeader(scriptGroupID) == nil, "a witness revealed the copy, or a replica without the commit leads")
+	})
+}
+
+func TestClusterStartsFromCopiesOfAllItsDirectories(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, m := range s.machines {
+			m.stopNode(false)
+			m.rollBackDisk(m.takeBackup(false))
+			m.isDamaged = false // So that the recovery check rejects a quarantine.
+		}
+		s.finishRun()
+		s.waitFor("the confirmation of the copy", func() bool { return !s.a.process.store.IsCopy() })
 	})
 }

@@ -181,8 +181,10 @@ type Status struct {
 	FeedingWeight uint64 `protobuf:"varint,16,opt,name=feeding_weight,json=feedingWeight,proto3" json:"feeding_weight,omitempty"`
 	// The payload that the receiver may have in flight to the sender.
 	SendWindowBytes uint64 `protobuf:"varint,17,opt,name=send_window_bytes,json=sendWindowBytes,proto3" json:"send_window_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender runs on a copied data directory, which may lack its last writes.
+	IsCopy        bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -332,6 +334,13 @@ func (x *Status) GetSendWindowBytes() uint64 {
 		return x.SendWindowBytes
 	}
 	return 0
+}
+
+func (x *Status) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 type Request struct {
@@ -637,7 +646,7 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\bEnvelope\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.fairlog.peer.StatusR\x06status\x12/\n" +
 	"\arequest\x18\x02 \x01(\v2\x15.fairlog.peer.RequestR\arequest\x122\n" +
-	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xaa\x04\n" +
+	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xc3\x04\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -658,7 +667,8 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12+\n" +
 	"\x11backlogged_weight\x18\x0f \x01(\x04R\x10backloggedWeight\x12%\n" +
 	"\x0efeeding_weight\x18\x10 \x01(\x04R\rfeedingWeight\x12*\n" +
-	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\"\x80\x04\n" +
+	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12\x17\n" +
+	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
