@@ -40,6 +40,7 @@ type Window struct {
 
 	baseline      time.Duration
 	nextBaseline  time.Duration // Lowest delay of this period with almost no elastic work outstanding.
+	jitter        time.Duration // Moving average of the delay above the baseline while isUnloaded.
 	periodEnd     time.Duration
 	roundStart    time.Duration
 	roundDelaySum time.Duration
@@ -58,6 +59,12 @@ func (w *Window) GetDelays() (delay, baseline time.Duration) { return w.delay, w
 
 func (w *Window) countElasticBytes() int { return w.outstanding[OverShare] + w.outstanding[Bulk] }
 
+// isUnloaded reports whether too little elastic work is outstanding to build a queue.
+func (w *Window) isUnloaded() bool {
+	return w.outstanding[OverShare] <= minOverShareBytes+minWindowBytes && w.outstanding[Bulk] <= 2*minWindowBytes && w.sizeBytes < 2*minWindowBytes ||
+		w.countElasticBytes() == 0
+}
+
 // recordDelay adjusts the window once per round trip: at the first acknowledgment of an entry that
 // was proposed after the last adjustment.
 func (w *Window) recordDelay(now, proposedAt time.Duration) {
@@ -69,7 +76,11 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 		return
 	}
 	w.delay = w.roundDelaySum / time.Duration(w.roundSamples)
-	allowance := max(targetQueueDelay, w.baseline*3/4)
+	// Delay that remains without an elastic queue would otherwise hold the window at its floor. See journal/scale.md.
+	if w.isUnloaded() {
+		w.jitter += (min(w.delay-w.baseline, 2*w.baseline) - w.jitter) / 32
+	}
+	allowance := max(targetQueueDelay, w.baseline*3/4, 2*w.jitter)
 	switch excess := w.delay - w.baseline - allowance; {
 	case excess > 0:
 		w.sizeBytes *= max(0.5, 1-0.8*float64(excess)/float64(w.delay))
@@ -91,9 +102,7 @@ func (w *Window) updateBaseline(now, delay time.Duration) {
 	if w.baseline == 0 || delay < w.baseline {
 		w.baseline, w.nextBaseline = delay, delay
 	}
-	isUnloaded := w.outstanding[OverShare] <= minOverShareBytes+minWindowBytes && w.outstanding[Bulk] <= 2*minWindowBytes && w.sizeBytes < 2*minWindowBytes ||
-		w.countElasticBytes() == 0
-	if isUnloaded && (w.nextBaseline == 0 || delay < w.nextBaseline) {
+	if w.isUnloaded() && (w.nextBaseline == 0 || delay < w.nextBaseline) {
 		w.nextBaseline = delay
 	}
 	if now >= w.periodEnd {
