@@ -1,0 +1,53 @@
+# The simulator, and what it found
+
+The engine's replication, snapshots, membership and moves had almost no tests. Their bugs need several faults within milliseconds,
+which real processes rarely produce and never repeat. [docs/testing.md](../docs/testing.md) describes the result.
+
+## Design
+
+- **Jobs are coroutines.** The plan was to run a job's work atomically at a later time. But its duration depends on whether it
+  syncs, which is unknown until it has run, and a stalled fsync must leave written data unsynced. With `iter.Pull`, a job yields in
+  each file operation, so the storage code runs unchanged and its jobs interleave.
+- **The model comes from what replicas apply,** through `node.Observer`, which costs production one nil check per entry and append.
+  A history of client answers alone would lose trimmed appends, and would need a search for a linearization. With the model, each
+  answer is checked at once, and a failure stops at its cause.
+- **Each seed enables a random subset of faults and requests,** so that some seeds are dominated by rare ones.
+- **Cost.** The first 1,000 seeds took 27.7 s on 4 cores. With longer runs and more faults, 8,000 took 174.5 s on 8 cores of a busy
+  host. In a profile, allocation took 28% of the time.
+
+## Bugs
+
+Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8 and 10; each failed without its fix.
+
+| # | Found by | Symptom | Cause | Fix |
+|---|---|---|---|---|
+| 1 | Seeds 22, 66 | A group never has a leader again | A snapshot waited until no upload was staged. The abort could not commit without the follower that needed the snapshot | Snapshots copy staged chunks. Uploads are no longer held or aborted for one |
+| 2 | Seeds 15, 44, 69 | `KEY_FENCED` for a stored key | A `ResolveKey` displaced a waiting attempt with that answer, before any confirmation, on a replaced leader | The attempt gets a retryable `UNAVAILABLE` |
+| 3 | Seed 27 | A replica stays unconfirmed | It waited for the outgoing voters of an old joint configuration | Replaced by the fix of 9 |
+| 4 | Seeds 443, 882 | The whole cluster stays down after a power loss | Replicas were created for a metadata version that was not saved. The metadata replicas then waited for a version that only they could commit | The metadata is saved first |
+| 5 | Seeds 349, 516 | A follower lags forever, and the leader checkpoints in a loop | After a full disk it awaited a snapshot, which was never offered because it had all of it | It resumes with entries |
+| 6 | Seeds 994, 1205, 1358 | A group never has a leader again after a second, later disk loss | A change was reported as settled when only the leader knew that it had committed. The others restarted in the joint configuration | One more entry commits first, which stores the commit index |
+| 7 | A script | A node that missed two minutes of writes is ready | A heartbeat's commit index is capped at the follower's log | Heartbeats also carry the leader's commit index |
+| 8 | Seed 2634 | A removed leader with a stalled disk keeps its group | The handoff did not count a draining voter toward the successor's quorum | It counts every healthy voter |
+| 9 | Seed 4301 | As 3 | The metadata was as old as the configuration, so no voter looked gone | A majority of the desired replicas also suffices. Raft messages pass only between nodes that have confirmed each other |
+| 10 | Seed 10526 | **Acknowledged appends are lost** | A leader's own fsync counts toward a commit before any peer has a mark of it. A file-level copy from 60 ms earlier passed every witness, and elected the stale replica | A copy stays out of elections until it has caught up |
+| 11 | Reading | Marks grow without bound in a stalled WAL | They ignored the backlog limit | They respect it |
+
+Bug 10 appeared once in about 25,000 runs, so more of that rarity are likely. Rollbacks now often isolate a replica first.
+Other fixes for 10 were considered. Waiting for a peer to persist the leader's mark adds a round trip and an fsync to each commit.
+Quarantining every copy makes it impossible to move a whole cluster to new volumes. A block-level copy cannot be recognized, so it
+keeps this window, as the guarantees state.
+
+Bug 6 was suspected from reading, but 3,500 seeds did not show it. It appeared in 3 of 1,500 after a fault was added that wipes a second disk
+as soon as the first is reported as replaced.
+
+## Failures of the simulator itself
+
+| Failure | Cause | Change |
+|---|---|---|
+| `durability`, seed 3021 | A backup makes unsynced bytes durable, and the check did not know | It counts them |
+| `recovery`, seeds 1813, 1971, 2036, 746 | A boot on a full disk without the reserve files: the first boot, or one after the reserve was spent | A named `ENOSPC` is accepted then. The restart reserve is recreated only at a boot, so this is a limit of the product |
+| `recovery`, seed 4184 | A power loss restored removed files beyond the disk's capacity | The capacity follows |
+| `progress`, seeds 809, 1433 | A dead node cannot be removed while its zone has no eligible node | The operator adds one, as the refusal says |
+| p99 of 26 to 43 ms in two scripts | Their disks had 30 MB/s, which is below the default `point_capacity` and the pacer's floors | 100 MB/s, the smallest disk of the workloads. The worst p99 of a second was then 13.8 ms, during a catch-up |
+| Capacity fell from 75.5 to 58.7 MB in 3 s after 1,000 leader changes | Not a leak: a compaction of 8.8 MB ran for 1 s on the leader's 40 MB/s disk | That script does not compact. Both measurements are 75.5 MB |
