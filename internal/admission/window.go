@@ -14,6 +14,8 @@ const (
 	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
 	increaseBytes = 48 << 10
 	// targetQueueDelay is the delay above the baseline that elastic work may cause.
+	// maxJitterAllowance bounds how far jitter raises the target. Other leaders' queues look like jitter too.
+	maxJitterAllowance = 4500 * time.Microsecond
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
 )
@@ -80,7 +82,7 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 	if w.isUnloaded() {
 		w.jitter += (min(w.delay-w.baseline, 2*w.baseline) - w.jitter) / 32
 	}
-	allowance := max(targetQueueDelay, w.baseline*3/4, 2*w.jitter)
+	allowance := max(targetQueueDelay, w.baseline/2, min(2*w.jitter, maxJitterAllowance))
 	switch excess := w.delay - w.baseline - allowance; {
 	case excess > 0:
 		w.sizeBytes *= max(0.5, 1-0.8*float64(excess)/float64(w.delay))

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,7 +35,7 @@ func (osFS) Open(path string, flags OpenFlags) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &bufferedFile{osFile: osFile{file}}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -103,6 +104,23 @@ type osFile struct{ *os.File }
 
 // directFile is an osFile whose reads always wait for the disk.
 type directFile struct{ osFile }
+
+// bufferedFile is an osFile whose writes go through the page cache. The kernel reports a failed
+// writeback to only one of several concurrent syncs, so they run one at a time and an error is final.
+type bufferedFile struct {
+	osFile
+	mutex     sync.Mutex
+	syncError error
+}
+
+func (f *bufferedFile) Sync() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.syncError == nil {
+		f.syncError = f.osFile.Sync()
+	}
+	return f.syncError
+}
 
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()

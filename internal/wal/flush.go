@@ -19,6 +19,8 @@ const (
 var (
 	writeAheadDelay    = time.Duration(experiment.Get("AHEAD", 5000)) * time.Microsecond
 	minWriteAheadBytes = uint64(experiment.Get("AHEADMIN", 256)) << 10
+	maxFlushCount      = experiment.Get("FLUSHES", 4)
+	minOverlapBytes    = uint64(experiment.Get("OVERLAP", 160)) << 10
 )
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
@@ -53,11 +55,24 @@ func (w *WAL) notifyWaiters() {
 func (w *WAL) startJobs() {
 	switch {
 	case w.isStopped || w.isWritingAhead || w.requestedPosition <= w.durablePosition:
-	case w.flushJobCount == 0:
+	case len(w.flushes) == 0:
 		w.startFlush()
-	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushStart >= writeAheadDelay:
+	case len(w.flushes) < maxFlushCount:
+		if w.endPosition-w.submittedPosition >= minOverlapBytes {
+			w.startFlush()
+		}
+	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
 		w.startWriteAhead()
 	}
+}
+
+// flush makes the WAL durable up to position, once every earlier flush has ended too.
+type flush struct {
+	position    uint64
+	writeBytes  uint64
+	queuedBytes uint64 // writeBytes of this flush and of those that were running at its start.
+	start       time.Duration
+	jobCount    int // One for each segment that it syncs.
 }
 
 // takeFrames removes and returns the oldest unsubmitted frames that can be written: at least one,
@@ -92,30 +107,41 @@ func (w *WAL) takeFrames(maxBytes uint64) (frames []frame, totalBytes uint64) {
 func (w *WAL) startFlush() {
 	frames, totalBytes := w.takeFrames(maxFlushBytes)
 	w.prepareSegments()
+	if len(w.flushes) > 0 && len(frames) == 0 {
+		return
+	}
 	if w.submittedPosition == w.durablePosition {
 		w.recordStall()
 		return
 	}
-	w.flushStart = w.loop.Now()
-	w.recordFlushStart(totalBytes, false)
+	started := w.addFlush(w.submittedPosition, totalBytes, false)
 	for _, segment := range w.segments.writable {
 		if segment.isDirty {
 			segment.isDirty = false
-			w.startSyncJob(segment, frames, w.submittedPosition)
+			w.startSyncJob(started, segment, frames)
 		}
 	}
 }
 
 // startProbe syncs the current segment without writing, to measure an idle disk.
 func (w *WAL) startProbe() {
-	w.flushStart = w.loop.Now()
-	w.recordFlushStart(0, true)
-	w.startSyncJob(w.segments.writable[0], nil, w.durablePosition)
+	w.startSyncJob(w.addFlush(w.durablePosition, 0, true), w.segments.writable[0], nil)
 }
 
-func (w *WAL) startSyncJob(segment *segmentFile, frames []frame, targetPosition uint64) {
-	w.flushJobCount++
-	syncedPosition := w.durablePosition
+func (w *WAL) addFlush(position, writeBytes uint64, isProbe bool) *flush {
+	added := &flush{position: position, writeBytes: writeBytes, queuedBytes: writeBytes, start: w.loop.Now()}
+	for _, running := range w.flushes {
+		added.queuedBytes += running.writeBytes
+	}
+	if w.flushes = append(w.flushes, added); len(w.flushes) == 1 {
+		w.recordFlushStart(added.start, writeBytes, isProbe)
+	}
+	return added
+}
+
+func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
+	owner.jobCount++
+	syncedPosition, targetPosition := w.durablePosition, owner.position
 	var err error
 	w.loop.Go(func() {
 		if err = w.writeFrames(segment, frames, syncedPosition); err != nil {
@@ -128,15 +154,20 @@ func (w *WAL) startSyncJob(segment *segmentFile, frames []frame, targetPosition 
 		if err != nil {
 			w.stopWithError(err)
 		}
-		if w.flushJobCount--; w.flushJobCount == 0 && !w.isStopped {
-			w.finishFlush(targetPosition)
+		for owner.jobCount--; len(w.flushes) > 0 && w.flushes[0].jobCount == 0 && !w.isStopped; {
+			w.finishFlush()
 		}
 	})
 }
 
-func (w *WAL) finishFlush(position uint64) {
-	w.durablePosition = position
+// finishFlush ends the oldest flush.
+func (w *WAL) finishFlush() {
+	position := w.flushes[0].position
+	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.recordFlushEnd()
+	if len(w.flushes) > 0 {
+		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)
+	}
 	w.notifyWaiters()
 	w.startJobs()
 	w.cache.evictBuffers(position)

@@ -86,12 +86,12 @@ func (w *WAL) GetHealth() Health {
 }
 
 // recordStall counts the wait for a segment as part of the next flush.
-func (w *WAL) recordStall() { w.recordFlushStart(0, false) }
+func (w *WAL) recordStall() { w.recordFlushStart(w.loop.Now(), 0, false) }
 
-func (w *WAL) recordFlushStart(writeBytes uint64, isProbe bool) {
+func (w *WAL) recordFlushStart(start time.Duration, writeBytes uint64, isProbe bool) {
 	health := &w.health
 	if !health.isWaiting {
-		health.isWaiting, health.waitStart = true, w.loop.Now()
+		health.isWaiting, health.waitStart = true, start
 	}
 	health.isProbe = isProbe
 	health.threshold = max(minSlowThreshold, slowFactor*health.baseline) * time.Duration(max(writeBytes, maxBufferBytes)) / maxBufferBytes

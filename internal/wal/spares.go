@@ -154,7 +154,7 @@ func (w *WAL) finishPreparation(err error) {
 			w.prepareSegments()
 		})
 		if w.options.OnNoSpace != nil {
-			w.options.OnNoSpace(w.health.isWaiting && w.flushJobCount == 0)
+			w.options.OnNoSpace(w.health.isWaiting && len(w.flushes) == 0)
 		}
 	}
 }

@@ -32,7 +32,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/pacer"
@@ -122,8 +121,7 @@ type WAL struct {
 	sealedFrames []frame
 	cache        cache
 
-	flushJobCount  int // Jobs of the running flush: one for each segment that it syncs.
-	flushStart     time.Duration
+	flushes        []*flush // Running, oldest first.
 	isWritingAhead bool
 	health         healthState
 	waiters        []durableWaiter // Ascending by position.
