@@ -48,7 +48,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
-			gctuner.Start(uint64(experiment.Get("GARBAGE", 160)) << 20)
+			gctuner.Start(uint64(experiment.Get("GARBAGE", 128)) << 20)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
 				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())

@@ -174,7 +174,7 @@ func (g *group) ReadCached(location wal.Location, destination []byte) bool {
 
 // ReadRecords implements replica.Host.
 func (g *group) ReadRecords(locations []wal.Location, done func(records [][]byte)) {
-	g.node.store.WAL.ReadRecords(locations, func(records [][]byte, err error) {
+	g.node.store.WAL.ReadRecords(locations, g.needsCatchUpForQuorum(), func(records [][]byte, err error) {
 		if errors.Is(err, wal.ErrDamagedRecord) {
 			g.node.logger.Warn("a Raft entry is damaged on disk; the follower that needs it gets a snapshot", "group", g.id, "error", err)
 		}

@@ -46,6 +46,7 @@ type peer struct {
 	outboxes [transport.ClassCount]outbox
 	// The payload in flight to the peer from all of this node's leaders, and the part that is catch-up.
 	inFlightBytes, catchUpBytes int
+	diskReaderCount             int // Its replicas that are fed from this node's disk.
 }
 
 // outbox collects the Raft messages of one batch into one frame.

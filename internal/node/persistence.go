@@ -84,6 +84,7 @@ func (n *Node) GetPinnedPosition() uint64 {
 }
 
 func (n *Node) tickPersistence() {
+	n.store.WAL.PinCache(n.GetPinnedPosition())
 	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
 		if changes := n.marks.TakeChanges(); changes != nil {
 			n.appendRecord(nil, changes, recordMarks)

@@ -9,6 +9,9 @@ import (
 const (
 	// minCatchUpBytes is the least catch-up payload in flight to a healthy disk, which other groups may depend on.
 	minCatchUpBytes = 1 << 20
+	// maxDiskReaders is the number of groups that catch a peer up from disk at a time. A group that has
+	// finished needs no further reads, so a few at a time end sooner than all at once.
+	maxDiskReaders = 2
 	// maxUnsyncedBytes is the WAL backlog at which a node takes no more entries, as a leader or a follower.
 	maxUnsyncedBytes = receiveWindowBytes + 48<<20
 )
@@ -30,7 +33,7 @@ func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, 
 // index range, and is read from the WAL later, so memory does not depend on the lag.
 func (n *Node) sendEntries() {
 	for _, p := range n.peers {
-		p.inFlightBytes, p.catchUpBytes = 0, 0
+		p.inFlightBytes, p.catchUpBytes, p.diskReaderCount = 0, 0, 0
 	}
 	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
 		inFlightBytes := g.replica.CountInFlightBytes(follower)
@@ -38,22 +41,35 @@ func (n *Node) sendEntries() {
 		if !follower.IsLive() {
 			p.catchUpBytes += inFlightBytes
 		}
+		if follower.IsFedFromDisk() {
+			p.diskReaderCount++
+		}
 	})
 	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
 		budgetBytes := int(max(p.status.SendWindowBytes, minCatchUpBytes)) - p.inFlightBytes
 		isCatchUp := !follower.IsLive()
-		if isCatchUp && !p.status.Slow && g.replica.GetConfiguration().HasQuorum(g.replica.IsCurrent) {
+		isUrgent := isCatchUp && g.needsCatchUpForQuorum()
+		if isCatchUp && !p.status.Slow && !isUrgent {
 			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.window.GetSize())-p.catchUpBytes)
 		}
 		if p.getSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull) {
 			budgetBytes = 0
 		}
-		sentBytes := g.replica.SendEntries(follower, budgetBytes)
+		wasFedFromDisk := follower.IsFedFromDisk()
+		sentBytes := g.replica.SendEntries(follower, budgetBytes, wasFedFromDisk || isUrgent || p.diskReaderCount < maxDiskReaders)
+		if follower.IsFedFromDisk() && !wasFedFromDisk {
+			p.diskReaderCount++
+		}
 		p.inFlightBytes += sentBytes
 		if isCatchUp {
 			p.catchUpBytes += sentBytes
 		}
 	})
+}
+
+// needsCatchUpForQuorum reports whether the group cannot commit until a lagging follower has caught up.
+func (g *group) needsCatchUpForQuorum() bool {
+	return !g.replica.GetConfiguration().HasQuorum(g.replica.IsCurrent)
 }
 
 // hasQuorumWithSpace reports whether a majority of the group is reachable and has more space than level.

@@ -36,6 +36,7 @@ type Follower struct {
 	idleTicks   int  // Since its last progress, probe or snapshot message.
 	snapshot    *Snapshot
 
+	fedFromDisk bool    // Its last entries came from disk.
 	loading     bool    // A disk read is running.
 	loaded      []Entry // Read from disk, from loadedIndex.
 	loadedIndex uint64
@@ -50,6 +51,9 @@ func (f *Follower) IsReachable() bool { return f.silentTicks < electionTicks }
 
 // IsLive reports whether the follower receives each entry as soon as it is proposed.
 func (f *Follower) IsLive() bool { return f.state == streaming && !f.behind }
+
+// IsFedFromDisk reports whether the follower is catching up from entries that have left memory.
+func (f *Follower) IsFedFromDisk() bool { return f.state == streaming && f.fedFromDisk }
 
 // IsAwaitingSnapshot reports whether the follower is sent a snapshot instead of entries.
 func (f *Follower) IsAwaitingSnapshot() bool { return f.state == awaitingSnapshot }

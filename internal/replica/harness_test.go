@@ -125,7 +125,7 @@ func (c *testCluster) deliverAll() {
 			}
 			member.replica.ReleaseMessages(member.durablePosition)
 			for _, follower := range member.replica.GetFollowers() {
-				member.replica.SendEntries(follower, 1<<20)
+				member.replica.SendEntries(follower, 1<<20, true)
 			}
 		}
 		for ; len(c.inbox) > 0; idleCount = 0 {

@@ -31,8 +31,8 @@ func (r *Replica) sendAppend(follower *Follower, entries []Entry) {
 }
 
 // SendEntries sends follower its next entries until their payload reaches budgetBytes, and returns
-// that payload's size. Entries that have left memory are read from disk for a later call.
-func (r *Replica) SendEntries(follower *Follower, budgetBytes int) (sentBytes int) {
+// that payload's size. Entries that have left memory are read from disk for a later call, if mayReadDisk is set.
+func (r *Replica) SendEntries(follower *Follower, budgetBytes int, mayReadDisk bool) (sentBytes int) {
 	if follower.state != streaming {
 		return 0
 	}
@@ -43,12 +43,16 @@ func (r *Replica) SendEntries(follower *Follower, budgetBytes int) (sentBytes in
 	for follower.nextIndex <= r.log.getLastIndex() && sentBytes < budgetBytes {
 		entries := r.takeEntries(follower, min(budgetBytes-sentBytes, maxMessageBytes))
 		if len(entries) == 0 {
+			if mayReadDisk && !follower.loading {
+				r.loadEntries(follower)
+			}
 			break
 		}
 		sentBytes += r.log.countBytes(follower.nextIndex-1, follower.nextIndex-1+uint64(len(entries)))
 		r.sendAppend(follower, entries)
 	}
 	follower.behind = follower.nextIndex <= r.log.getLastIndex()
+	follower.fedFromDisk = follower.fedFromDisk && follower.behind
 	return sentBytes
 }
 
@@ -61,7 +65,7 @@ func (r *Replica) findMessageEnd(firstIndex uint64, maxBytes int) uint64 {
 	return index
 }
 
-// takeEntries returns the follower's next entries that are in memory. If there are none, it starts to load them.
+// takeEntries returns the follower's next entries that are in memory.
 func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 	entries := follower.loaded
 	follower.loaded = nil
@@ -82,9 +86,7 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 		}
 		entries = append(entries, entry)
 	}
-	if len(entries) == 0 {
-		r.loadEntries(follower)
-	}
+	follower.fedFromDisk = follower.fedFromDisk && len(entries) == 0
 	return entries
 }
 
@@ -99,7 +101,7 @@ func (r *Replica) loadEntries(follower *Follower) {
 		payloadSizes = append(payloadSizes, r.log.countBytes(index-1, index))
 		entries = append(entries, r.log.getEntry(index))
 	}
-	follower.loading = true
+	follower.loading, follower.fedFromDisk = true, true
 	r.host.ReadRecords(locations, func(records [][]byte) {
 		follower.loading = false
 		if records == nil {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -10,8 +11,9 @@ import (
 )
 
 const (
-	maxBufferBytes = 1 << 20
-	maxCacheBytes  = 16 << 20
+	maxBufferBytes    = 1 << 20
+	maxCacheBytes     = 16 << 20
+	pinnedCacheFactor = 10
 	// poolTrimInterval is how long a pooled buffer stays unused before it is released.
 	poolTrimInterval = 2 * time.Second
 )
@@ -43,8 +45,10 @@ type cache struct {
 	loop        eventloop.Loop
 	bufferBytes uint64
 	targetBytes int
-	buffers     bufferList
-	sizeBytes   int
+	// Synced buffers from pinnedPosition on stay until the cache has pinnedCacheFactor times its target.
+	pinnedPosition uint64
+	buffers        bufferList
+	sizeBytes      int
 
 	pool         [][]byte
 	unusedCount  int // Minimum of len(pool) since the last trim.
@@ -53,9 +57,10 @@ type cache struct {
 
 func newCache(loop eventloop.Loop, segmentBytes uint64) cache {
 	return cache{
-		loop:        loop,
-		bufferBytes: min(maxBufferBytes, vfs.AlignUp(segmentBytes/8)),
-		targetBytes: min(maxCacheBytes, int(segmentBytes/2)),
+		loop:           loop,
+		bufferBytes:    min(maxBufferBytes, vfs.AlignUp(segmentBytes/8)),
+		pinnedPosition: math.MaxUint64,
+		targetBytes:    min(maxCacheBytes, int(segmentBytes/2)),
 	}
 }
 
@@ -85,6 +90,9 @@ func (c *cache) evictBuffers(durablePosition uint64) {
 	count := 0
 	for ; c.sizeBytes > c.targetBytes && count < len(c.buffers)-1 && c.buffers[count].end <= durablePosition; count++ {
 		evicted := c.buffers[count]
+		if evicted.end > c.pinnedPosition && c.sizeBytes <= pinnedCacheFactor*c.targetBytes {
+			break
+		}
 		c.sizeBytes -= len(evicted.data)
 		if evicted.pinCount == 0 && uint64(len(evicted.data)) == c.bufferBytes {
 			c.pool = append(c.pool, evicted.data)
@@ -105,6 +113,10 @@ func (c *cache) scheduleTrim() {
 		c.scheduleTrim()
 	})
 }
+
+// PinCache keeps the records from position on in memory, up to 160 MiB, so that a follower which
+// returns after a few seconds catches up without disk reads. math.MaxUint64 pins nothing.
+func (w *WAL) PinCache(position uint64) { w.cache.pinnedPosition = position }
 
 // GetCached returns the bytes of location if they are in memory, which includes all that is not
 // durable. The result is read-only and valid until the current loop event ends.

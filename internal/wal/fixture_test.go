@@ -111,7 +111,7 @@ func (f *fixture) readRecords(records []testRecord) (err error) {
 		locations[index] = expected.location
 	}
 	err = fmt.Errorf("ReadRecords of %d records did not finish", len(records))
-	f.ReadRecords(locations, func(actual [][]byte, readErr error) {
+	f.ReadRecords(locations, false, func(actual [][]byte, readErr error) {
 		err = readErr
 		for index, payload := range actual {
 			if !bytes.Equal(payload, records[index].payload) {

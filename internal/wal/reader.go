@@ -150,8 +150,8 @@ func EstimateReadBytes(locations []Location) int {
 
 // ReadRecords calls done in a later event with copies of whole records, each given by the Location
 // that Append or Replay returned. Records from the disk are verified, and a mismatch gives
-// ErrDamagedRecord. A missing or truncated segment also calls OnFatal.
-func (w *WAL) ReadRecords(locations []Location, done func(records [][]byte, err error)) {
+// ErrDamagedRecord. A missing or truncated segment also calls OnFatal. An urgent read is not paced.
+func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records [][]byte, err error)) {
 	totalBytes := 0
 	for _, location := range locations {
 		totalBytes += recordHeaderBytes + int(location.Length)
@@ -174,9 +174,8 @@ func (w *WAL) ReadRecords(locations []Location, done func(records [][]byte, err 
 	}
 	reader := w.NewReader()
 	var err error
-	w.options.Pacer.Go(pacer.Read, EstimateReadBytes(coldRanges), func() {
-		err = reader.readStoredRecords(coldRanges, coldRecords)
-	}, func() {
+	read := func() { err = reader.readStoredRecords(coldRanges, coldRecords) }
+	finish := func() {
 		reader.Release()
 		if errors.Is(err, vfs.ErrCorrupt) {
 			w.stopWithError(err)
@@ -185,7 +184,12 @@ func (w *WAL) ReadRecords(locations []Location, done func(records [][]byte, err 
 			records = nil
 		}
 		done(records, err)
-	})
+	}
+	if isUrgent {
+		w.loop.Go(read, finish)
+	} else {
+		w.options.Pacer.Go(pacer.Read, EstimateReadBytes(coldRanges), read, finish)
+	}
 }
 
 // readStoredRecords reads and verifies records together with their headers.
