@@ -135,10 +135,15 @@ func (i *injector) stallFsync(ctx context.Context) error {
 // failFsync lets the node exit. A node that has not yet tried an fsync is killed, so that its exit cannot come later.
 func (i *injector) failFsync(ctx context.Context) error {
 	nodeID := i.drawNode()
-	i.mayExit.Store(nodeID, true)
-	if err := i.impairNode(ctx, nodeID, &fairlogv1.SetFaultsRequest{FsyncError: true}); err != nil {
+	if err := i.setFaults(ctx, nodeID, nil); err != nil {
 		return err
 	}
+	i.mayExit.Store(nodeID, true)
+	i.logFault("fail the fsyncs of node %d", nodeID)
+	// The node can exit before it answers, so the request is neither repeated nor required to succeed.
+	requestContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = i.cluster.SetFaults(requestContext, nodeID, &fairlogv1.SetFaultsRequest{FsyncError: true})
 	i.holdFault(ctx)
 	err := i.cluster.Kill(nodeID)
 	sleepFor(ctx, pollInterval)

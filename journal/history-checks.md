@@ -1,0 +1,87 @@
+# History checks on real processes
+
+## Problem
+
+The simulator does not run the SDK, the server, sockets or process startup, and it shares assumptions with the engine. `fairlog check`
+was written independently of the product, from the list of promises, and uses only the public APIs.
+
+## Design
+
+Trimmed records cannot be read back, and a final read says nothing about what clients saw earlier. So the checker has no reference
+log. It merges every statement about a key's position (acknowledgments, conflicts, lookups, reads, tails), and requires that they agree and
+tile the offsets from 0. Keys and payloads are numbers from which the bytes derive, so each byte read is compared and the history stays small.
+
+Porcupine checks two models: one per key (stored payload and fence token), and one per log in windows of 200 appends.
+
+| Log model | Result |
+|---|---|
+| The state is the end offset | Fine with 32 clients. With 200 (seed 42), at least 10 windows hit the 5 s limit, because the search tries subsets of concurrent reads |
+| The state is a position in the order that the offsets fix (kept) | The same 679,224 operations are parsed and checked in 8.5 s. A test compares both models on 5,000 random histories |
+
+## Can it fail?
+
+A unit test alters a valid history in 47 ways. In addition, seven bugs were put into the server, one at a time (15 s, seed 1).
+
+| Bug | Faults | Violations |
+|---|---|---|
+| Read without the barrier | `isolate`, `pause` | 1 `log-linearizability` |
+| No key check after a failover | `kill` | 527 `idempotency`, and others |
+| An old fence token is accepted | `kill` | 35 `key-linearizability` |
+| A missing `after_key` is ignored | `kill` | 328 `issue-order` |
+| A copied directory votes without all its witnesses | `restore` | 685 `key-linearizability`, and others |
+| Refusal after the proposal | `pause`, `isolate`, `fsync-stall`, `cut-link` | **None** |
+| | `isolate-before-commit` | 7 `refusal`, and others |
+| Acknowledgment before the fsync, witness off | `kill-all`, `fsync-stall` | **None** |
+| | `stall-and-kill-all` | 300 `key-linearizability`, and others |
+
+The wrong guess was that random kills and partitions would hit the window between a proposal and its fsync. On tmpfs they did not. The
+two faults that hold that window open were added for this reason. The stale read was seen only once, so that check has little margin in a short run.
+
+## Runs
+
+All on one shared 32-core host, on tmpfs, with authentication, at commits from 8ae8c7a to 7274a80. None used a real disk or separate machines.
+The 33 runs that started their own cluster recorded 7,849,962 operations, with 1,107,913 acknowledged appends. None showed a lost, duplicated
+or reordered append, or a stale read. The four runs of finding 2 ended before the replica comparison.
+
+| Faults | Seeds | Result |
+|---|---|---|
+| None, 5 s | 1 | Passed |
+| All, 3 nodes, 60 or 90 s | 1, 2, 4, 6, 7, 8 (TLS), 9, 10, 41 (race detector), 51 | 10 failed (finding 2), and passed after the fix |
+| All, 3 nodes, 90 s | 61 | A checker bug: a node exited on its fsync error before it answered `SetFaults`, so the fault was injected twice, and the second exit counted as a crash. Passed after the fix |
+| All, 6 or 9 nodes, 60 or 90 s | 3, 5, 16, 52 (TLS) | Passed |
+| All, 200 clients, 30 s | 42 | The search timed out. The saved history passes with the new model |
+| File damage, moves and transfers, 60 s | 11 to 15 | Passed. 12 showed finding 1, and not after the fix |
+| Membership, wipes and restores, 90 s | 21 to 24 | 21 to 23 failed (finding 2), then 23 (finding 3). All passed after the fixes |
+
+With `--endpoints` against `fairlog dev`, a script wiped one node, killed another, and killed all three across the end of the load. That passed too.
+
+## Findings
+
+1. **A group stayed unavailable for 9.6 s after all nodes were back.** No check failed; it showed as a gap between acknowledgments. A follower
+   had begun to copy a snapshot from a node that then stopped. The fetch waited for its 10 s timeout, and the follower, which the quorum needed,
+   ignored the next leader's snapshot meanwhile. The first guess, a stuck tenant move, was wrong. A copy's call now ends when its source restarts or is
+   silent for 1 s (524918c). A message lost between two live nodes still costs 10 s.
+2. **An SDK client that only made administration calls never discovered nodes.** It failed once its three endpoints had been replaced. Those calls
+   now refresh the node list, at most once a second.
+3. **A forwarded `Tail` ended a tenant with `UNAVAILABLE`** if the node did not know the tenant and the metadata group had no leader. The SDK retries that, but
+   the API tells other clients that it is final. The stream now waits for the metadata, and serves its other tenants meanwhile.
+4. **A forwarded `ResolveKey` could report a refusal while its first fence could still commit.** Found by reading the server, not by a run.
+   It now stays `UNKNOWN` (467e019).
+5. **Open: index damage on one node and a lost disk on another stop the cluster for good.** The checker damages one node until that is rebuilt, as the guarantee
+   assumes. With that rule removed (`flip-bits`, seed 31, aceac2a), a flipped bit in node 3's key index went unnoticed for 5 s. Node 1 was then quarantined, its
+   refill read that block, and node 3 was quarantined too. Node 2 had no quorum. Scrubbing shortens the window, but no command recovers from one replica.
+
+## Fsync from outside
+
+Three nodes of `fairlog dev` ran under a seccomp wrapper that delays `fsync` and `fdatasync` by 150 ms. Three sequential HTTP clients, one per node, appended for 4 s
+per row, from 12 ms after the delay was set. No append failed. The host's load average was about 60.
+
+| Delayed | Appends | Minimum (ms) | Maximum (ms) |
+|---|---|---|---|
+| None | 1,669 | 0.83 | 31.64 |
+| The leader, which handed off | 1,705 | 1.10 | 14.50 |
+| One follower | 1,833 | 0.78 | 12.64 |
+| The other follower | 1,788 | 1.05 | 13.04 |
+| The leader and one follower | 49 | 153.21 | 308.17 |
+| The leader and the other follower | 48 | 156.99 | 310.96 |
+| Both followers | 51 | 158.19 | 313.30 |
