@@ -77,7 +77,7 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 
 // checkLimits refuses an append that its tenant's queue or limit_rate cannot take.
 func (op *operation) checkLimits() *fairlogv1.Failure {
-	t, now := op.tenant, op.arrivedAt
+	t := op.tenant
 	if failure := t.checkSpace(op); failure != nil {
 		return failure
 	}
@@ -86,7 +86,7 @@ func (op *operation) checkLimits() *fairlogv1.Failure {
 			return t.refuseAsThrottled(250*time.Millisecond, "the tenant has too many bulk appends waiting")
 		}
 	} else if t.pendingBytes > minTenantQueueBytes+op.item.Cost {
-		now = t.node.loop.Now()
+		now := t.node.loop.Now()
 		if t.pendingBytes > maxTenantQueueBytes || t.node.queuedBytes > maxNodeQueueBytes ||
 			t.share.IsBacklogged() && t.share.EstimateDrainTime(now, t.pendingBytes) > maxQueueTime*3/4 {
 			return t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and its queue is full")

@@ -84,7 +84,8 @@ func (s *simulation) checkKeyResponse(t *tenant, k *key, floor logBounds, respon
 }
 
 func (s *simulation) checkReadResult(t *tenant, request nodeapi.ReadRequest, floor logBounds, result nodeapi.ReadResult, failure *fairlogv1.Failure) {
-	bounds, isConsistent := logBounds{result.StartOffset, result.EndOffset}, true
+	bounds := logBounds{result.StartOffset, result.EndOffset}
+	var isConsistent bool
 	switch failure.GetReason() {
 	case fairlogv1.Reason_OFFSET_TRIMMED:
 		bounds, isConsistent = logBounds{failure.StartOffset, failure.EndOffset}, request.Offset < failure.StartOffset

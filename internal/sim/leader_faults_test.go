@@ -178,7 +178,6 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 	}
 	sizes := makeScriptSettings()
 	sizes.diskBandwidth = 40e6
-	sizes.storage.Logs.CompactionAge = 24 * time.Hour // Otherwise only the second measurement shares the disk with a compaction.
 	sizes.storage.Logs.CompactionAge = time.Hour // Compacting the payments would take bandwidth from the second measurement only.
 	runScriptWith(t, sizes, func(s *script) {
 		measureCapacity := func() int {

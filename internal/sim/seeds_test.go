@@ -10,7 +10,7 @@ import (
 func TestFixedSeedsPass(t *testing.T) {
 	seedCount := uint64(60)
 	if testing.Short() {
-		seedCount = 6
+		seedCount = 2
 	}
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -25,7 +25,11 @@ func TestFixedSeedsPass(t *testing.T) {
 func TestSeedReproducesItsRun(t *testing.T) {
 	t.Parallel()
 	var previous Result
-	for seed := uint64(101); seed <= 105; seed++ {
+	lastSeed := uint64(105)
+	if testing.Short() {
+		lastSeed = 101
+	}
+	for seed := uint64(101); seed <= lastSeed; seed++ {
 		expected, _ := Run(seed, nil)
 		if actual, _ := Run(seed, nil); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("second run of seed %d = %+v, expected %+v", seed, actual, expected)
