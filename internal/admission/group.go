@@ -168,7 +168,7 @@ func (g *Group) checkRoom(class elasticClass) bool {
 	voterCount, roomCount := 0, 0
 	allHaveRoom := true
 	for _, member := range g.members {
-		hasRoom := member.State == Current && member.Window.hasRoom(class, atFloor)
+		hasRoom := member.State == Current && member.Window.hasRoom(class, atFloor, g.scheduler.getOverShareFloor())
 		if member.State == Current && !member.Window.Slow && !hasRoom {
 			allHaveRoom = false
 		}

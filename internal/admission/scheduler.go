@@ -180,6 +180,10 @@ func (s *Scheduler) DequeueUpload(accept func(Source) bool) *Item {
 	return g.uploads.dequeue()
 }
 
+// getOverShareFloor returns what the over-share band may have outstanding whatever the window. It
+// follows the usual in-share load, so that the tenants which a stall has pushed out of that band drain again.
+func (s *Scheduler) getOverShareFloor() int { return max(minOverShareBytes, int(s.usualPointBytes)) }
+
 // Refresh updates the congestion signal. The caller calls it after each batch of commits.
 func (s *Scheduler) Refresh(now time.Duration) {
 	s.pointBytes = 0

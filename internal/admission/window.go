@@ -8,8 +8,7 @@ import (
 const (
 	minWindowBytes = 64 << 10
 	maxWindowBytes = 8 << 20
-	// minOverShareBytes is the floor of the over-share band, which drains a tenant that a stall of
-	// the disks has pushed out of the in-share band.
+	// minOverShareBytes is the least value of Scheduler.getOverShareFloor.
 	minOverShareBytes = 96 << 10
 	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
 	increaseBytes = 48 << 10
@@ -116,7 +115,7 @@ func (w *Window) updateBaseline(now, delay time.Duration) {
 }
 
 // hasRoom reports whether one more item of class fits. atFloor sizes the window at its minimum.
-func (w *Window) hasRoom(class elasticClass, atFloor bool) bool {
+func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) bool {
 	size := int(w.sizeBytes)
 	if atFloor {
 		size = minWindowBytes
@@ -127,7 +126,7 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool) bool {
 	case bulkFloor:
 		return bulk < size/4
 	case overSharePoint:
-		hasRoom = overShare < max(size-min(bulk, size/4), minOverShareBytes)
+		hasRoom = overShare < max(size-min(bulk, size/4), overShareFloor)
 	case bulkRemainder:
 		hasRoom = overShare+bulk < size
 	}
