@@ -31,6 +31,8 @@ var (
 type Window struct {
 	// Slow is set while the disk's fsync service time is far above normal.
 	Slow bool
+	// Contended is set while any leader has elastic work waiting for the disk.
+	Contended bool
 	// WeightShare is this node's fraction of the backlogged weight that feeds the disk. It scales the
 	// additive increase, so the leaders' windows converge to the ratio of their weights.
 	WeightShare float64
@@ -40,7 +42,8 @@ type Window struct {
 	limited     bool           // The window has held back work in this round.
 
 	baseline      time.Duration
-	nextBaseline  time.Duration // Lowest delay of this period with almost no elastic work outstanding.
+	periodMinimum time.Duration // Lowest delay of this period.
+	quietBalance  int           // This period's samples without elastic work on the disk, minus the others.
 	jitter        time.Duration // Moving average of the delay above the baseline while isUnloaded.
 	periodEnd     time.Duration
 	roundStart    time.Duration
@@ -97,20 +100,26 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 	w.roundStart, w.roundDelaySum, w.roundSamples, w.limited = now, 0, 0, false
 }
 
-// updateBaseline lets the baseline fall at once. It rises only on samples without an elastic queue,
-// or the window would follow the queue that it builds.
+// updateBaseline lets the baseline fall at once. It rises to a period's lowest delay only if the
+// period had little elastic work, or if that delay is more than a window at its target would cause.
+// Otherwise the leaders' targets would climb on each other's queues.
 func (w *Window) updateBaseline(now, delay time.Duration) {
 	if w.baseline == 0 || delay < w.baseline {
-		w.baseline, w.nextBaseline = delay, delay
+		w.baseline = delay
 	}
-	if w.isUnloaded() && (w.nextBaseline == 0 || delay < w.nextBaseline) {
-		w.nextBaseline = delay
+	if w.periodMinimum == 0 || delay < w.periodMinimum {
+		w.periodMinimum = delay
+	}
+	if w.Contended || w.countElasticBytes() > 0 {
+		w.quietBalance--
+	} else {
+		w.quietBalance++
 	}
 	if now >= w.periodEnd {
-		if w.nextBaseline > 0 {
-			w.baseline = min(w.nextBaseline, 2*w.baseline+time.Millisecond)
+		if w.quietBalance > 0 || w.periodMinimum > w.baseline+targetQueueDelay*3/4 {
+			w.baseline = min(w.periodMinimum, 2*w.baseline+time.Millisecond)
 		}
-		w.nextBaseline, w.periodEnd = 0, now+baselinePeriod
+		w.periodMinimum, w.quietBalance, w.periodEnd = 0, 0, now+baselinePeriod
 	}
 }
 

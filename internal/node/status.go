@@ -73,6 +73,7 @@ func (p *peer) setStatus(now time.Duration, status *peerpb.Status) {
 		p.lastSlowAt = now
 	}
 	ownWeight := p.node.self.status.BackloggedWeight
+	p.window.Contended = status.FeedingWeight > 0
 	p.window.WeightShare = float64(ownWeight+1) / float64(max(ownWeight, status.FeedingWeight)+1)
 }
 
