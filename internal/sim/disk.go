@@ -37,10 +37,11 @@ type disk struct {
 	crashCountdown int
 
 	unsyncedAttempts map[string][]uint64 // IDs of the attempts in unsynced WAL writes, by path.
+	syncedCounts     map[string]int      // Number of IDs that syncs have removed from unsyncedAttempts, by path.
 }
 
 func (d *disk) setMemory(memory *vfs.Memory) {
-	d.memory, d.unsyncedAttempts = memory, map[string][]uint64{}
+	d.memory, d.unsyncedAttempts, d.syncedCounts = memory, map[string][]uint64{}, map[string]int{}
 	memory.SetHook(d.delayOperation)
 	d.setFreeBytes(diskBytes)
 }
@@ -166,11 +167,15 @@ func (f *diskFile) WriteAt(data []byte, offset int64) (int, error) {
 func (f *diskFile) Sync() error {
 	d := f.disk
 	attemptIDs := d.unsyncedAttempts[f.path] // A sync covers only the writes that ended before it began.
+	coveredCount := d.syncedCounts[f.path] + len(attemptIDs)
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
 	d.machine.simulation.model.recordSynced(d.machine.id, attemptIDs)
+	// An overlapping sync may have removed some or all of attemptIDs.
 	pending := d.unsyncedAttempts[f.path]
-	d.unsyncedAttempts[f.path] = pending[min(len(attemptIDs), len(pending)):]
+	removedCount := min(max(coveredCount-d.syncedCounts[f.path], 0), len(pending))
+	d.unsyncedAttempts[f.path] = pending[removedCount:]
+	d.syncedCounts[f.path] += removedCount
 	return nil
 }

@@ -115,6 +115,9 @@ func TestDamagedRaftEntryFallsBackToASnapshot(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.c.setIsolated(true)
 		first, _ := s.storeColdAppends()
+		for range 5 { // The cache keeps up to 5 MiB for a lagging follower.
+			s.store(s.newWrite(s.tenant, 20, 60000))
+		}
 		s.damageAppend(s.a, first)
 		s.c.setIsolated(false)
 		s.waitFor("the catch-up", func() bool { return s.c.getReplicaReport().AppliedIndex == s.a.getReplicaReport().AppliedIndex })
