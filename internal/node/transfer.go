@@ -11,8 +11,12 @@ import (
 )
 
 const (
-	// transferTimeout bounds how long a transfer holds admission.
+	// transferTimeout bounds how long a transfer holds admission until the target has every entry.
 	transferTimeout = 250 * time.Millisecond
+	// campaignTimeout bounds the rest. The order to campaign cannot be withdrawn, so an append that is
+	// admitted before the target's vote request arrives gets an unknown outcome. The sum of both
+	// timeouts and a tick is below the queue time of a point append.
+	campaignTimeout = 650 * time.Millisecond
 	// minHealthyTime is how long a disk must have been fast before its replica is given a leadership.
 	minHealthyTime = 500 * time.Millisecond
 )
@@ -80,11 +84,12 @@ func (l *leadership) transferToNode(nodeID uint32, done func(*fairlogv1.Failure)
 
 func (l *leadership) advanceTransfer() {
 	r, t := l.group.replica, l.transfer
-	if t == nil || t.started || r.GetAppliedIndex() < r.GetLastIndex() {
+	// Entries that have not committed in half the timeout are left to the successor, since they may need it to commit.
+	if t == nil || t.started || r.GetAppliedIndex() < r.GetLastIndex() && l.node.loop.Now() < t.deadline-transferTimeout/2 {
 		return
 	}
 	if target := r.GetFollower(t.targetID); target != nil && target.GetDurableIndex() == r.GetLastIndex() {
-		t.started = true
+		t.started, t.deadline = true, l.node.loop.Now()+campaignTimeout
 		r.TransferLeader(t.targetID)
 	}
 }
@@ -94,8 +99,8 @@ func (l *leadership) tickTransfer(now time.Duration) {
 		r := l.group.replica
 		r.TransferLeader(r.GetID())
 		l.node.balance.failedAt = now
-		l.endTransfer(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %d did not take over group %d within %v",
-			metadata.GetNodeID(l.transfer.targetID), l.group.id, transferTimeout))
+		l.endTransfer(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %d did not take over group %d in time",
+			metadata.GetNodeID(l.transfer.targetID), l.group.id))
 	}
 }
 
