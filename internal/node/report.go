@@ -9,8 +9,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/metadata"
 )
 
-// reportedTenantCount is the length of each ranking of tenants in a report.
-const reportedTenantCount = 10
+const (
+	// reportedTenantCount is the length of each ranking of tenants in a report.
+	reportedTenantCount = 10
+	// maxCurrentLag is the age of its oldest unacknowledged entry at which a follower is reported as lagging.
+	// It is below the 1 s for which admission remembers an entry.
+	maxCurrentLag = 750 * time.Millisecond
+)
 
 func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)
@@ -80,9 +85,10 @@ func (g *group) describeReplica() *fairlogv1.ReplicaReport {
 			NodeId: g.node.id, Voter: true, Reachable: true, LagBytes: uint64(r.CountBytesAfter(r.GetDurableIndex())),
 		}}
 		for _, follower := range r.GetFollowers() {
+			isLagging := !r.IsCurrent(follower.ID) || g.leadership.credits.GetLag(g.node.loop.Now(), follower.GetDurableIndex()) > maxCurrentLag
 			report.Progress = append(report.Progress, &fairlogv1.ProgressReport{
 				NodeId: metadata.GetNodeID(follower.ID), Voter: r.GetConfiguration().IsVoter(follower.ID), Reachable: follower.IsReachable(),
-				Lagging: !r.IsCurrent(follower.ID), LagBytes: uint64(r.CountBytesAfter(follower.GetDurableIndex())),
+				Lagging: isLagging, LagBytes: uint64(r.CountBytesAfter(follower.GetDurableIndex())),
 			})
 		}
 	}

@@ -16,9 +16,16 @@ import (
 
 const (
 	// fanOutTimeout is the time after which a node that has not sent its report counts as down.
-	fanOutTimeout       = 750 * time.Millisecond
-	maxFanOutCount      = 256
+	fanOutTimeout  = 750 * time.Millisecond
+	maxFanOutCount = 256
+	// A disk is nearly full below min(nearlyFullDiskBytes, its size / nearlyFullDivisor) of free space,
+	// which is before storage.SpaceLow refuses bulk appends.
 	nearlyFullDiskBytes = 4 << 30
+	nearlyFullDivisor   = 6
+	// stalledFsyncMs is the age of a running fsync at which a node no longer counts toward a quorum.
+	stalledFsyncMs = 1000
+	// maxListedGroupCount is the number of groups that one problem names.
+	maxListedGroupCount = 16
 )
 
 // clusterView is this node's metadata with a report from each node that answered.
@@ -104,7 +111,7 @@ func hasMember(group *metadatapb.Group, nodeID uint32) bool {
 }
 
 // findQuorumRisks returns a sentence for each group of the node that has no healthy majority without it.
-// A voter is healthy if it reports itself as one and its leader finds it reachable and current.
+// A voter is healthy if it reports itself as one, its disk is not stalled, and its leader finds it reachable and current.
 func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 	var reasons []string
 	for _, group := range v.groups {
@@ -122,7 +129,8 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 				continue
 			}
 			voterCount++
-			if progress.NodeId != nodeID && progress.Reachable && !progress.Lagging && v.voters[replicaLocation{group.Id, progress.NodeId}] {
+			isStalled := v.reports[progress.NodeId].GetDisk().GetOldestFsyncAgeMs() >= stalledFsyncMs
+			if progress.NodeId != nodeID && progress.Reachable && !progress.Lagging && !isStalled && v.voters[replicaLocation{group.Id, progress.NodeId}] {
 				healthyNodeIDs[progress.NodeId] = true
 			}
 		}
@@ -136,7 +144,7 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 	response := new(fairlogv1.GetStatusResponse)
 	laggingGroupIDs, lagBytes := map[uint32][]uint32{}, map[uint32]uint64{}
-	var groupProblems []string
+	var leaderlessGroupIDs []uint32
 	for _, group := range v.groups {
 		leader := v.leaders[group.Id]
 		described := &fairlogv1.GroupStatus{
@@ -151,7 +159,7 @@ func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 			}
 		}
 		if leader.nodeID == 0 {
-			groupProblems = append(groupProblems, fmt.Sprintf("Group %d has no leader.", group.Id))
+			leaderlessGroupIDs = append(leaderlessGroupIDs, group.Id)
 		}
 		if group.Id == metadata.GroupID {
 			response.MetadataGroup = described
@@ -167,11 +175,24 @@ func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 		response.Problems = append(response.Problems, findNodeProblems(node, report)...)
 		if groupIDs := laggingGroupIDs[node.Id]; len(groupIDs) > 0 && report != nil {
 			response.Problems = append(response.Problems,
-				fmt.Sprintf("Node %d has lagging or unreachable replicas of groups %v, %d bytes behind in total.", node.Id, groupIDs, lagBytes[node.Id]))
+				fmt.Sprintf("Node %d has lagging or unreachable replicas of %s, %d bytes behind in total.", node.Id, formatGroups(groupIDs), lagBytes[node.Id]))
 		}
 	}
-	response.Problems = append(response.Problems, groupProblems...)
+	if len(leaderlessGroupIDs) > 0 {
+		response.Problems = append(response.Problems, fmt.Sprintf("There is no leader for %s.", formatGroups(leaderlessGroupIDs)))
+	}
 	return response
+}
+
+func formatGroups(groupIDs []uint32) string {
+	switch {
+	case len(groupIDs) == 1:
+		return fmt.Sprintf("group %d", groupIDs[0])
+	case len(groupIDs) <= maxListedGroupCount:
+		return fmt.Sprintf("groups %v", groupIDs)
+	default:
+		return fmt.Sprintf("groups %v and %d more", groupIDs[:maxListedGroupCount], len(groupIDs)-maxListedGroupCount)
+	}
 }
 
 func (v *clusterView) getNodeState(node *metadatapb.Node) string {
@@ -200,7 +221,7 @@ func findNodeProblems(node *metadatapb.Node, report *fairlogv1.NodeReport) []str
 		problems = append(problems, fmt.Sprintf("Node %d has a slow disk: fsync p99 is %.1f ms, and the running fsync is %.1f ms old.",
 			node.Id, disk.FsyncP99Ms, disk.OldestFsyncAgeMs))
 	}
-	if disk.GetFreeBytes() < min(nearlyFullDiskBytes, disk.GetTotalBytes()/10) {
+	if disk.GetFreeBytes() < min(nearlyFullDiskBytes, disk.GetTotalBytes()/nearlyFullDivisor) {
 		problems = append(problems, fmt.Sprintf("Node %d has a nearly full disk: %d of %d MiB are free.", node.Id, disk.FreeBytes>>20, disk.TotalBytes>>20))
 	}
 	for _, usage := range report.Tenants {

@@ -222,3 +222,24 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 		s.assertTrue(after*100 >= before*95, "bytes imported in 3 s = %d, expected at least 95%% of %d", after, before)
 	})
 }
+
+func TestTransferToALateSuccessorLeavesNoUnknownOutcome(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.advance(time.Second)
+		s.b.process.isPaused = true
+		s.transferLeader(s.a, scriptGroupID, s.b.id)
+		s.advance(320 * time.Millisecond)
+		s.b.process.resumeLoop()
+		s.submitTo(s.a, s.newPayment()).expectReason(fairlogv1.Reason_NOT_LEADER)
+	})
+}
+
+func TestFollowerWithAStalledDiskIsReportedAsLagging(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.b.disk.syncDelay, s.c.disk.isSyncStalled = 150*time.Millisecond, true
+		s.appendRecords(10)
+		for _, progress := range s.a.getReplicaReport().Progress {
+			s.assertTrue(progress.Lagging == (progress.NodeId == s.c.id), "progress = %v, expected only node %d to lag", progress, s.c.id)
+		}
+	})
+}
