@@ -21,6 +21,8 @@ const (
 	mergeKeysPerPut       = 4
 	minMergeKeysPerSecond = 200_000
 	mergePollInterval     = 5 * time.Millisecond
+	// overdueRunCount is the run count above which merges get more of a congested disk. A lookup probes every run.
+	overdueRunCount = 28
 	// mergeRetryDelay follows a merge that lacked disk space.
 	mergeRetryDelay = 10 * time.Second
 )
@@ -93,6 +95,9 @@ func (x *Index) startMerge(inputs []*run) {
 	startTime, startPutCount := x.loop.Now(), x.putCount
 	b.scheduleStep = func(step func()) {
 		allowedKeyCount := mergeKeysPerPut*(x.putCount-startPutCount) + uint64((x.loop.Now()-startTime).Seconds()*minMergeKeysPerSecond)
+		if b.priority = pacer.Maintenance; len(x.runs) > overdueRunCount {
+			b.priority = pacer.OverdueMerge
+		}
 		if b.writer.readKeyCount <= allowedKeyCount || x.closed {
 			step()
 		} else {

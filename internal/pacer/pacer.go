@@ -22,6 +22,8 @@ const (
 	Read
 	// Maintenance is for merges, compaction and file removal.
 	Maintenance
+	// OverdueMerge is for key index merges that have fallen behind, which slows every append.
+	OverdueMerge
 	priorityCount
 )
 
@@ -46,9 +48,10 @@ var classLimits = [priorityCount]struct {
 	weight, floorRate float64
 	concurrency       int
 }{
-	Checkpoint:  {weight: 2, floorRate: 32e6, concurrency: 4},
-	Read:        {weight: 4, floorRate: 24e6, concurrency: 8},
-	Maintenance: {weight: 1, floorRate: 12e6, concurrency: 2},
+	Checkpoint:   {weight: 2, floorRate: 32e6, concurrency: 4},
+	Read:         {weight: 4, floorRate: 24e6, concurrency: 8},
+	Maintenance:  {weight: 1, floorRate: 12e6, concurrency: 2},
+	OverdueMerge: {weight: 2, floorRate: 64e6, concurrency: 2},
 }
 
 type job struct {
