@@ -10,8 +10,9 @@ import (
 const (
 	// maxReadBytes caps the maxBytes of a Read.
 	maxReadBytes = 8 << 20
-	// maxReadFragmentCount ends a read of very small, scattered appends early.
-	maxReadFragmentCount = 1 << 16
+	// maxReadFragmentCount ends a read of scattered appends early. Each can cost a disk read, and
+	// maxActiveReadCount reads must end within a client's timeout even at the pacer's floor.
+	maxReadFragmentCount = 1024
 	// A read is answered on the loop only within these limits, which take about 100 microseconds.
 	maxCachedReadBytes     = 256 << 10
 	maxCachedFragmentCount = 512
