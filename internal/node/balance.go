@@ -79,7 +79,10 @@ func (n *Node) tickBalance(now time.Duration) {
 			// A node with a slow disk cannot be in the successor's quorum, so the other follower must be fit too.
 			isUseful := !status.Slow || status.Stopping || l.group.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
 				p := n.getPeer(metadata.GetNodeID(replicaID))
-				return !p.status.Slow && p.getSpaceLevel() != storage.SpaceFull && l.group.replica.IsCurrent(replicaID)
+				follower := l.group.replica.GetFollower(replicaID)
+				// A stalled disk cannot prepare a snapshot, so a follower that needs one is better off with another leader.
+				return !p.status.Slow && p.getSpaceLevel() != storage.SpaceFull && follower != nil &&
+					(l.group.replica.IsCurrent(replicaID) || follower.IsReachable() && follower.IsAwaitingSnapshot())
 			})
 			if (isUnfit || isLeaving) && isUseful && l.transferToBest(nil) && !status.Stopping {
 				n.logger.Info("handing off leadership", "group", l.group.id, "slow_disk", status.Slow, "leaving", isLeaving)

@@ -108,3 +108,18 @@ func TestClusterStartsFromCopiesOfAllItsDirectories(t *testing.T) {
 		s.waitFor("the confirmation of the copy", func() bool { return !s.a.process.store.IsCopy() })
 	})
 }
+
+func TestLeaderWithAStalledDiskHandsOffWhenAFollowerNeedsASnapshot(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.stopNode(false)
+		s.appendRecords(5)
+		s.advance(2 * time.Second)
+		s.dropMessages(s.b, raftpb.MsgPreVote)
+		s.a.process.crash(false) // After its restart it has no entry below its checkpoint.
+		s.waitForLeader()
+		s.healNetwork()
+		s.a.disk.isSyncStalled = true
+		s.c.restartNode()
+		s.appendRecords(1)
+	})
+}
