@@ -35,7 +35,7 @@ It exits 0 only if the history violates no guarantee. docs/guarantees.md describ
 Faults: ` + strings.Join(checker.ListFaults(), ", "),
 		Example: `  fairlog check --duration 2m --log-dir logs
   fairlog check --faults kill-all,pause --seed 7
-  fairlog check --endpoints node1:7400,node2:7400 --token "$ADMIN_TOKEN" --duration 5m`,
+  fairlog check --endpoints node1.example.com:7400,node2.example.com:7400 --token "$ADMIN_TOKEN" --duration 5m`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.External, err = loadExternalConfig(command); err != nil {
