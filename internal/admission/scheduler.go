@@ -60,9 +60,11 @@ type Scheduler struct {
 	policy Policy
 	groups []*Group
 
-	virtualTimes [bandCount]float64
-	uploadTime   float64 // Virtual time of the upload queues.
-	hasBacklog   bool    // The last Dispatch left point writes waiting for a window.
+	virtualTimes   [bandCount]float64
+	uploadTime     float64       // Virtual time of the upload queues.
+	hasBacklog     bool          // The last Dispatch left point writes waiting for a window.
+	contendedUntil time.Duration // Shortly after hasBacklog was last set.
+	fairRate       float64       // What the backlogged tenants were served at the last Tick, per unit of weight.
 
 	// pointBytes is the uncommitted in-share cost of the groups that commit on time. Above pointLimit,
 	// which is a multiple of its usual value, a burst is building a queue that no delay shows yet.
@@ -119,6 +121,9 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 	s.hasBacklog = slices.ContainsFunc(s.groups, func(g *Group) bool {
 		return g.elastic[OverShare].peekFlow() != nil && !g.blocked && !g.isDelayed(now)
 	})
+	if s.hasBacklog {
+		s.contendedUntil = now + overShareMemory
+	}
 }
 
 func (s *Scheduler) serveInShare() {
@@ -197,11 +202,21 @@ func (s *Scheduler) Refresh(now time.Duration) {
 // Tick does the periodic work, and returns the weight of the tenants that have elastic work waiting.
 func (s *Scheduler) Tick(now, period time.Duration) (backloggedWeight uint64) {
 	weight := 0.0
+	var pointWeight, pointRate float64
 	for _, g := range s.groups {
+		for _, backlogged := range g.elastic[OverShare].flows {
+			pointWeight, pointRate = pointWeight+backlogged.tenant.weight, pointRate+backlogged.tenant.drainRate.Get(now)
+		}
 		weight += g.tick(now, period)
+	}
+	if pointWeight > 0 {
+		s.fairRate = pointRate / pointWeight
 	}
 	// An overload holds pointBytes at the limit, and must lower it instead of raising it.
 	sample := float64(s.pointBytes)
+	if s.pointBytes > s.pointLimit {
+		sample = s.usualPointBytes
+	}
 	if slices.ContainsFunc(s.groups, func(g *Group) bool { return g.hasStandingQueue(now) && !g.isDelayed(now) }) {
 		sample = 0
 	}

@@ -185,6 +185,19 @@ func TestFloodersShareByWeightAndLeaveAFloorForImports(t *testing.T) {
 	}
 }
 
+func TestManySmallClosedLoopsAreHeldInTheOverShareBand(t *testing.T) {
+	m := newModelGroup(Fair, time.Millisecond, 125e6)
+	payer := m.addTenant(4, modelTenant{period: 5 * time.Millisecond})
+	for range 400 {
+		m.addTenant(1, modelTenant{concurrency: 8})
+	}
+	m.runFor(time.Second)
+	m.runFor(6 * time.Second)
+	if payer.maxLatency > 20*time.Millisecond {
+		t.Errorf("payer's maximum latency = %v, expected at most 20ms", payer.maxLatency)
+	}
+}
+
 func TestOneImpairedReplicaThrottlesNeitherClass(t *testing.T) {
 	for name, impair := range map[string]func(*modelDisk){
 		"slow":           func(disk *modelDisk) { disk.latency, disk.window.Slow = 150*time.Millisecond, true },

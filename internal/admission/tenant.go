@@ -11,6 +11,8 @@ const (
 	// leadBytes is how far a tenant may be ahead of the backlogged tenants' service, per unit of its
 	// weight and in total, and still count as within its max-min share.
 	leadBytes = 32 << 10
+	// overShareMemory is how long a tenant, or the node, counts as recently backlogged.
+	overShareMemory = 100 * time.Millisecond
 	// limitBurstTime sizes the burst of limit_rate.
 	limitBurstTime = 250 * time.Millisecond
 )
@@ -31,7 +33,8 @@ type Tenant struct {
 	// uncontendedRate is what the tenant has been sending without a standing queue and within its
 	// max-min share. It refills shareBucket during a short congestion, and decays during a long one.
 	uncontendedRate Rate
-	drainRate       Rate // Of overShare.
+	drainRate       Rate          // Of overShare.
+	overShareUntil  time.Duration // Shortly after its last write in the over-share band.
 	pointLimit      Bucket
 	bulkLimit       Bucket
 
@@ -82,13 +85,22 @@ func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
 		g.pushInShare(item)
 		return
 	}
+	t.overShareUntil = now + overShareMemory
 	g.elastic[OverShare].enqueue(&t.overShare, item, OverShare)
+}
+
+// isHeldOverShare reports whether the tenant still competes with the backlogged tenants although its
+// queue is empty, as that of a closed loop with few writes in flight often is.
+func (t *Tenant) isHeldOverShare(now time.Duration) bool {
+	s := t.group.scheduler
+	return now < t.overShareUntil && now < s.contendedUntil &&
+		t.drainRate.Get(now)+t.uncontendedRate.Get(now) > max(t.guaranteedRate, 0.7*s.fairRate*t.weight)
 }
 
 // claimShare reports whether a write of cost is within the tenant's share, and if so charges it.
 func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 	g, s := t.group, t.group.scheduler
-	if t.IsBacklogged() || g.countUncommittedPointBytes() > maxInShareBytes {
+	if t.IsBacklogged() || t.isHeldOverShare(now) || g.countUncommittedPointBytes() > maxInShareBytes {
 		return false
 	}
 	// While others are backlogged, the virtual time is the service that they get per unit of weight.
@@ -98,13 +110,14 @@ func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 		tag = virtualTime
 	}
 	isAhead := tag-virtualTime > leadBytes
-	if isAhead || g.isCongested(now) {
+	isOverloaded := isAhead || g.hasStandingQueue(now) || s.pointBytes > s.pointLimit
+	if isOverloaded || g.isDelayed(now) {
 		rate := max(t.guaranteedRate, rateHeadroom*t.uncontendedRate.Get(now))
 		if t.shareBucket.Take(now, cost, rate, burstBytes+rate*burstTime.Seconds()) > 0 {
 			return false
 		}
 	}
-	if !isAhead && !g.hasStandingQueue(now) {
+	if !isOverloaded {
 		t.uncontendedRate.Add(now, cost)
 	}
 	t.overShare.startTag = tag + float64(cost)/t.weight

@@ -43,7 +43,7 @@ type Window struct {
 
 	baseline      time.Duration
 	periodMinimum time.Duration // Lowest delay of this period.
-	quietBalance  int           // This period's samples without elastic work on the disk, minus the others.
+	quietBalance  int           // This period's samples with little load on the disk, minus the others.
 	jitter        time.Duration // Moving average of the delay above the baseline while isUnloaded.
 	periodEnd     time.Duration
 	roundStart    time.Duration
@@ -84,7 +84,7 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 	if w.isUnloaded() {
 		w.jitter += (min(w.delay-w.baseline, 2*w.baseline) - w.jitter) / 32
 	}
-	allowance := max(targetQueueDelay, w.baseline/2, min(2*w.jitter, maxJitterAllowance))
+	allowance := max(targetQueueDelay, w.baseline/4, min(2*w.jitter, maxJitterAllowance))
 	switch excess := w.delay - w.baseline - allowance; {
 	case excess > 0:
 		w.sizeBytes *= max(0.5, 1-0.8*float64(excess)/float64(w.delay))
@@ -101,7 +101,7 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 }
 
 // updateBaseline lets the baseline fall at once. It rises to a period's lowest delay only if the
-// period had little elastic work, or if that delay is more than a window at its target would cause.
+// period had little load, or if that delay is more than a window at its target would cause.
 // Otherwise the leaders' targets would climb on each other's queues.
 func (w *Window) updateBaseline(now, delay time.Duration) {
 	if w.baseline == 0 || delay < w.baseline {
@@ -110,7 +110,7 @@ func (w *Window) updateBaseline(now, delay time.Duration) {
 	if w.periodMinimum == 0 || delay < w.periodMinimum {
 		w.periodMinimum = delay
 	}
-	if w.Contended || w.countElasticBytes() > 0 {
+	if w.Contended || w.countElasticBytes() > 0 || w.outstanding[InShare] > minPointLimit/2 {
 		w.quietBalance--
 	} else {
 		w.quietBalance++

@@ -19,6 +19,7 @@ const (
 var (
 	writeAheadDelay    = time.Duration(experiment.Get("AHEAD", 5000)) * time.Microsecond
 	minWriteAheadBytes = uint64(experiment.Get("AHEADMIN", 256)) << 10
+	overlapDelay       = time.Duration(experiment.Get("OVERLAPDELAY", 2000)) * time.Microsecond
 	maxFlushCount      = experiment.Get("FLUSHES", 4)
 	minOverlapBytes    = uint64(experiment.Get("OVERLAP", 160)) << 10
 )
@@ -58,7 +59,8 @@ func (w *WAL) startJobs() {
 	case len(w.flushes) == 0:
 		w.startFlush()
 	case len(w.flushes) < maxFlushCount:
-		if w.endPosition-w.submittedPosition >= minOverlapBytes {
+		pendingBytes := w.endPosition - min(w.submittedPosition, w.endPosition)
+		if pendingBytes >= minOverlapBytes || pendingBytes > 0 && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= overlapDelay {
 			w.startFlush()
 		}
 	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
