@@ -1,0 +1,35 @@
+# Empty, old and damaged disks
+
+## Problem
+
+A replica that forgets an acknowledgment or a vote can elect a leader without a committed entry. An empty disk is visible. An old copy is not: it looks exactly
+like a node that crashed at that moment.
+
+## Options
+
+None of the rejected options was built; they fail on a schedule, not on a number.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Detecting an old copy | A disk UUID misses a backup of the same disk. A boot counter misses a backup from the current boot. A heartbeat's commit index needs the same leader to be alive | Peers witness (disk ID, boot ID, boot number, synced position). The heartbeat check remains as a backstop |
+| How many witnesses | All: then two zones cannot restart after a total power loss | A majority, plus 300 ms for the others. All surviving voters if the identity file has another inode |
+| Rejoining | The same replica ID needs a new term, a catch-up past a later commit and a ban on voting, each easy to get wrong | A new ID, as a learner, swapped in by joint consensus |
+| Scope of a quarantine | Per replica: the WAL, the indexes and the checkpoint are shared, so their damage has no single owner | The whole directory, moved aside and deleted only after the rebuild |
+| Creating a cluster | An online `init` call must tell a new cluster from three wiped nodes | `init` writes each founding directory offline. Running it again gives a boot history that the witnesses reject |
+
+## Details that turned out to matter
+
+- A witness keeps only the latest mark. If a booting node sent its new mark first, it would erase the evidence. So it sends a peer no mark and no Raft message until that peer has returned the old one.
+- Marks are persisted in the WAL. If they counted toward the mark's own position, two idle nodes would make each other write forever. The position covers Raft records only.
+- A wiped node remembers nothing, so its confirmation is worthless. A confirmation counts only from the disk that the metadata registers for that replica.
+- A node that restarts with older metadata could recreate a replica that it had deleted, with the old ID and no votes. Each create and delete records the metadata version, and nothing older is acted on.
+
+## Wrong guess
+
+Quarantining the directory for *any* damage seemed the simple, safe rule. It is safe but not available: two nodes with one flipped bit each, in different
+records, cost a group its quorum. Stored appends are now repaired one by one ([repair.md](repair.md)).
+
+## What remains
+
+A block-level restore keeps the inode. If the only witness of the lost writes is down, a majority confirms the old copy. Damage to an index on one node, together with
+the loss of another node's disk, leaves one replica, and no command recovers a group from it. Both are listed in the guarantees.
