@@ -75,6 +75,7 @@ type call struct {
 	isAbandoned    bool // cancelRun was called because the node is silent.
 
 	dispatchTime    time.Duration
+	redirectTime    time.Duration // Of the first redirect.
 	attemptDeadline time.Duration // never while no attempt is running.
 	totalDeadline   time.Duration
 	sendDeadline    time.Duration // getDeadline as of the send, for the sender to read without the mutex.

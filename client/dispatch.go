@@ -113,6 +113,10 @@ func (c *Client) dispatchCall(call *call) {
 		c.holdCall(call, hold)
 		return
 	}
+	if c.isTooLateToResend(call) {
+		call.state = stateWaiting // In no list, until the sweep at its deadline.
+		return
+	}
 	node := c.routeCall(call)
 	if node == nil {
 		return

@@ -7,8 +7,12 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
-// defaultRetryDelay is the hold after a failure that has no retry hint and that nothing else paces.
-const defaultRetryDelay = 20 * time.Millisecond
+const (
+	// defaultRetryDelay is the hold after a failure that has no retry hint and that nothing else paces.
+	defaultRetryDelay = 20 * time.Millisecond
+	// maxResendMargin limits the time before its deadline in which a redirected write is not sent again.
+	maxResendMargin = 100 * time.Millisecond
+)
 
 // handleFailure learns from the failure of a detached call at call.node, and then resends or finishes the call.
 func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
@@ -46,7 +50,9 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 	} else if cause := c.getEndCause(call); cause != nil {
 		c.finishEndedCall(call, cause)
 	} else if isRedirect && hasNoEffect {
-		call.redirectCount++
+		if call.redirectCount++; call.redirectCount == 1 {
+			call.redirectTime = c.now
+		}
 		c.continueAttempt(call)
 	} else {
 		c.retryCall(call, failure)
@@ -60,6 +66,12 @@ func (c *Client) continueAttempt(call *call) {
 	} else {
 		c.retryCall(call, c.describeUnsentCall(call))
 	}
+}
+
+// isTooLateToResend reports whether a write that has long been redirected is so near its deadline
+// that another send would probably turn a refusal into an unknown outcome.
+func (c *Client) isTooLateToResend(call *call) bool {
+	return call.redirectCount > 0 && !call.isReadOnly && call.getDeadline()-c.now < min((c.now-call.redirectTime)/10, maxResendMargin)
 }
 
 // retryCall ends the attempt of a detached call, and starts the next one if the policy permits it.
