@@ -59,6 +59,8 @@ func appendFragments(fragments []fragment, pieces []wal.Location, bufferOffset i
 type batch struct {
 	fragments []fragment
 	costBytes int
+	// largestSpanBytes is the most that the job has in the disk's queue, since it reads one span at a time.
+	largestSpanBytes int
 }
 
 // takeSpan returns the number of leading fragments that one read covers, and that read's size.
@@ -80,15 +82,16 @@ func makeBatches(fragments []fragment) []batch {
 	slices.SortFunc(fragments, func(a, b fragment) int { return cmp.Compare(a.position, b.position) })
 	var batches []batch
 	for len(fragments) > 0 {
-		count, costBytes := 0, 0
+		count, costBytes, largestSpanBytes := 0, 0, 0
 		for count < len(fragments) && isCompacted(fragments[count].position) == isCompacted(fragments[0].position) {
 			spanCount, spanBytes := takeSpan(fragments[count:])
 			if count > 0 && costBytes+spanBytes+seekCostBytes > stepBytes {
 				break
 			}
 			count, costBytes = count+spanCount, costBytes+spanBytes+seekCostBytes
+			largestSpanBytes = max(largestSpanBytes, spanBytes)
 		}
-		batches, fragments = append(batches, batch{fragments[:count], costBytes}), fragments[count:]
+		batches, fragments = append(batches, batch{fragments[:count], costBytes, largestSpanBytes}), fragments[count:]
 	}
 	return batches
 }

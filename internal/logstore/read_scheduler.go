@@ -17,6 +17,8 @@ const (
 	// maxActiveReadBytes bounds the result buffers of the active reads.
 	maxActiveReadBytes = 32 << 20
 	maxReadJobCount    = 8
+	// No job starts while the running ones have maxDiskQueueBytes ahead of the next WAL flush, unless the WAL is idle.
+	maxDiskQueueBytes = 256 << 10
 )
 
 // logReads is one log's state in the readScheduler.
@@ -32,6 +34,7 @@ type readScheduler struct {
 	queued, active []*readRequest
 	reservedBytes  int
 	jobCount       int
+	diskQueueBytes int // Sum of the running jobs' largestSpanBytes.
 	virtualTime    float64
 }
 
@@ -147,7 +150,7 @@ func (s *Store) planRead(request *readRequest) {
 
 func (s *Store) startReadJobs() {
 	scheduler := &s.reads
-	for scheduler.jobCount < maxReadJobCount && !s.isClosed {
+	for scheduler.jobCount < maxReadJobCount && (scheduler.diskQueueBytes < maxDiskQueueBytes || s.pacer.IsIdle()) && !s.isClosed {
 		index := selectRead(scheduler.active, func(r *readRequest) bool { return len(r.batches) > 0 })
 		if index < 0 {
 			return
@@ -169,12 +172,14 @@ func (s *Store) startReadJobs() {
 func (s *Store) readBatch(request *readRequest, uncached batch) {
 	walReader := s.options.WAL.NewReader()
 	var err error
+	s.reads.diskQueueBytes += uncached.largestSpanBytes
 	s.pacer.Go(pacer.Read, uncached.costBytes, func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
 		err = readFragments(walReader, &files, uncached.fragments, request.data)
 	}, func() {
 		walReader.Release()
+		s.reads.diskQueueBytes -= uncached.largestSpanBytes
 		s.finishReadJob(request, err)
 	})
 }

@@ -90,8 +90,11 @@ func (p *Pacer) Go(priority Priority, costBytes int, work, done func()) {
 	p.startJobs(priority)
 }
 
+// IsIdle reports whether the WAL has not flushed recently, so that the budget does not apply.
+func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
+
 // IsCongested reports whether delayed WAL flushes hold the budget below its initial rate.
-func (p *Pacer) IsCongested() bool { return p.loop.Now() < p.busyUntil && p.rate < initialRate }
+func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.rate < initialRate }
 
 // RecordFlush adjusts the budget for a WAL flush that took flushTime on a disk whose unloaded
 // flushes take baseline.
