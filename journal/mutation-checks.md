@@ -24,6 +24,9 @@ Four more breaks, for the checks that those seven leave out:
 | Accept any nonzero fence token | 22 `resolution` | 1 |
 | Copy a snapshot without its keys | 179 `equal-replicas`, and 59 in five other checks | None |
 
+Two more ran later, on seeds 1 to 40. A trim that goes 3 offsets too far failed 27 by `retention`. Not notifying watchers of an
+append failed 14 by `callback`.
+
 ## What made the rare ones detectable
 
 - **The early vote is caught by its cause.** Two entries at one index and term need a candidate to win, write, crash and win the
@@ -38,4 +41,4 @@ Four more breaks, for the checks that those seven leave out:
 ## Weak spots
 
 - Without the witnesses, the seeds showed only a replica that never caught up, and no lost write. The loss needs the script.
-- No break was tried against `memory`, `retention` or `callback`.
+- No break was tried against `memory`.

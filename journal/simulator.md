@@ -17,7 +17,7 @@ which real processes rarely produce and never repeat. [docs/testing.md](../docs/
 
 ## Bugs
 
-Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8 and 10; each failed without its fix.
+Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10 and 12; each failed without its fix.
 
 | # | Found by | Symptom | Cause | Fix |
 |---|---|---|---|---|
@@ -32,6 +32,7 @@ Seed numbers belong to the code of their time. `regressions_test.go` has scripts
 | 9 | Seed 4301 | As 3 | The metadata was as old as the configuration, so no voter looked gone | A majority of the desired replicas also suffices. Raft messages pass only between nodes that have confirmed each other |
 | 10 | Seed 10526 | **Acknowledged appends are lost** | A leader's own fsync counts toward a commit before any peer has a mark of it. A file-level copy from 60 ms earlier passed every witness, and elected the stale replica | A copy stays out of elections until it has caught up |
 | 11 | Reading | Marks grow without bound in a stalled WAL | They ignored the backlog limit | They respect it |
+| 12 | Seeds 12168, 17154 | A group stops while its leader's disk is stalled and a follower needs a snapshot | The snapshot needs a checkpoint on that disk. The handoff required a current quorum, and the transfer a drained log | Such a follower counts toward the quorum, and a transfer waits only half its timeout for commits |
 
 Bug 10 appeared once in about 25,000 runs, so more of that rarity are likely. Rollbacks now often isolate a replica first.
 Other fixes for 10 were considered. Waiting for a peer to persist the leader's mark adds a round trip and an fsync to each commit.
@@ -51,3 +52,11 @@ as soon as the first is reported as replaced.
 | `progress`, seeds 809, 1433 | A dead node cannot be removed while its zone has no eligible node | The operator adds one, as the refusal says |
 | p99 of 26 to 43 ms in two scripts | Their disks had 30 MB/s, which is below the default `point_capacity` and the pacer's floors | 100 MB/s, the smallest disk of the workloads. The worst p99 of a second was then 13.8 ms, during a catch-up |
 | Capacity fell from 75.5 to 58.7 MB in 3 s after 1,000 leader changes | Not a leak: a compaction of 8.8 MB ran for 1 s on the leader's 40 MB/s disk | That script does not compact. Both measurements are 75.5 MB |
+
+## Runs
+
+| Commit | Seeds | Result |
+|---|---|---|
+| `e00fe68` | 1 to 10,000 | All pass |
+| `79e8a58` | 10,001 to 20,000 | Two fail, with bug 12. Both pass with only its fix added |
+| `07ea0be` | 10,001 to 20,000 | All pass, in 257 s on 8 cores of a busy host |
