@@ -1,17 +1,26 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/gctuner"
 )
 
 func init() { rootCommand.AddCommand(newReadCommand()) }
 
-const readPageBytes = 4 << 20
+const (
+	// pageTimeout is the default of --timeout for each page after the first.
+	pageTimeout = 30 * time.Second
+	// readGarbageBytes covers a few decoded pages. With the default, each page causes several collections.
+	readGarbageBytes = 128 << 20
+)
 
 func newReadCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -24,8 +33,8 @@ func newReadCommand() *cobra.Command {
 	offset := command.Flags().Uint64("offset", 0, "first offset (default: the log's start offset)")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		gctuner.Start(readGarbageBytes)
 		ctx := command.Context()
-		// The first page has the default size, which suits a small --limit.
 		request := client.ReadRequest{Tenant: arguments[0], Offset: *offset}
 		var page client.ReadResult
 		var err error
@@ -34,22 +43,43 @@ func newReadCommand() *cobra.Command {
 		} else {
 			page, err = readFirstPage(ctx, connection, request)
 		}
-		// Records that are appended during the command are left out, so that it ends.
-		endOffset := page.EndOffset
-		for err == nil {
-			records := page.Records
-			for len(records) > 0 && records[len(records)-1].Offset >= endOffset {
-				records = records[:len(records)-1]
-			}
-			if err = printer.printRecords("", records); err != nil || page.NextOffset >= endOffset || printer.getRemainingCount() == 0 {
-				break
-			}
-			request.Offset, request.MaxBytes = page.NextOffset, readPageBytes
-			page, err = connection.Read(ctx, request)
+		if err != nil {
+			return err
 		}
-		return err
+		if err := printer.printRecords("", page.Records); err != nil || page.NextOffset >= page.EndOffset || printer.getRemainingCount() == 0 {
+			return err
+		}
+		return streamRecords(ctx, connection, printer, request.Tenant, page.NextOffset, page.EndOffset)
 	})
 	return command
+}
+
+// streamRecords prints the committed records from offset to endOffset. It uses Tail, on which the
+// node encodes a page while this process decodes the previous one: see journal/request-paths.md.
+func streamRecords(ctx context.Context, connection *client.Client, printer *recordPrinter, tenant string, offset, endOffset uint64) error {
+	// Tail itself waits for a leader without limit.
+	timeout := cmp.Or(globalFlags.timeout, pageTimeout)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the leader of tenant %q sent no records for %v", tenant, timeout)) })
+	defer timer.Stop()
+	err := connection.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{tenant: offset}}, func(batch client.TailBatch) error {
+		if batch.Err != nil || len(batch.Records) == 0 {
+			return batch.Err
+		}
+		timer.Stop() // A blocked stdout is not a timeout.
+		defer timer.Reset(timeout)
+		// Records that are appended during the command are left out, so that it ends.
+		records := batch.Records[:min(uint64(len(batch.Records)), endOffset-batch.Records[0].Offset)]
+		if err := printer.printRecords("", records); err != nil || batch.NextOffset < endOffset && printer.getRemainingCount() > 0 {
+			return err
+		}
+		return errLimitReached
+	})
+	if errors.Is(err, errLimitReached) {
+		return nil
+	}
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // readFirstPage reads at the log's start offset, which a concurrent trim can advance.

@@ -68,7 +68,7 @@ func writeNodeRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
 			fmt.Fprintln(table, "-\t-\t-\t-")
 			continue
 		}
-		fsyncText := fmt.Sprintf("%.1f ms", disk.FsyncP99Ms)
+		fsyncText := fmt.Sprintf("%.1f ms", max(disk.FsyncP99Ms, disk.OldestFsyncAgeMs)) // A stalled fsync is not in the percentile yet.
 		if disk.Slow {
 			fsyncText += " (slow)"
 		}

@@ -7,11 +7,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/gctuner"
 )
 
 func init() { rootCommand.AddCommand(newTailCommand()) }
 
-var errLimitReached = errors.New("--limit records were printed")
+var errLimitReached = errors.New("the last requested record was printed")
 
 func newTailCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -25,6 +26,7 @@ func newTailCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("offset", "from-start")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, tenants []string) error {
+		gctuner.Start(readGarbageBytes)
 		ctx := command.Context()
 		offsets := make(map[string]uint64, len(tenants))
 		for _, tenant := range tenants {
