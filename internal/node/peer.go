@@ -77,9 +77,10 @@ func (p *peer) queueMessage(message *replica.Message) {
 		return // This node's mark would replace the one that the peer has yet to return.
 	}
 	class := transport.Control
-	if message.Type == raftpb.MsgApp || message.Type == raftpb.MsgAppResp {
+	switch message.Type {
+	case raftpb.MsgApp, raftpb.MsgAppResp:
 		class = transport.Live
-	} else if message.Type == raftpb.MsgSnap {
+	case raftpb.MsgSnap:
 		class = transport.Bulk
 	}
 	box := &p.outboxes[class]

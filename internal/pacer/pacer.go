@@ -18,8 +18,11 @@ type Priority int
 const (
 	// Checkpoint is for index flushes, which bound memory and restart time.
 	Checkpoint Priority = iota
-	// Read is for cold reads and catch-up.
+	// Read is for cold reads and snapshots.
 	Read
+	// CatchUp is for entries that a lagging follower needs. Its floor follows the WAL's write rate,
+	// because it must outrun the new entries.
+	CatchUp
 	// Maintenance is for merges, compaction and file removal.
 	Maintenance
 	// OverdueMerge is for key index merges that have fallen behind, which slows every append.
@@ -34,6 +37,9 @@ const (
 	maximumRate  = 512e6
 	rateIncrease = 4e6
 	rateDecrease = 0.8
+
+	// catchUpFactor is the floor of CatchUp over the WAL's write rate, of which this node leads a third to a half.
+	catchUpFactor = 0.8
 
 	adjustInterval = 50 * time.Millisecond
 	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
@@ -50,6 +56,7 @@ var classLimits = [priorityCount]struct {
 }{
 	Checkpoint:   {weight: 2, floorRate: 32e6, concurrency: 4},
 	Read:         {weight: 4, floorRate: 24e6, concurrency: 8},
+	CatchUp:      {weight: 4, floorRate: 16e6, concurrency: 8},
 	Maintenance:  {weight: 1, floorRate: 12e6, concurrency: 2},
 	OverdueMerge: {weight: 2, floorRate: 64e6, concurrency: 2},
 }
@@ -77,6 +84,8 @@ type Pacer struct {
 	intervalDelay      time.Duration
 	intervalFlushCount int
 	intervalCostBytes  int
+	intervalWriteBytes uint64
+	writeRate          float64 // Of the WAL, over about a second.
 }
 
 // New returns a Pacer that runs its jobs on loop.
@@ -96,6 +105,9 @@ func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
 // IsCongested reports whether delayed WAL flushes hold the budget below its initial rate.
 func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.rate < initialRate }
 
+// RecordWrite counts bytes that the WAL has made durable.
+func (p *Pacer) RecordWrite(sizeBytes uint64) { p.intervalWriteBytes += sizeBytes }
+
 // RecordFlush adjusts the budget for a WAL flush that took flushTime on a disk whose unloaded
 // flushes take baseline.
 func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
@@ -112,7 +124,8 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	} else if usedRate := float64(p.intervalCostBytes) / elapsed.Seconds(); p.rate < max(2*usedRate, initialRate) {
 		p.rate = min(p.rate+rateIncrease, maximumRate) // A mostly unused budget does not grow.
 	}
-	p.intervalStart, p.intervalDelay, p.intervalFlushCount, p.intervalCostBytes = now, 0, 0, 0
+	p.writeRate += (float64(p.intervalWriteBytes)/elapsed.Seconds() - p.writeRate) * min(elapsed.Seconds(), 1)
+	p.intervalStart, p.intervalDelay, p.intervalFlushCount, p.intervalCostBytes, p.intervalWriteBytes = now, 0, 0, 0, 0
 }
 
 func (p *Pacer) getClassRate(priority Priority) float64 {
@@ -122,7 +135,11 @@ func (p *Pacer) getClassRate(priority Priority) float64 {
 			totalWeight += classLimits[other].weight
 		}
 	}
-	return max(p.rate*classLimits[priority].weight/totalWeight, classLimits[priority].floorRate)
+	floorRate := classLimits[priority].floorRate
+	if priority == CatchUp {
+		floorRate = max(floorRate, catchUpFactor*p.writeRate)
+	}
+	return max(p.rate*classLimits[priority].weight/totalWeight, floorRate)
 }
 
 func (p *Pacer) startJobs(priority Priority) {

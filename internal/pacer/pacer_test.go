@@ -38,7 +38,7 @@ func checkRate(t *testing.T, priority Priority, actual, expected float64) {
 }
 
 func TestDelayedFlushesLeaveEachPriorityItsFloor(t *testing.T) {
-	for priority, actual := range measureRates(10*time.Millisecond, Checkpoint, Read, Maintenance, OverdueMerge) {
+	for priority, actual := range measureRates(10*time.Millisecond, Checkpoint, Read, CatchUp, Maintenance, OverdueMerge) {
 		checkRate(t, Priority(priority), actual, classLimits[priority].floorRate)
 	}
 }

@@ -165,6 +165,7 @@ func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
 // finishFlush ends the oldest flush.
 func (w *WAL) finishFlush() {
 	position := w.flushes[0].position
+	w.options.Pacer.RecordWrite(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.recordFlushEnd()
 	if len(w.flushes) > 0 {

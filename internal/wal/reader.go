@@ -188,7 +188,7 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 	if isUrgent {
 		w.loop.Go(read, finish)
 	} else {
-		w.options.Pacer.Go(pacer.Read, EstimateReadBytes(coldRanges), read, finish)
+		w.options.Pacer.Go(pacer.CatchUp, totalBytes, read, finish)
 	}
 }
 
