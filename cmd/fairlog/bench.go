@@ -75,6 +75,7 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 	flags.DurationVar(&options.SendInterval, "send-interval", bench.DefaultSendInterval, "minimum time between an open-loop sender's wake-ups")
 	flags.IntVar(&options.ShardIndex, "shard-index", 0, "with --endpoints: this generator's shard, from 0")
 	flags.IntVar(&options.ShardCount, "shard-count", 1, "with --endpoints: number of generators")
+	flags.BoolVar(&options.PinGroups, "pin-groups", false, "with --shard-count N: create this shard's tenants in every N-th group only")
 	flags.StringVar(&startAt, "start-at", "", "start of the load, as RFC 3339 or Unix seconds")
 	flags.BoolVar(&options.ExternalFaults, "external-faults", false, "ignore the workload's faults, and permit an external cluster's nodes to restart")
 	flags.BoolVar(&options.KeepTenants, "keep-tenants", false, "with --endpoints: do not delete the tenants afterwards")

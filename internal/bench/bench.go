@@ -32,6 +32,10 @@ type Options struct {
 	// The generator offers the load of shard ShardIndex, from 0, of ShardCount. Shard 0 also injects
 	// the faults and samples the nodes.
 	ShardIndex, ShardCount int
+	// PinGroups creates the shard's tenants in every ShardCount-th group only, so that a generator writes
+	// to few nodes. It is off because applications rarely have that locality; turn it on to tell the
+	// nodes' limit from the network's packet rate. See journal/scale.md.
+	PinGroups bool
 	// StartTime is when the load starts. The zero value is as soon as the cluster is ready.
 	StartTime time.Time
 	// SendInterval is the minimum time between an open-loop sender's wake-ups. It adds to every

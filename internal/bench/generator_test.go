@@ -135,6 +135,18 @@ func TestShardsDivideTenantsAndKeepTheirRates(t *testing.T) {
 	}
 }
 
+func TestPinnedShardsRotateOverTheirOwnGroups(t *testing.T) {
+	for shardIndex, expected := range [][4]uint32{{1, 4, 7, 1}, {2, 5, 2, 5}, {3, 6, 3, 6}} {
+		var actual [4]uint32
+		for tenantIndex := range actual {
+			actual[tenantIndex] = choosePinnedGroup(tenantIndex, shardIndex, 3, 7)
+		}
+		if actual != expected {
+			t.Errorf("groups of shard %d = %v, expected %v", shardIndex, actual, expected)
+		}
+	}
+}
+
 func TestRecordSizesAreLognormalAndWithinTheAppendLimit(t *testing.T) {
 	sizes := newRecordSource(getPayloadPool(), workload.RecordSize{Median: 1000, Sigma: 0.2}, 1).sizes
 	checkNear(t, "median", uint64(sizes[len(sizes)/2]), 1000, 0)

@@ -18,6 +18,7 @@ const (
 
 // createTenants tells the cluster each tenant's weight and retention, and nothing else of the workload.
 func (r *run) createTenants(ctx context.Context) error {
+	createdCount := 0
 	for batch := range slices.Chunk(r.tenants, tenantBatchSize) {
 		request := new(fairlogv1.CreateTenantsRequest)
 		for _, t := range batch {
@@ -25,7 +26,11 @@ func (r *run) createTenants(ctx context.Context) error {
 			if t.retention.Age > 0 {
 				settings.RetentionAge = durationpb.New(t.retention.Age)
 			}
+			if r.options.PinGroups {
+				settings.GroupId = choosePinnedGroup(createdCount, r.options.ShardIndex, r.options.ShardCount, r.cluster.setup.GroupCount)
+			}
 			request.Tenants = append(request.Tenants, settings)
+			createdCount++
 		}
 		response, err := r.cluster.client.Cluster().CreateTenants(ctx, request)
 		if err != nil {
@@ -43,6 +48,13 @@ func (r *run) createTenants(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// choosePinnedGroup rotates over every shardCount-th group. Shards beyond groupCount share groups.
+func choosePinnedGroup(tenantIndex, shardIndex, shardCount, groupCount int) uint32 {
+	firstIndex := shardIndex % groupCount
+	ownCount := (groupCount - firstIndex + shardCount - 1) / shardCount
+	return uint32(1 + firstIndex + tenantIndex%ownCount*shardCount)
 }
 
 // deleteTenants deletes the tenants that createTenants created, even if ctx has ended.
