@@ -14,16 +14,16 @@ const (
 	increaseBytes = 48 << 10
 	// targetQueueDelay is the delay above the baseline that elastic work may cause.
 	// maxJitterAllowance bounds how far jitter raises the target. Other leaders' queues look like jitter too.
-	maxJitterAllowance = 4500 * time.Microsecond
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
 )
 
 var (
-	targetQueueDelay = time.Duration(experiment.Get("TARGET", 3500)) * time.Microsecond
-	fixedWindowBytes = experiment.Get("FIXED", 0) << 10
-	refillOnCommit   = experiment.Get("REFILL", 0) == 1
-	schedulerKind    = experiment.Get("SCHEDULER", 0) // 1: one flat fair queue. 2: FIFO.
+	targetQueueDelay   = time.Duration(experiment.Get("TARGET", 3500)) * time.Microsecond
+	maxJitterAllowance = time.Duration(experiment.Get("JITTER", 4500)) * time.Microsecond
+	fixedWindowBytes   = experiment.Get("FIXED", 0) << 10
+	refillOnCommit     = experiment.Get("REFILL", 0) == 1
+	schedulerKind      = experiment.Get("SCHEDULER", 0) // 1: one flat fair queue. 2: FIFO.
 )
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
