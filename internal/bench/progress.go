@@ -19,7 +19,11 @@ func (r *run) printProgress(ctx context.Context) {
 		for index, p := range r.populations {
 			measured := &p.measurement.Seconds[second-1]
 			goodput := measured.Goodput.Load()
-			part := fmt.Sprintf("%s %6d/s %6.1f MB/s p99 %6v ms", p.Name, goodput.Count, float64(goodput.Bytes)/1e6, measured.Latency.GetPercentile(99))
+			p99Text := "-" // No operation of that second has ended.
+			if p99 := measured.Latency.GetPercentile(99); p99 != 0 {
+				p99Text = fmt.Sprint(p99)
+			}
+			part := fmt.Sprintf("%s %6d/s %6.1f MB/s p99 %6s ms", p.Name, goodput.Count, float64(goodput.Bytes)/1e6, p99Text)
 			if failedCount := p.failedCount.Load(); failedCount > failedCounts[index] {
 				part += fmt.Sprintf(", %d failed", failedCount-failedCounts[index])
 				failedCounts[index] = failedCount
