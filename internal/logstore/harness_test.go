@@ -40,6 +40,7 @@ func (l *shuffledLoop) Go(work, done func()) {
 type modelAppend struct {
 	start, end Boundary
 	stored     []byte
+	pieceCount int
 }
 
 // modelLog is the expected content of a log. A copy of it is a snapshot.
@@ -176,7 +177,7 @@ func (h *harness) addAppend(logID, recordCount, recordBytes, pieceCount int) {
 		h.store.Add(uint64(logID), &added, pieces) // A replay repeats it.
 	}
 	end := Boundary{added.GetEndOffset(), log.end.Byte + uint64(len(stored)), added.CommitTime}
-	log.appends, log.end = append(slices.Clip(log.appends), modelAppend{log.end, end, stored}), end
+	log.appends, log.end = append(slices.Clip(log.appends), modelAppend{log.end, end, stored, len(pieces)}), end
 }
 
 func (h *harness) trimLog(logID int, offset uint64) {
@@ -191,6 +192,20 @@ func (h *harness) trimLog(logID int, offset uint64) {
 func (h *harness) dropLog(logID int) {
 	h.logs[logID] = modelLog{}
 	h.store.Drop(uint64(logID))
+}
+
+// matchRead reports whether actual is a correct result of a Read, and returns the offset after it.
+// A result may end early only at an append boundary, after maxReadFragmentCount pieces.
+func (l modelLog) matchRead(actual []byte, offset, endOffset uint64, maxBytes int) (nextOffset uint64, isCorrect bool) {
+	expected := l.readAppends(offset, endOffset, maxBytes)
+	nextOffset, sizeBytes, pieceCount := offset, 0, 0
+	for _, next := range l.appends {
+		if next.end.Offset > offset && sizeBytes < len(actual) {
+			nextOffset, sizeBytes, pieceCount = next.end.Offset, sizeBytes+len(next.stored), pieceCount+next.pieceCount
+		}
+	}
+	mayEnd := len(actual) == len(expected) || sizeBytes == len(actual) && pieceCount >= maxReadFragmentCount
+	return nextOffset, mayEnd && bytes.HasPrefix(expected, actual)
 }
 
 // startCheckpoint follows the checkpoint protocol of package storage.
@@ -266,10 +281,14 @@ func (h *harness) verifyLogs() {
 		if expected := [2]uint64{log.getStartOffset(), log.end.Offset}; actual != expected {
 			h.t.Fatalf("bounds of log %d = %v, expected %v", logID, actual, expected)
 		}
-		data, err := h.readLog(logID, log.getStartOffset(), maxReadBytes)
-		h.requireNoError(err)
-		if expected := log.readAppends(0, math.MaxUint64, maxReadBytes); !bytes.Equal(data, expected) {
-			h.t.Fatalf("log %d has %d bytes that differ from the expected %d bytes", logID, len(data), len(expected))
+		for offset, isEnd := log.getStartOffset(), false; !isEnd; isEnd = offset == log.end.Offset {
+			data, err := h.readLog(logID, offset, maxReadBytes)
+			h.requireNoError(err)
+			nextOffset, isCorrect := log.matchRead(data, offset, math.MaxUint64, maxReadBytes)
+			if !isCorrect {
+				h.t.Fatalf("log %d has %d bytes from offset %d that differ from the model", logID, len(data), offset)
+			}
+			offset = nextOffset
 		}
 	}
 	h.requireNoError(h.fatalError)

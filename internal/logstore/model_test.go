@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -118,7 +117,8 @@ func (r *modelRun) startRead(logID int) {
 		if errors.Is(err, ErrTrimmed) && (offset < r.logs[logID].getStartOffset() || r.dropCount != dropCount) {
 			return
 		}
-		if expected := log.readAppends(offset, endOffset, maxBytes); err != nil || offset < log.getStartOffset() || !bytes.Equal(actual, expected) {
+		if _, isCorrect := log.matchRead(actual, offset, endOffset, maxBytes); err != nil || offset < log.getStartOffset() || !isCorrect {
+			expected := log.readAppends(offset, endOffset, maxBytes)
 			r.t.Fatalf("Read(log %d, %d, %d, %d) = %d bytes, %v; expected %d bytes", logID, offset, endOffset, maxBytes, len(actual), err, len(expected))
 		}
 	})

@@ -58,7 +58,7 @@ func (p *readPlan) getSizeBytes() int { return int(p.end.Byte - p.start.Byte) }
 // starts below endOffset, verified with record.Decode. It stops before maxBytes (at most 8 MiB), but
 // returns at least one append unless the range is empty. done owns data, and never runs inside the
 // call. Reads that need the disk share it between logs in proportion to weight. A read also
-// stops before a damaged append, and fails with ErrDamaged if it starts at one.
+// ends after maxReadFragmentCount scattered pieces, stops before a damaged append, and fails with ErrDamaged if it starts at one.
 func (s *Store) Read(logID, offset, endOffset uint64, maxBytes int, weight uint32, done func(data []byte, err error)) {
 	log := s.logsByID[logID]
 	if log == nil {
