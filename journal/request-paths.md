@@ -8,7 +8,7 @@ the runbook found.
 Three `fairlog dev` nodes with 8 groups on tmpfs, without TLS, and one client that makes one call at a time. Small calls carry
 1,000 bytes, and large ones 1,024 records of 8 KiB. A p99 is given from 200 calls. Other work kept the 32-core host at a load average
 of 45 to 53, so a wake-up often waited for a core, and equal runs differ by a factor of two. A real disk adds its fsync to each write.
-Only `fairlog read` changed between the two runs.
+Run 1 precedes the change to `fairlog read` below, and run 2 follows it.
 
 | Path | Calls | Run 1: p50 / p99, ms | Run 2: p50 / p99, ms |
 |---|---|---|---|
@@ -44,7 +44,7 @@ Only `fairlog read` changed between the two runs.
 
 ## The worst gap: `fairlog read`
 
-Reading 32-byte records back was three times slower than importing them. A profile showed the nodes nearly idle. The command requested
+Reading 32-byte records back was three times slower than importing them. Reads were not among the main costs in the nodes' profile. The command requested
 a 4 MiB page, decoded it, printed it and only then requested the next, so the node and the client worked in turn.
 
 Seconds of wall time, three runs each, alternating with the variant that it is compared to:
