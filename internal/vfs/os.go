@@ -22,7 +22,7 @@ func (osFS) Open(path string, flags OpenFlags) (File, error) {
 	if flags&Create != 0 {
 		mode |= os.O_CREATE
 	}
-	if flags&Direct != 0 {
+	if flags&Direct != 0 && directFlag != 0 {
 		file, err := os.OpenFile(path, mode|directFlag, 0o600)
 		if err == nil {
 			return directFile{osFile{file}}, nil

@@ -6,7 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// directFlag is zero because macOS has no O_DIRECT. Sync is os.File.Sync, which uses F_FULLFSYNC.
+// directFlag is zero because macOS has no O_DIRECT, so every file is a bufferedFile.
+// Sync is os.File.Sync, which uses F_FULLFSYNC.
 const directFlag = 0
 
 func (f osFile) Allocate(sizeBytes int64) error {
