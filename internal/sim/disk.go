@@ -69,7 +69,7 @@ func (d *disk) losePower() {
 // hasReserve reports whether the data directory holds space for a restart.
 func (d *disk) hasReserve() bool {
 	paths := d.memory.ListFiles(dataDirectory)
-	return slices.Contains(paths, dataDirectory+"/reserve") && slices.Contains(paths, dataDirectory+"/restart-reserve")
+	return slices.Contains(paths, dataDirectory+"/reserve") || slices.Contains(paths, dataDirectory+"/restart-reserve")
 }
 
 // sleep suspends the current job, if there is one, and reports whether its process is still alive.

@@ -49,6 +49,8 @@ type spaceState struct {
 	isRefreshing  bool
 	hasReserve    bool
 	isReserveBusy bool // A job creates or removes the reserve.
+	// lacksRestartReserve is true after a boot without space for that file, until a job recreates it.
+	lacksRestartReserve bool
 }
 
 // GetSpace returns the state of the disk, which is at most about 100 ms old.
@@ -61,13 +63,34 @@ func (s *Store) getFullBytes() uint64 {
 	return max(min(maxFullBytes, s.space.TotalBytes/fullDivisor), s.history.segmentBytes)
 }
 
-func (s *Store) initializeSpace() error {
-	filesystem, path := s.directory.fs, s.directory.getPath(restartReserveName)
-	restartBytes := int64(min(maxRestartReserveBytes, s.history.segmentBytes))
-	if sizeBytes, _ := vfs.GetFileSize(filesystem, path); sizeBytes < restartBytes {
-		if err := vfs.AllocateFile(filesystem, path, restartBytes); err != nil && !vfs.IsNoSpace(err) {
-			return err
+// ensureRestartReserve creates the restart reserve if it is missing. ENOSPC gives isLacking, not an error. It blocks.
+func (d dataDirectory) ensureRestartReserve(segmentBytes uint64) (isLacking bool, err error) {
+	path, expectedBytes := d.getPath(restartReserveName), int64(min(maxRestartReserveBytes, segmentBytes))
+	if sizeBytes, _ := vfs.GetFileSize(d.fs, path); sizeBytes < expectedBytes {
+		err = vfs.AllocateFile(d.fs, path, expectedBytes)
+	}
+	if vfs.IsNoSpace(err) {
+		return true, nil
+	}
+	return false, err
+}
+
+func (s *Store) recreateRestartReserve() {
+	s.space.lacksRestartReserve = false
+	segmentBytes := s.history.segmentBytes
+	var isLacking bool
+	var err error
+	s.loop.Go(func() { isLacking, err = s.directory.ensureRestartReserve(segmentBytes) }, func() {
+		if s.space.lacksRestartReserve = isLacking; err != nil {
+			s.stopWithError(err)
 		}
+	})
+}
+
+func (s *Store) initializeSpace() (err error) {
+	filesystem := s.directory.fs
+	if s.space.lacksRestartReserve, err = s.directory.ensureRestartReserve(s.history.segmentBytes); err != nil {
+		return err
 	}
 	sizeBytes, _ := vfs.GetFileSize(filesystem, s.directory.getPath(reserveName))
 	s.space.hasReserve = uint64(sizeBytes) >= s.getReserveBytes()
@@ -94,6 +117,9 @@ func (s *Store) refreshSpace() {
 			return
 		}
 		s.updateSpace(freeBytes, totalBytes)
+		if s.space.lacksRestartReserve && s.space.Level != SpaceFull {
+			s.recreateRestartReserve()
+		}
 		if !s.space.hasReserve && s.space.Level != SpaceFull && freeBytes > 2*s.getFullBytes()+s.getReserveBytes() {
 			s.setReserve(true)
 		}

@@ -180,6 +180,22 @@ func TestFullDiskAllowsReadsRestartAndTrim(t *testing.T) {
 	}
 }
 
+func TestRestartReserveIsRecreatedWhenSpaceReturns(t *testing.T) {
+	f := startFixture(t)
+	f.loop.Advance(time.Second)
+	hasRestartReserve := func() bool {
+		return slices.Contains(f.disk.ListFiles(testDirectory), testDirectory+"/"+restartReserveName)
+	}
+	f.disk.SetCapacity(f.disk.GetUsedBytes())
+	if f.restartStore(); hasRestartReserve() {
+		t.Fatal("the restart reserve exists after a boot on a full disk, expected it to be released")
+	}
+	f.disk.SetCapacity(1 << 30)
+	if f.loop.Advance(5 * time.Second); !hasRestartReserve() || f.fatalErr != nil {
+		t.Fatalf("restart reserve exists = %t with fatal error %v, expected true and nil", hasRestartReserve(), f.fatalErr)
+	}
+}
+
 func TestRealDirectoryIsLockedAndCopiesAreDetected(t *testing.T) {
 	f := newFixture(t, 1)
 	f.loop = disktest.NewLoop(rand.New(rand.NewPCG(1, 1)), f.disk)
