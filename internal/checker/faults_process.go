@@ -140,10 +140,17 @@ func (i *injector) failFsync(ctx context.Context) error {
 	}
 	i.mayExit.Store(nodeID, true)
 	i.logFault("fail the fsyncs of node %d", nodeID)
-	// The node can exit before it answers, so the request is neither repeated nor required to succeed.
-	requestContext, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_ = i.cluster.SetFaults(requestContext, nodeID, &fairlogv1.SetFaultsRequest{FsyncError: true})
+	// The node can exit before it answers. Unlike setFaults, this never restarts it to repeat the request.
+	if err := i.waitUntil(ctx, "the node accepts the fsync error or exits", func(ctx context.Context) error {
+		if i.describeNode(nodeID).PID == 0 {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		return i.cluster.SetFaults(ctx, nodeID, &fairlogv1.SetFaultsRequest{FsyncError: true})
+	}); err != nil {
+		return err
+	}
 	i.holdFault(ctx)
 	err := i.cluster.Kill(nodeID)
 	sleepFor(ctx, pollInterval)
