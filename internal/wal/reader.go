@@ -134,20 +134,6 @@ func planRead(position uint64, locations []Location, segmentEnd uint64) (start, 
 	return start, min(vfs.AlignUp(end), limit)
 }
 
-// EstimateReadBytes returns about how many bytes a Reader reads from the disk for locations.
-func EstimateReadBytes(locations []Location) int {
-	var totalBytes, end uint64
-	for _, location := range locations {
-		if location.Position >= end && location.Position-end <= maxGapBytes {
-			totalBytes += location.End() - end
-		} else {
-			totalBytes += uint64(location.Length) + vfs.BlockBytes
-		}
-		end = location.End()
-	}
-	return int(totalBytes)
-}
-
 // ReadRecords calls done in a later event with copies of whole records, each given by the Location
 // that Append or Replay returned. Records from the disk are verified, and a mismatch gives
 // ErrDamagedRecord. A missing or truncated segment also calls OnFatal. An urgent read is not paced.
