@@ -94,6 +94,9 @@ func TestDamageIsNeverServed(t *testing.T) {
 			data, err = h.readLog(logID, 0, maxReadBytes)
 			expected := h.logs[logID].readAppends(0, math.MaxUint64, maxReadBytes)
 			if damage, found := h.store.TakeDamage(); found && h.fatalError == nil && bytes.Equal(data, expected[:damage.Start.Byte]) {
+				if isRefused := errors.Is(err, ErrDamaged); isRefused != (len(data) == 0) || !isRefused && err != nil {
+					t.Fatalf("log %d returned %d bytes and error %v, expected the valid prefix or ErrDamaged", logID, len(data), err)
+				}
 				return true
 			} else if err == nil && !bytes.Equal(data, expected) {
 				t.Fatalf("log %d returned wrong data", logID)

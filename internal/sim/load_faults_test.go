@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,12 +13,14 @@ import (
 const paymentInterval = 2 * time.Millisecond
 
 // runLoadScript uses the smallest disk that the workloads model, 100 MB/s.
-func runLoadScript(t *testing.T, body func(s *script)) {
+func runLoadScript(t *testing.T, body func(s *script)) { runLoadScriptAt(t, 100e6, body) }
+
+func runLoadScriptAt(t *testing.T, diskBandwidth float64, body func(s *script)) {
 	if testing.Short() {
 		t.Skip("simulates saturated disks")
 	}
 	sizes := makeScriptSettings()
-	sizes.diskBandwidth, sizes.storage.SegmentBytes = 100e6, 8<<20
+	sizes.diskBandwidth, sizes.storage.SegmentBytes = diskBandwidth, 8<<20
 	runScriptWith(t, sizes, body)
 }
 
@@ -61,12 +64,15 @@ func TestLeaderChangeDuringAnImportWithSlowDisksKeepsInFlightBytesBounded(t *tes
 }
 
 func TestFollowerThatNeverAdvancesCostsNoRateLatencyOrMemory(t *testing.T) {
-	for _, cause := range []string{"stalled disk", "lost appends"} {
-		t.Run(cause, func(t *testing.T) {
-			runLoadScript(t, func(s *script) {
+	for _, test := range []struct {
+		cause         string
+		diskBandwidth float64
+	}{{"stalled disk", 30e6}, {"stalled disk", 100e6}, {"lost appends", 30e6}, {"lost appends", 100e6}} {
+		t.Run(fmt.Sprint(test.cause, " at ", test.diskBandwidth/1e6, " MBps"), func(t *testing.T) {
+			runLoadScriptAt(t, test.diskBandwidth, func(s *script) {
 				payments, imports := s.startPayments(paymentInterval), s.startImports(2)
 				s.advance(time.Second)
-				if cause == "stalled disk" {
+				if test.cause == "stalled disk" {
 					s.b.disk.isStalled = true
 				} else {
 					s.getLink(s.a.id, s.b.id).dropsFrame = func(class transport.Class, _ []byte) bool { return class != transport.Control }
@@ -116,7 +122,8 @@ func TestImportsThatSaturateALinkCauseNoElection(t *testing.T) {
 			return false
 		}
 		s.advance(6 * time.Second)
-		s.assertTrue(sentBytes > 20e6 && imports.storedBytes > 0, "%d bytes were sent and %d stored, expected most of the link's 30 MB", sentBytes, imports.storedBytes)
+		s.assertTrue(sentBytes > 20e6 && imports.storedBytes > 10e6,
+			"%d bytes were sent and %d stored, expected 20 and 10 of the link's 30 MB", sentBytes, imports.storedBytes)
 		s.assertTrue(s.a.getReplicaReport().Term == term, "term = %d, expected %d", s.a.getReplicaReport().Term, term)
 	})
 }

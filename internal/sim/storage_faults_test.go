@@ -75,6 +75,7 @@ func TestDamageOnAMinorityIsRepaired(t *testing.T) {
 					expectedCount := 1
 					if name == "segment" && damageKind(kind) == flippedBit {
 						expectedCount = 0 // Only the append is replaced.
+						s.waitForRepairs(s.a, 1)
 					}
 					s.assertTrue(s.counts["quarantine"] == expectedCount, "quarantine count = %d, expected %d", s.counts["quarantine"], expectedCount)
 				})

@@ -65,6 +65,35 @@ func TestWritesContinueDuringSlowSync(t *testing.T) {
 	}
 }
 
+func TestOverlappingFlushWaitsForTheEarlierOne(t *testing.T) {
+	for name, firstSyncErr := range map[string]error{"slow": nil, "slow and failed": syscall.EIO} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, 8<<20)
+			f.commitRecords(1, 100)
+			expected := f.GetDurablePosition()
+			f.loop.SyncTime = time.Second
+			f.appendRecord(100)
+			f.Flush()
+			f.loop.Advance(10 * time.Millisecond)
+			f.loop.SyncTime = 0
+			end := f.appendRecord(200 << 10).location.End()
+			f.Flush()
+			f.loop.Advance(10 * time.Millisecond)
+			if len(f.flushes) != 2 || f.flushes[1].jobCount != 0 || f.GetDurablePosition() != expected {
+				t.Fatalf("durable position = %d with %d flushes, expected %d and a finished second flush", f.GetDurablePosition(), len(f.flushes), expected)
+			}
+			if firstSyncErr == nil {
+				expected = end
+			} else {
+				f.stopWithError(firstSyncErr)
+			}
+			if f.loop.Advance(2 * time.Second); f.GetDurablePosition() != expected {
+				t.Fatalf("durable position after the first sync = %d, expected %d", f.GetDurablePosition(), expected)
+			}
+		})
+	}
+}
+
 func TestSlowFlagRisesDuringFlushAndClearsWhenIdle(t *testing.T) {
 	f := newFixture(t, 1, 1<<20)
 	f.commitRecords(20, 100)
