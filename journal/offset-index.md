@@ -70,7 +70,8 @@ Compaction took 6.0 to 7.6 s for 1.6 GB in every variant, so the window costs me
 ## Wrong guesses
 
 - The first definition of a busy disk was "the WAL has flushed in the last 100 ms". Any node with a trickle of writes meets
-  it, and would never cluster. It is now a write rate above a quarter of the pacer's budget.
+  it, and would never cluster. The second was a write rate above a quarter of the pacer's budget, which every production node meets.
+  It is now delayed flushes; see [long runs](long-running.md).
 - Segments that a read or a planning pass held during a checkpoint were released afterwards, but nothing asked for another
   checkpoint, so an idle node would have kept them. Such a release now counts as a change.
 - The model test passed 450 runs, but two of five deliberate bugs survived it: dropping a read's pin on unflushed segments,
