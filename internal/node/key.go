@@ -100,6 +100,7 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 	}
 	t.ensureLog()
 	commitTime := l.getBatchTime()
+	l.batchTime = 0 // A transfer can hold the batch. An append that joins it later must not get this older time.
 	op.resolve.fenceToken = uint64(commitTime)
 	l.batch = l.batch.Fence(t.logID, op.resolve.query.Key, commitTime)
 	op.markProposed()

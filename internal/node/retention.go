@@ -116,11 +116,14 @@ func (l *leadership) dropLog(logID, tenantID uint64) {
 
 func (t *tenant) applyRetention(log *groupstate.Log, wallTime int64) {
 	// A key outlives both its records and key_retention.
-	horizon := min(wallTime-t.record.KeyRetentionNs-int64(clockSkewMargin), log.Start.PreviousCommitTime)
+	maxHorizon := log.Start.PreviousCommitTime
 	if log.Start.Offset == log.EndOffset {
-		horizon = min(wallTime-t.record.KeyRetentionNs-int64(clockSkewMargin), log.LastTime+int64(horizonStep))
+		// No higher: an unapplied append, or one from a leader whose clock is behind, can have this commit time.
+		maxHorizon = log.LastTime + 1
 	}
-	if horizon >= log.KeyHorizon+int64(horizonStep) && (log.KeyHorizon > 0 || horizon > log.FirstTime) {
+	horizon := min(wallTime-t.record.KeyRetentionNs-int64(clockSkewMargin), maxHorizon)
+	expiresAllKeys := horizon > log.LastTime && horizon > log.KeyHorizon
+	if (expiresAllKeys || horizon >= log.KeyHorizon+int64(horizonStep)) && (log.KeyHorizon > 0 || horizon > log.FirstTime) {
 		t.leadership.batch = t.leadership.batch.SetHorizon(t.logID, horizon)
 	}
 

@@ -123,3 +123,32 @@ func TestLeaderWithAStalledDiskHandsOffWhenAFollowerNeedsASnapshot(t *testing.T)
 		s.appendRecords(1)
 	})
 }
+
+func TestAppendAfterAFailedTransferHasACurrentCommitTime(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.advance(time.Second)
+		s.b.process.isPaused = true
+		s.transferLeader(s.a, scriptGroupID, s.b.id)
+		s.advance(10 * time.Millisecond)
+		s.sendKeyQuery(routeTo(s.a), s.tenant, s.newPayment().key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+		s.advance(300 * time.Millisecond)
+		w, sentTime := s.newPayment(), s.getWallTime()
+		s.submitTo(s.a, w).expectSuccess()
+		s.assertTrue(w.key.stored.CommitTime >= sentTime, "commit time = %d, expected at least the send time %d", w.key.stored.CommitTime, sentTime)
+	})
+}
+
+func TestKeyOfALeaderWhoseClockIsBehindTheHorizonIsKept(t *testing.T) {
+	runScript(t, func(s *script) {
+		expired := s.newPayment()
+		s.store(expired)
+		s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
+		s.wallOffset += 30 * 24 * time.Hour
+		s.advance(3 * time.Second)
+		s.submitTo(s.a, expired).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+		s.a.setClockOffset(-30 * 24 * time.Hour)
+		w := s.newPayment()
+		s.submitTo(s.a, w).expectSuccess()
+		s.submitTo(s.a, w).expectSuccess() // The idempotency check fails a second copy.
+	})
+}
