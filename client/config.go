@@ -8,7 +8,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/experiment"
 	"google.golang.org/grpc"
 )
 
@@ -74,7 +73,7 @@ const (
 func (c *Config) applyDefaults() {
 	c.MaxBufferedBytes = cmp.Or(c.MaxBufferedBytes, 256<<20)
 	c.MaxUploadBytes = cmp.Or(c.MaxUploadBytes, 1<<30)
-	c.BatchInterval = cmp.Or(c.BatchInterval, time.Duration(experiment.Get("SDK", 1000))*time.Microsecond)
+	c.BatchInterval = cmp.Or(c.BatchInterval, time.Millisecond)
 	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, 500*time.Millisecond)
 }
 

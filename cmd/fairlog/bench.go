@@ -18,9 +18,11 @@ import (
 	"github.com/hollowmere/fairlog/internal/bench"
 	"github.com/hollowmere/fairlog/internal/bench/report"
 	"github.com/hollowmere/fairlog/internal/bench/workload"
-	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/gctuner"
 )
+
+// generatorGarbageBytes is what the generator allocates between two collections.
+const generatorGarbageBytes = 1 << 30
 
 func init() { rootCommand.AddCommand(newBenchCommand()) }
 
@@ -45,13 +47,16 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			if err != nil {
 				return newUsageError("%w", err)
 			}
-			runtime.GOMAXPROCS(experiment.Get("GENPROCS", 10))
-			gctuner.Start(uint64(experiment.Get("GENGARBAGE", 1024)) << 20)
+			gctuner.Start(generatorGarbageBytes)
 			if options.StartTime, err = parseStartTime(startAt); err != nil {
 				return err
 			}
 			if options.External, err = loadExternalConfig(command); err != nil {
 				return err
+			}
+			if options.External == nil && os.Getenv("GOMAXPROCS") == "" {
+				// Idle Go schedulers spin, on cores that the nodes need.
+				runtime.GOMAXPROCS(max(min(runtime.GOMAXPROCS(0), 4), runtime.GOMAXPROCS(0)*3/8))
 			}
 			if err := cmp.Or(options.Validate(w), outputs.checkDirectories()); err != nil {
 				return newUsageError("%w", err)

@@ -12,11 +12,13 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/daemon"
-	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/gctuner"
 	"github.com/hollowmere/fairlog/internal/server"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
+
+// nodeGarbageBytes is what a node allocates between two collections. See journal/batching.md.
+const nodeGarbageBytes = 128 << 20
 
 func init() { rootCommand.AddCommand(newServeCommand()) }
 
@@ -48,7 +50,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
-			gctuner.Start(uint64(experiment.Get("GARBAGE", 128)) << 20)
+			gctuner.Start(nodeGarbageBytes)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
 				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())

@@ -67,7 +67,6 @@ type Group struct {
 	inShare fifo
 	elastic [bandCount]fairQueue // Of OverShare and Bulk.
 	uploads fairQueue
-	single  flow
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
@@ -145,9 +144,6 @@ func (g *Group) refreshMembers(now time.Duration) {
 			continue
 		}
 		durable := g.findInLedger(member.DurableIndex)
-		if refillOnCommit {
-			durable = g.committedCount - 1
-		}
 		if durable+1 < len(g.ledger) && now-g.ledger[durable+1].proposedAt > stallDelay+2*member.Window.baseline && durable+1 < g.committedCount {
 			member.State = Unreachable
 			continue

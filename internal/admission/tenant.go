@@ -78,9 +78,6 @@ func (t *Tenant) EstimateDrainTime(now time.Duration, backlogBytes int) time.Dur
 // EnqueuePoint queues a point write behind the tenant's earlier ones, in the band that its share decides.
 func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
 	g := t.group
-	if t.enqueueFlat(&t.overShare, item) {
-		return
-	}
 	if g.scheduler.policy == None || t.claimShare(now, item.Cost) {
 		g.pushInShare(item)
 		return
@@ -126,9 +123,6 @@ func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 
 // EnqueueChunk queues bulk work behind the tenant's earlier bulk work.
 func (t *Tenant) EnqueueChunk(item *Item) {
-	if t.enqueueFlat(&t.chunks, item) {
-		return
-	}
 	if t.group.scheduler.policy == None {
 		t.group.pushInShare(item)
 		return
@@ -138,14 +132,3 @@ func (t *Tenant) EnqueueChunk(item *Item) {
 
 // EnqueueUpload queues a whole bulk append for Scheduler.DequeueUpload.
 func (t *Tenant) EnqueueUpload(item *Item) { t.group.uploads.enqueue(&t.uploads, item, Bulk) }
-
-func (t *Tenant) enqueueFlat(target *flow, item *Item) bool {
-	if schedulerKind == 2 {
-		target = &t.group.single
-		target.tenant = t
-	}
-	if schedulerKind > 0 {
-		t.group.elastic[OverShare].enqueue(target, item, OverShare)
-	}
-	return schedulerKind > 0
-}

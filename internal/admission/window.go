@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/hollowmere/fairlog/internal/experiment"
 	"time"
 )
 
@@ -12,18 +11,12 @@ const (
 	minOverShareBytes = 96 << 10
 	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
 	increaseBytes = 48 << 10
-	// targetQueueDelay is the delay above the baseline that elastic work may cause.
+	// targetQueueDelay is the delay above the baseline that elastic work may cause. See journal/credits.md.
+	targetQueueDelay = 3 * time.Millisecond
 	// maxJitterAllowance bounds how far jitter raises the target. Other leaders' queues look like jitter too.
+	maxJitterAllowance = 4 * time.Millisecond
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
-)
-
-var (
-	targetQueueDelay   = time.Duration(experiment.Get("TARGET", 3500)) * time.Microsecond
-	maxJitterAllowance = time.Duration(experiment.Get("JITTER", 4500)) * time.Microsecond
-	fixedWindowBytes   = experiment.Get("FIXED", 0) << 10
-	refillOnCommit     = experiment.Get("REFILL", 0) == 1
-	schedulerKind      = experiment.Get("SCHEDULER", 0) // 1: one flat fair queue. 2: FIFO.
 )
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
@@ -94,9 +87,6 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 		w.sizeBytes += w.WeightShare * increaseBytes
 	}
 	w.sizeBytes = min(max(w.sizeBytes, minWindowBytes), maxWindowBytes)
-	if fixedWindowBytes > 0 {
-		w.sizeBytes = float64(fixedWindowBytes)
-	}
 	w.roundStart, w.roundDelaySum, w.roundSamples, w.limited = now, 0, 0, false
 }
 

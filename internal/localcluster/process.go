@@ -15,7 +15,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/metadata"
 )
 
@@ -99,10 +98,14 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	return append(command, c.options.ExtraArguments...)
 }
 
+// hostCoreCount is read before a load generator in this process lowers its own GOMAXPROCS.
+var hostCoreCount = runtime.GOMAXPROCS(0)
+
 // getNodeProcessorCount returns the GOMAXPROCS of each of nodeCount nodes that share coreCount cores.
 // With every core for every node, idle Go schedulers spin and one node's garbage collector delays the others.
+// With fewer than 8, a checkpoint's jobs and a collection together delay the event loop.
 func getNodeProcessorCount(coreCount, nodeCount int) int {
-	return min(coreCount, experiment.Get("PROCS", max(8, (coreCount+nodeCount-1)/nodeCount)))
+	return min(coreCount, max(8, (coreCount+nodeCount-1)/nodeCount))
 }
 
 // Restart starts a node that is down. It does not wait until the node is ready.
@@ -129,7 +132,7 @@ func (c *Cluster) Restart(nodeID uint32) error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if os.Getenv("GOMAXPROCS") == "" {
-		processorCount := getNodeProcessorCount(runtime.NumCPU(), len(c.nodes))
+		processorCount := getNodeProcessorCount(hostCoreCount, len(c.nodes))
 		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(processorCount))
 	}
 	if err := command.Start(); err != nil {

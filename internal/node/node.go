@@ -14,7 +14,6 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/eventloop"
-	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/metadata"
@@ -30,11 +29,8 @@ const (
 	ticksPerSecond = int(time.Second / tickPeriod)
 	// proposalInterval is the least time between proposal rounds while an earlier round is
 	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
+	proposalInterval = time.Millisecond
 )
-
-var debugLog, batchCount = experiment.Get("DEBUG", 0) == 1, 0
-
-var proposalInterval = time.Duration(experiment.Get("PROPOSAL", 1000)) * time.Microsecond
 
 // Config holds what a node is built from. Every field but Observer is required.
 type Config struct {
@@ -152,9 +148,6 @@ func (n *Node) finishBatch() {
 		return
 	}
 	now := n.loop.Now()
-	if debugLog {
-		batchCount++
-	}
 	n.releaseDurable()
 	n.runProposalRound(now)
 	for _, g := range n.groups {
@@ -235,13 +228,6 @@ func (n *Node) runTick() {
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()
-	if debugLog && n.isTickDue(ticksPerSecond, 0) {
-		r := n.GetReport()
-		n.statistics.inShareLatency = latencyWindow{}
-		n.logger.Info("DEBUG", "p50", r.InShareP50Ms, "p99", r.InShareP99Ms, "fsync50", r.Disk.FsyncP50Ms, "fsync99", r.Disk.FsyncP99Ms, "flushes", r.Disk.FsyncCount, "batches", batchCount,
-			"queued", r.QueuedBytes, "leaders", n.self.status.LeaderCount, "windows", r.Windows)
-		batchCount = 0
-	}
 }
 
 // isTickDue reports true once in periodTicks. phase spreads the work of many callers over the period.

@@ -6,7 +6,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/admission"
-	"github.com/hollowmere/fairlog/internal/experiment"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 )
 
@@ -18,6 +17,7 @@ const (
 	// grantAheadBytes is how far a client may send ahead of the proposals, in steps of grantStepBytes.
 	grantAheadBytes = 1 << 20
 	grantStepBytes  = 256 << 10
+	minChunkBytes   = fairlogv1.MaxChunkBytes / 2
 
 	// A node finishes targetUploadCount uploads at a time. One that has not advanced for
 	// uploadStallTime makes room for another, up to the two limits.
@@ -26,8 +26,6 @@ const (
 	maxGroupUploads   = 16
 	maxNodeUploads    = 64
 )
-
-var minChunkBytes = experiment.Get("CHUNK", 32) << 10
 
 // uploadSet holds a node's bulk appends.
 type uploadSet struct {
@@ -172,7 +170,7 @@ func (op *operation) releaseUpload() {
 func (n *Node) tickUploads(now time.Duration) {
 	for _, op := range slices.Clone(n.uploads.active) {
 		if len(op.upload.chunks) == 0 && now-op.upload.advancedAt > uploadIdleTimeout {
-			op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the upload sent less than %d bytes in %v", fairlogv1.MaxChunkBytes/2, uploadIdleTimeout))
+			op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the upload sent less than %d bytes in %v", minChunkBytes, uploadIdleTimeout))
 		}
 	}
 }

@@ -4,24 +4,21 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/experiment"
 )
 
 const (
 	// maxFlushBytes bounds the writes of one flush, so that a backlog becomes durable in steps.
 	maxFlushBytes = 4 << 20
-	// Once a flush has run for writeAheadDelay, later frames are written without a sync, in pieces
+	// Up to maxFlushCount flushes overlap, so that the disk writes during an fsync's latency. Another
+	// starts when minOverlapBytes wait, or after overlapDelay on a disk whose every fsync takes that long.
+	maxFlushCount   = 4
+	minOverlapBytes = 160 << 10
+	overlapDelay    = 2 * time.Millisecond
+	// Once they have all run for writeAheadDelay, later frames are written without a sync, in pieces
 	// of minWriteAheadBytes to maxWriteAheadBytes. The next flush then has little left to write.
+	writeAheadDelay    = 5 * time.Millisecond
+	minWriteAheadBytes = 256 << 10
 	maxWriteAheadBytes = 1 << 20
-)
-
-var (
-	writeAheadDelay    = time.Duration(experiment.Get("AHEAD", 5000)) * time.Microsecond
-	minWriteAheadBytes = uint64(experiment.Get("AHEADMIN", 256)) << 10
-	overlapDelay       = time.Duration(experiment.Get("OVERLAPDELAY", 2000)) * time.Microsecond
-	maxFlushCount      = experiment.Get("FLUSHES", 4)
-	minOverlapBytes    = uint64(experiment.Get("OVERLAP", 160)) << 10
 )
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
@@ -60,7 +57,8 @@ func (w *WAL) startJobs() {
 		w.startFlush()
 	case len(w.flushes) < maxFlushCount:
 		pendingBytes := w.endPosition - min(w.submittedPosition, w.endPosition)
-		if pendingBytes >= minOverlapBytes || pendingBytes > 0 && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= overlapDelay {
+		isOverdue := w.health.baseline >= overlapDelay && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= overlapDelay
+		if pendingBytes >= minOverlapBytes || pendingBytes > 0 && isOverdue {
 			w.startFlush()
 		}
 	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
