@@ -75,3 +75,5 @@ and 377 MB/s with a modelled 1,400 MB/s. It gained nothing on logs of 7.5 MB, wh
 - The 30-minute run had an outage of 6.5 s and 162,000 refusals. In its bad periods the nodes got a quarter of their usual CPU time, and a separate cluster slowed down at the same moment.
 - Of the three bad windows in the rebuild, one holds the wipe itself, and two coincide with spikes in a separate cluster that copied nothing.
 - A drain at a load average of 70 had windows of up to 183 ms, and of 104 ms before it began.
+- A drain at a load average near 20 had three windows of 22 to 25 ms, exactly while another cluster ran a replay. A repeat of its first 27 s had at most 11.1 ms. The cause is not known.
+  In the repeat, the receiver's flush p99 was 22 ms against 2 ms at the sources, probably because it writes a copied 8 MiB append in one piece. That is not fixed.
