@@ -85,3 +85,23 @@ per row, from 12 ms after the delay was set. No append failed. The host's load a
 | The leader and one follower | 49 | 153.21 | 308.17 |
 | The leader and the other follower | 48 | 156.99 | 310.96 |
 | Both followers | 51 | 158.19 | 313.30 |
+
+## Review of changed fault tests
+
+Each was judged by someone who had not written it. The latency, `ENOSPC` and link scripts changed before their first commit, so the earlier form was reconstructed.
+
+| Change | Verdict | Evidence and action |
+|---|---|---|
+| The log model lost its search timeout (c494542) | As strict | The offsets fix the order of appends, and reads of one end offset fit real time in the order of their starts if in any. The search is now exact, and a test compares it with the unrestricted one |
+| `failFsync` ignored the result of `SetFaults` (df4748c) | The old test was wrong, and the new one weaker | The fault could be skipped silently. The node must now accept it or exit (e88e25b) |
+| Latency scripts moved from 30 to 100 MB/s | **Weaker: it hid a limit** | At 30 MB/s the p99 is 27 and 28 ms beside a flood, and 39 ms in a catch-up. With a `point_capacity` of 8 MB/s it is still 28 and 39 ms. At 60 MB/s the worst is 19.96 ms, and at 100 MB/s 14.6 ms with the disk 77% busy with imports and the flood. The guarantees now state the limit, which is not fixed. The stalled-follower script passes at 30 MB/s and runs at both |
+| The capacity script excludes compaction (8a08537) | The old test was wrong | Only one of its two measurements could share the disk with a compaction. The 95% bound and the zero-credit check are unchanged. At 9d28590 it passes with compaction too, at 79.7 MB before and after |
+| A boot may fail with `ENOSPC` | Partly hid a bug | A first boot on a full disk cannot succeed. But a spent restart reserve was recreated only at the next boot, and the check excused a boot that lacked either reserve file. Both are fixed (bf0d36d) |
+| The link script counts bytes sent | The old measure was wrong, and the new one weaker | Of 26.5 MB sent, only 13.6 MB belong to published appends. It accepted any stored amount, and now requires 10 MB too |
+| A flipped append is repaired, not quarantined (07fb5f9) | Right for the new behavior, but weaker in three tests | The script now requires one repair, `ErrDamaged` is accepted only for a WAL segment, and a damaged read must return the valid prefix or that error (07bb606). The deleted compaction test has a successor |
+
+A WAL that finished overlapping flushes out of order failed 12 of the 60 fixed seeds, but no test of its own package. It has one now.
+
+Four scripts depend on the simulator's random sequence. Two more file operations at boot failed them without a product bug: a follower freed a
+segment before the expected `DISK_FULL`, a leader lost its quorum check after `moveLeader`, a compaction had not run in 3 s, and the capacity, which is measured
+in steps of 4 MiB or 5.3%, fell by one step. They are unchanged.

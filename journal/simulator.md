@@ -17,7 +17,7 @@ which real processes rarely produce and never repeat. [docs/testing.md](../docs/
 
 ## Bugs
 
-Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10 and 12; each failed without its fix.
+Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10 and 12 to 14; each failed without its fix.
 
 | # | Found by | Symptom | Cause | Fix |
 |---|---|---|---|---|
@@ -33,6 +33,8 @@ Seed numbers belong to the code of their time. `regressions_test.go` has scripts
 | 10 | Seed 10526 | **Acknowledged appends are lost** | A leader's own fsync counts toward a commit before any peer has a mark of it. A file-level copy from 60 ms earlier passed every witness, and elected the stale replica | A copy stays out of elections until it has caught up |
 | 11 | Reading | Marks grow without bound in a stalled WAL | They ignored the backlog limit | They respect it |
 | 12 | Seeds 12168, 17154 | A group stops while its leader's disk is stalled and a follower needs a snapshot | The snapshot needs a checkpoint on that disk. The handoff required a current quorum, and the transfer a drained log | Such a follower counts toward the quorum, and a transfer waits only half its timeout for commits |
+| 13 | Seed 1567 | A trimmed key expires early | A fence set the batch's commit time, a transfer held the batch for 700 ms, and later appends got that time. The clocks jumped a day meanwhile | A fence does not set the time of later commands |
+| 14 | Reading, as a wrong guess at 13 | **A retry is stored twice** | The key horizon of an idle, fully trimmed log was 10 minutes above its last commit time. A leader whose clock was over a day behind stored keys below it | The horizon is at most the next possible commit time |
 
 Bug 10 appeared once in about 25,000 runs, so more of that rarity are likely. Rollbacks now often isolate a replica first.
 Other fixes for 10 were considered. Waiting for a peer to persist the leader's mark adds a round trip and an fsync to each commit.
@@ -47,10 +49,10 @@ as soon as the first is reported as replaced.
 | Failure | Cause | Change |
 |---|---|---|
 | `durability`, seed 3021 | A backup makes unsynced bytes durable, and the check did not know | It counts them |
-| `recovery`, seeds 1813, 1971, 2036, 746 | A boot on a full disk without the reserve files: the first boot, or one after the reserve was spent | A named `ENOSPC` is accepted then. The restart reserve is recreated only at a boot, so this is a limit of the product |
+| `recovery`, seeds 1813, 1971, 2036, 746 | A boot on a full disk without the reserve files: the first boot, or one after the reserve was spent | A named `ENOSPC` is accepted then. The restart reserve is now recreated when space returns, and the check accepts the error only if both files are missing |
 | `recovery`, seed 4184 | A power loss restored removed files beyond the disk's capacity | The capacity follows |
 | `progress`, seeds 809, 1433 | A dead node cannot be removed while its zone has no eligible node | The operator adds one, as the refusal says |
-| p99 of 26 to 43 ms in two scripts | Their disks had 30 MB/s, which is below the default `point_capacity` and the pacer's floors | 100 MB/s, the smallest disk of the workloads. The worst p99 of a second was then 13.8 ms, during a catch-up |
+| p99 of 26 to 43 ms in two scripts | Their disks had 30 MB/s, which is below the pacer's floors. A lower `point_capacity` does not help | 100 MB/s, the smallest disk of the workloads. The worst p99 of a second was then 13.8 ms, during a catch-up |
 | Capacity fell from 75.5 to 58.7 MB in 3 s after 1,000 leader changes | Not a leak: a compaction of 8.8 MB ran for 1 s on the leader's 40 MB/s disk | That script does not compact. Both measurements are 75.5 MB |
 
 ## Runs

@@ -149,7 +149,7 @@ func (x *Index) startMemtable() {
 }
 
 // SetHorizon expires the log's keys with a CommitTime below commitTime: lookups and exports no longer
-// return them, and their space is freed eventually. The horizon only rises, until Drop. It is not
+// return them, and their space is freed by a later merge. The horizon only rises, until Drop. It is not
 // stored, so expired keys can reappear between Open and the next call.
 func (x *Index) SetHorizon(logID uint64, commitTime int64) {
 	log := x.getLog(logID)

@@ -22,7 +22,7 @@ const (
 )
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
-// starts when it ends.
+// starts when it ends, or earlier under the conditions at maxFlushCount.
 func (w *WAL) Flush() {
 	w.requestedPosition = w.endPosition
 	w.startJobs()
