@@ -1,0 +1,60 @@
+# Credits: the window
+
+## Problem
+
+Whatever is already in a socket, the Raft log or a flush is ahead of the next payment. Imports and floods must use the spare capacity of a disk
+without building that queue, on disks and round trips that are not known in advance.
+
+## Design
+
+Outstanding cost is the difference between two cumulative sums at log positions, within one term. There is no balance to return, so a leader change has nothing
+to leak. Each leader keeps an AIMD window for each disk, driven by the delay from proposal to durable acknowledgment.
+
+The starting design had the *disk* size one window and divide it among its leaders, and each leader add a second controller for the network. The leader's delay already
+contains the disk's, so the two would fight unless one subtracted the other. One controller at the leader replaced both; the disk only reports the total backlogged weight,
+which scales each leader's increase. The two-controller version was not built.
+
+In-share writes do not debit the window. They would make the windows of leaders with different point loads unequal, and they already show in the delay.
+
+## Options measured
+
+Commit 07bb606 has each option behind an environment variable, and `scripts/experiment`; the figures are from 9492abe, with a target of 3.5 to 4.5 ms. Three nodes, one importer without
+pause, 4,700 payments/s, modelled disks, 6 s scored, four clusters side by side on 32 cores. Each cell is the payments' p99 in ms and the imports' MB/s, for each run.
+
+| Window | 0.2 ms, 125 MB/s | 4 ms, 1,000 MB/s, 3 ms between zones |
+|---|---|---|
+| None (`--admission none`) | 134 at 115 | 23.3 at 436 |
+| Fixed 128 KiB | 6.8 at 38; 5.3 at 45 | 15.6 at 8; 14.3 at 11 |
+| Fixed 1 MiB | 14.6 at 87; 14.6 at 84 | 16.5 at 90; 16.3 at 90 |
+| **Delay target** | 10.7 at 92; 10.2 at 95 | 18.9 at 412; 18.0 at 452 |
+| Delay target, credit returned at commit | 10.4 at 94 | 17.7 at 432 |
+
+No fixed size suits both: 128 KiB starves the distant cluster 40-fold, and 1 MiB is worse than the target in both latency and throughput on the small disk.
+
+On `imports.yaml` (shortened, real disk) the offered load is below capacity and the choice hardly matters: p99 13.0 with the target, 14.1 with 128 KiB, 13.1 with 1 MiB.
+
+Returning credit at commit, instead of at each replica's durable index, measured the same, also on `flood.yaml` (20.6 against 20.2). These workloads have three equal
+disks per group, where the two coincide. It was dropped on reasoning, not on a number: it lets elastic work flood the third disk, which another group's majority may need.
+
+### The target
+
+`hollowmere-modelled.yaml`, shortened, one run each unless two are shown. It needs p99 under 20 ms *and* 380 MB/s.
+
+| Allowance above the baseline | p99 ms | Imports MB/s | Host |
+|---|---|---|---|
+| Fixed 256 KiB window | 15.5 | 326 | quiet |
+| 2.5 ms | 17.5 | 224 | 2% of CPU time stolen |
+| 3.2 ms | 18.2 | 374 | 1.3% stolen |
+| 3.5 to 4.5 ms | 19.3, 19.2 | 452, 453 | quiet |
+| 3.5 to 4.5 ms | 27.0 | 261 | 9% stolen |
+
+The default is 3 to 4 ms. There is little room on either side, because payments alone already take about 9 ms at the median there. Stolen CPU time looks like queueing, so
+imports slow down on a noisy host although the disks are free.
+
+## Wrong guesses
+
+- **The baseline can follow the lowest delay of samples taken at the window's floor.** With several leaders on a disk, one leader's floor is another's queue. Baselines
+  climbed from 2.3 to 4.2 ms within 20 s, and windows passed 1 MiB. A baseline now rises only in a period with little load, or by more than a window at its target could cause.
+- **Twice the measured jitter is a safe allowance.** It cured a real problem ([scale.md](scale.md)), but other leaders' queues look like jitter too, and delays reached 8 to 15 ms. It is capped.
+- **A constant floor is enough for the over-share band.** After a stall it drained 96 KiB per round trip, less than the heavy tenants kept sending, so they stayed throttled.
+  The floor now follows the usual in-share load.
