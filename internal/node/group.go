@@ -116,6 +116,7 @@ func (g *group) tick(now time.Duration) {
 	g.expireDeferred(now)
 	if n.isTickDue(ticksPerSecond, g.id) {
 		g.publishRetention()
+		g.handOffBeforeFirstCommit()
 	}
 	if g.leadership != nil {
 		g.leadership.tick(now)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/replica"
@@ -80,6 +82,22 @@ func (l *leadership) transferToNode(nodeID uint32, done func(*fairlogv1.Failure)
 		}
 	}
 	return false
+}
+
+// handOffBeforeFirstCommit replaces a leader whose disk stalled before its first commit, and that therefore
+// has no leadership to transfer. A follower that the quorum needs may be waiting for a snapshot from that disk.
+func (g *group) handOffBeforeFirstCommit() {
+	n, r := g.node, g.replica
+	if g.leadership != nil || !r.IsLeader() || n.store.WAL.GetHealth().OldestFlushAge < time.Second {
+		return
+	}
+	for _, follower := range r.GetFollowers() {
+		if follower.IsReachable() && follower.GetDurableIndex() == r.GetLastIndex() && r.GetConfiguration().IsVoter(follower.ID) {
+			// Not Replica.TransferLeader, which would make a proposal panic if the disk recovered meanwhile.
+			g.SendMessage(&replica.Message{Type: raftpb.MsgTimeoutNow, GroupID: g.id, From: r.GetID(), To: follower.ID, Term: r.GetTerm()})
+			return
+		}
+	}
 }
 
 func (l *leadership) advanceTransfer() {

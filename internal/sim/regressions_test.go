@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/replica"
+	"github.com/hollowmere/fairlog/internal/transport"
 )
 
 // A seed stops reproducing its bug as soon as the code changes, so these scripts keep the bugs that seeds found.
@@ -150,5 +152,27 @@ func TestKeyOfALeaderWhoseClockIsBehindTheHorizonIsKept(t *testing.T) {
 		w := s.newPayment()
 		s.submitTo(s.a, w).expectSuccess()
 		s.submitTo(s.a, w).expectSuccess() // The idempotency check fails a second copy.
+	})
+}
+
+func TestLeaderWhoseDiskStallsBeforeItsFirstCommitHandsOff(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.stopNode(false)
+		s.appendRecords(5)
+		s.advance(2 * time.Second)
+		s.getLink(s.b.id, s.a.id).dropsFrame = func(_ transport.Class, frame []byte) (isDropped bool) {
+			visitRaftMessages(frame, &replica.Message{}, func(message *replica.Message) {
+				isDropped = isDropped || message.Type == raftpb.MsgPreVote
+				if message.Type == raftpb.MsgVoteResp && message.GroupID == scriptGroupID {
+					s.a.disk.isSyncStalled = true
+				}
+			})
+			return isDropped
+		}
+		s.a.process.crash(false) // After its restart it has no entry below its checkpoint.
+		s.waitFor("the stall", func() bool { return s.a.disk.isSyncStalled })
+		s.healNetwork()
+		s.c.restartNode()
+		s.appendRecords(1)
 	})
 }
