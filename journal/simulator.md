@@ -17,7 +17,7 @@ which real processes rarely produce and never repeat. [docs/testing.md](../docs/
 
 ## Bugs
 
-Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10 and 12 to 14; each failed without its fix.
+Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10 and 12 to 15; each failed without its fix.
 
 | # | Found by | Symptom | Cause | Fix |
 |---|---|---|---|---|
@@ -35,6 +35,7 @@ Seed numbers belong to the code of their time. `regressions_test.go` has scripts
 | 12 | Seeds 12168, 17154 | A group stops while its leader's disk is stalled and a follower needs a snapshot | The snapshot needs a checkpoint on that disk. The handoff required a current quorum, and the transfer a drained log | Such a follower counts toward the quorum, and a transfer waits only half its timeout for commits |
 | 13 | Seed 1567 | A trimmed key expires early | A fence set the batch's commit time, a transfer held the batch for 700 ms, and later appends got that time. The clocks jumped a day meanwhile | A fence does not set the time of later commands |
 | 14 | Reading, as a wrong guess at 13 | **A retry is stored twice** | The key horizon of an idle, fully trimmed log was 10 minutes above its last commit time. A leader whose clock was over a day behind stored keys below it | The horizon is at most the next possible commit time |
+| 15 | Seed 22900 | As 12, if the disk stalls before the leader's first commit | The handoff belongs to a leadership, which starts after that commit | After 1 s the leader tells a follower that has its whole log to campaign |
 
 Bug 10 appeared once in about 25,000 runs, so more of that rarity are likely. Rollbacks now often isolate a replica first.
 Other fixes for 10 were considered. Waiting for a peer to persist the leader's mark adds a round trip and an fsync to each commit.
@@ -62,3 +63,5 @@ as soon as the first is reported as replaced.
 | `e00fe68` | 1 to 10,000 | All pass |
 | `79e8a58` | 10,001 to 20,000 | Two fail, with bug 12. Both pass with only its fix added |
 | `07ea0be` | 10,001 to 20,000 | All pass, in 257 s on 8 cores of a busy host |
+| `07bb606` | 1 to 2,100 | One fails, with bug 13 |
+| `91acefb` | 20,001 to 23,500 | One fails, with bug 15 |
