@@ -44,3 +44,9 @@ Overlapping syncs of one buffered file could let the wrong caller consume a writ
 ## Not tried
 
 A second event loop per node, prefetching the key and offset indexes for a whole entry, and pooling frame buffers. The first two address the loop's 64% utilization, which each append meets four times.
+
+## A stall at 45 s and 75 s
+
+Full-length runs of `imports.yaml` on the real disk had one window with a p99 of 48 to 89 ms, and their longest outage, at 45 s or 75 to 78 s. The shortened runs used for tuning never got that far.
+Those are the times at which the WAL's 30 s timer removed unused spare segments, on all nodes at once, and this filesystem discards freed blocks synchronously. A busy WAL now keeps its spares, and removes
+any beyond 32 one at a time.

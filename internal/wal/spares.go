@@ -15,13 +15,17 @@ const (
 	minPreparedCount = 2
 	maxPreparedCount = 8
 	rolloverWindow   = 2 * time.Second
+	busyWindow       = 10 * time.Second
 
 	maxAllocationJobs    = 4
 	allocationRetryDelay = 200 * time.Millisecond
 
 	maxSpareCount = 32
-	// spareLifetime is how long the pool keeps spares that it does not use.
+	// spareLifetime is how long the pool of an idle WAL keeps spares. A busy one keeps them: on a
+	// filesystem with online discard, removing a few at once stalls every write for tens of milliseconds.
 	spareLifetime = 30 * time.Second
+	// busyRemovalInterval separates the removals of a busy WAL's spares above maxSpareCount.
+	busyRemovalInterval = 2 * time.Second
 	// removalCostBytes is what the pacer charges for removing one spare.
 	removalCostBytes = 128 << 10
 )
@@ -33,11 +37,13 @@ type sparePool struct {
 	lastSpareNumber uint64
 	rolloverExpiry  [maxPreparedCount - minPreparedCount]time.Duration
 	rolloverCount   int
+	busyUntil       time.Duration
 
 	allocatingCount int
 	renamingCount   int
 	isRemoving      bool
-	isBackingOff    bool // Waiting to retry after ENOSPC.
+	nextRemoval     time.Duration // Earliest time for a busy WAL.
+	isBackingOff    bool          // Waiting to retry after ENOSPC.
 	isSpaceLow      bool
 
 	hasExpiryTimer bool
@@ -48,6 +54,7 @@ type sparePool struct {
 func (p *sparePool) recordRollover(now time.Duration) {
 	p.rolloverExpiry[p.rolloverCount%len(p.rolloverExpiry)] = now + rolloverWindow
 	p.rolloverCount++
+	p.busyUntil = now + busyWindow
 }
 
 func (p *sparePool) getPreparedTarget(now time.Duration) int {
@@ -173,16 +180,28 @@ func (w *WAL) removeExcessSpares() {
 		w.scheduleSpareExpiry()
 		return
 	}
+	if now := w.loop.Now(); w.isBusy() && !spares.isSpaceLow {
+		if now < spares.nextRemoval {
+			return
+		}
+		spares.nextRemoval = now + busyRemovalInterval
+		w.loop.After(busyRemovalInterval, w.removeExcessSpares)
+	}
 	spares.isRemoving = true
 	path := spares.takeSpares(1)[0]
 	var err error
 	w.options.Pacer.Go(pacer.Maintenance, removalCostBytes, func() { err = w.layout.fs.Remove(path) }, func() {
-		spares.isRemoving = false
 		if err != nil {
 			w.stopWithError(fmt.Errorf("remove spare WAL segment: %w", err))
 		}
+		spares.isRemoving = false
 		w.removeExcessSpares()
 	})
+}
+
+// isBusy reports whether the WAL has filled a segment within busyWindow.
+func (w *WAL) isBusy() bool {
+	return w.loop.Now() < w.spares.busyUntil
 }
 
 func (w *WAL) scheduleSpareExpiry() {
@@ -192,7 +211,10 @@ func (w *WAL) scheduleSpareExpiry() {
 	}
 	spares.hasExpiryTimer, spares.unusedCount = true, len(spares.paths)
 	w.loop.After(spareLifetime, func() {
-		spares.hasExpiryTimer, spares.expiredCount = false, spares.unusedCount
+		spares.hasExpiryTimer = false
+		if !w.isBusy() {
+			spares.expiredCount = spares.unusedCount
+		}
 		w.removeExcessSpares()
 	})
 }

@@ -160,8 +160,12 @@ func TestFullDiskDelaysFlushUntilSegmentsAreReclaimed(t *testing.T) {
 func TestSegmentsAreReusedAndUnusedSparesExpire(t *testing.T) {
 	f := newFixture(t, 1, MinSegmentBytes)
 	f.commitRecords(400, 100)
+	minBusyBytes := f.disk.GetUsedBytes() - MinSegmentBytes
 	f.retainFrom(399)
-	f.loop.Advance(time.Second)
+	if f.loop.Advance(time.Second); f.disk.GetUsedBytes() < minBusyBytes {
+		t.Fatalf("used bytes of a busy WAL = %d, expected at least %d", f.disk.GetUsedBytes(), minBusyBytes)
+	}
+	f.loop.Advance(busyWindow)
 	expected := f.disk.GetUsedBytes()
 	if limit := int64(maxSpareCount+maxPreparedCount+1) * MinSegmentBytes; expected > limit {
 		t.Fatalf("used bytes after Reclaim = %d, expected at most %d", expected, limit)
