@@ -39,7 +39,7 @@ two faults that hold that window open were added for this reason. The stale read
 
 ## Runs
 
-All on one shared 32-core host, on tmpfs, with authentication, at commits from 8ae8c7a to 7274a80. None used a real disk or separate machines.
+All on one shared 32-core host, on tmpfs, with authentication, at commits from 8ae8c7a to 7274a80. None used a real disk; [scale.md](scale.md#history-checks) has the runs on separate machines.
 The 33 runs that started their own cluster recorded 7,849,962 operations, with 1,107,913 acknowledged appends. None showed a lost, duplicated
 or reordered append, or a stale read. The four runs of finding 2 ended before the replica comparison.
 

@@ -1,0 +1,165 @@
+# Scale-out, and separate machines
+
+## Problem
+The target is 30,000 tenants, 1,024 groups and 3,000,000 writes/s on 96 nodes, with a cost per node that does not grow with the
+cluster. Until these runs, every figure came from one host, with loopback and one shared disk.
+
+Result: CPU per write is the same at 12 and 96 nodes when each client writes to few nodes, and 96 nodes stored 3,000,000 writes/s. The latency goals were
+missed. The best rate under 20 ms at 96 nodes was 1,600,000/s with pinned clients, or 67% per node of the pinned rate at 12, against a target of 85%. With clients
+that write to every node, no run at 96 nodes was under 20 ms. [docs/sizing.md](../docs/sizing.md) has the summary.
+
+## 48 nodes on one host
+1,024 groups, so 64 replicas per node, on tmpfs with `GOMAXPROCS=4`. The 32-core host had a load average of 22 to 42 from other work,
+which inflates CPU times. Figures are the median node's, with the highest in parentheses.
+
+An idle node missed the limit of 5% of a core. Raft message handling and the wake-ups for it were most of the profile, and leaders sent a heartbeat
+in every 50 ms tick. They now send one every 100 ms, in the same batch as the node's status. Raft's own `HeartbeatTick: 2` was not tried: its
+phase differs between groups, so the number of frames would stay. Three alternating runs without tenants:
+
+| Heartbeat period | CPU, % of a core | Sent KB/s | Sent packets/s |
+|---|---|---|---|
+| 50 ms | 5.4 (7.5), 4.9 (6.6), 5.4 (7.4) | 37 | 84 |
+| **100 ms** | 3.4 (5.3), 3.1 (4.5), 3.5 (5.3) | 20 | 44 |
+
+| With 30,000 tenants, one run each | Before (1b22a03) | After (79e8a58) |
+|---|---|---|
+| Idle CPU after one append per tenant, % of a core | 5.8 (7.5) | 3.9 (5.8) |
+| Connections | 12 (114) | 12 (112) |
+| Live heap without tenants; with them; after one append each | 4.2, 15.2, 27.5 MB | 4.8, 15.2, 27.7 MB |
+| Create 30,000 tenants in batches of 1,000 | 1.03 s | 1.12 s |
+| Create one tenant: p50, p99; CPU on each node, idle time included | 7.0, 15.2 ms; 1.7 ms | 7.3, 14.3 ms; 1.7 ms |
+| First start; restart of all nodes after SIGKILL, until every group has a leader | 0.83 s; 1.17 s | 0.98 s; 1.27 s |
+| A zone is paused; killed, until the other zones lead every group (one poll takes 0.1 s) | 1.22 s; 0.18 s | 1.05 s; 0.34 s |
+| `GET /v1/status` | 51 ms, 891 KB | 38 ms, 845 KB |
+
+What still grows with the cluster: every node holds all the metadata (350 bytes per tenant) and applies every change, and the metadata group's
+three nodes have connections to every node. The highest idle CPU was not attributed to a node; those three are the likely ones.
+
+The change made the simulator's test of 1,000 leader changes fail: 56 MiB imported in 3 s afterwards, 72 MiB before. Wrong guesses: spurious elections,
+and rounding to whole imports. The trace had no election, and compacted bytes appeared exactly during the dip. The compaction of the test's own payments
+had moved into the second measurement. The test now postpones compaction, with its limits unchanged.
+
+## The machines
+Virtual machines with 8 vCPUs (AMD EPYC), 32 GiB and an 8 GiB ext4 volume, one process each. Their hosts are shared, and their speeds differ by up
+to a factor of 2. The network is a user-space tunnel that runs on the machines' own cores, with an MTU of 60,000. Each cluster had new machines.
+
+| Limit, over 4 to 8 machines | Measured |
+|---|---|
+| 64 KiB direct write and `fdatasync`, on written blocks | p50 0.34 to 0.43 ms, p99 0.56 to 0.87 ms |
+| The same on allocated, unwritten blocks | p50 1.25 to 1.56 ms, p99 1.7 to 2.9 ms |
+| 1 MiB writes, each synced | 1,134 to 1,922 MB/s |
+| One TCP stream; four | 218 to 233 MB/s; 371 to 430 MB/s |
+| Four streams while every machine sends and receives | 121 to 362 MB/s, median 159 |
+
+*Echo* below is the round trip of 100-byte UDP packets between the machines during the run, p50/p99. It does not involve fairlog.
+
+## History checks
+Three zones and 16 groups. `fairlog check --endpoints` ran 32 clients on 12 tenants, beside a bench with verification.
+A power loss dropped the unsynced writes.
+
+| At | Fault |
+|---|---|
+| 12 s, 28 s, 46 s | Power loss on one node, on one zone, on all nodes; restart after 4 to 6 s |
+| 63 s | One zone partitioned for 7 s |
+| 77 s, 90 s | One-way partitions for 7 s: a zone cannot send; a zone cannot receive |
+| 103 s | All zones partitioned from each other for 4 s |
+| 115 s | Power loss on all nodes; two zones restart after 3 s, and the third after 13 s |
+| 138 s | One machine destroyed, and replaced by an empty one 35 s later |
+
+| Commit | Nodes | Bench load | Operations checked | Result | Bench's unknown outcomes, all resolved | Longest outage |
+|---|---|---|---|---|---|---|
+| 1b22a03 | 6 | 20,000/s | 1,170,264 | No violation | 60,919 | 5.8 s |
+| 0a41e06 | 12 | 60,000/s | 1,014,647 | No violation | 190,671 | 5.5 s |
+
+Both checks ended by comparing all replicas, the replaced machine's included. The longest outages came with the 4 s partition of all zones.
+
+## Windows stuck at their floor
+6 nodes carried 200,000/s at a p99 of 26 ms when the rate rose over four runs (50,000: 15.7 ms; 100,000: 15.4; 150,000: 18.7). Started at that rate on a new
+cluster, they refused up to 22% of it for the whole run, with 3 of 8 cores busy. The metrics showed every window at its 64 KiB floor, with baselines of 2.9 and
+3.9 ms and delays of 7 and 15 ms. The baseline is the lowest delay, and this network's mean is further above its minimum than the 2.5 ms target. A tenant that the
+start had backlogged was therefore served at the floor, below its arrival rate, for good.
+
+| Option | Refusals in each run, of 3.0 or 3.4 million |
+|---|---|
+| At 3058483 | 465,000; 8,755 |
+| The same with CUBIC instead of BBR. Wrong guess: that BBR's pacing caused the delay | 240,000; 486,000 |
+| Congestion detected from a standing queue (1a7fec5) | 581,000; 733,000; with CUBIC 741,000 |
+| At 8a08537, alternating with the last row | 173,000; 410,000; 347,000 |
+| A fixed target of 8 ms. Rejected, because quiet networks would pay for it | 4,700 |
+| **A target of at least twice the mean excess delay without elastic work** | 0; 0; 31,807 |
+
+The chosen rule gave a p99 of 23 ms, 38 ms and infinity. e1eced9 later bounded its allowance at 4.5 ms, and the rate runs below include that bound.
+
+## Rates
+1 KB payments with Zipf 0.6, 10 s of retention, no TLS, the default `point_capacity`, and one generator machine with one SDK client per three nodes. Each
+run scored 11 to 18 s. An infinite p99 means that over 1% was refused. Cores are fairlog's, on the mean node.
+
+| Nodes, groups, tenants | Writes/s | p50 | p99 | Cores | Echo of nodes; of generators | Option |
+|---|---|---|---|---|---|---|
+| 12, 64, 3,000 (ecc68cb with the jitter rule) | 200,000 | 9.3 | 24.4 | 1.70 | | 2 clients per generator |
+| | 300,000 | 10.3 | 28.8 | 1.80 | | The same |
+| | 240,000 | 9.4 | 20.6 | 1.75 | | The same, with 32 MB/s of imports |
+| The same (7274a80) | 240,000 | 9.8 | 17.4 | 1.65 | 2.1/5.8; 2.5/7.2 | 2 clients per generator |
+| | 240,000 | 9.8 | 17.4 | 1.39 | 2.0/6.0; 2.1/5.9 | 2 ms between proposals instead of 1 |
+| | 240,000 | 9.5 | 25.7 | 1.48 | 2.1/9.3; 2.2/6.4 | `GOMAXPROCS=3` |
+| | 240,000 | 8.6 | 14.7 | 1.55 | 1.9/5.1; 2.0/4.8 | |
+| The same (79e8a58) | 200,000 | 8.8 | 18.3 | 1.54 | 2.2/8.1; 2.2/6.5 | |
+| | 250,000 | 8.0 | 19.1 | 1.66 | 2.3/7.9; 2.0/6.3 | |
+| | 300,000 | 9.2 | 19.8 | 1.70 | 2.3/8.0; 2.3/8.5 | |
+| | 300,000 | 9.1 | 23.2 | 1.69 | 2.4/9.3; 2.2/7.5 | |
+| | 350,000 | 9.7 | 19.8 | 1.77 | 2.5/8.1; 2.2/7.8 | |
+| | 400,000 | 10.8 | 26.6 | 1.81 | 2.6/10.0; 2.4/7.8 | |
+| 12, 128, 3,750 (41b3ea3) | 300,000 | 9.9 | 21.8 | 1.76 | 2.4/8.6; 1.9/4.7 | |
+| | 200,000 | 10.4 | 24.4 | 1.20 | 2.2/15.8; 1.9/15.9 | Pinned |
+| | 300,000 | 9.5 | 17.9 | 1.37 | 2.0/6.3; 1.7/3.6 | Pinned |
+| | 375,000 | 11.2 | 23.7 | 1.49 | 2.3/10.1; 1.8/4.4 | Pinned |
+| 48, 512, 15,000 (14d0783) | 150,000 | 7.6 | 19.8 | 1.33 | 2.2/8.6; 2.4/8.7 | |
+| | 600,000 | 16.6 | 44.8 | 1.71 | 2.9/14.6; 7.0/26.7 | 30,000 packets/s from a generator |
+| | 600,000 | 15.4 | 36.1 | 1.76 | 2.8/13.5; 5.5/22.0 | `--send-interval 4ms`: 23,000 packets/s |
+| | 600,000 | 12.5 | 31.7 | 1.71 | 2.7/19.7; 3.6/13.6 | `BatchInterval` 4 ms: 19,000 packets/s |
+| | 800,000 | 20.0 | 56.1 | 1.80 | 3.2/15.3; 9.0/25.9 | |
+| | 1,200,000 | 23.2 | infinite | 1.93 | 3.9/24.1; 10.5/32.0 | |
+| | 400,000 | 7.7 | 21.9 | 1.22 | 2.1/8.4; 2.1/7.8 | Pinned |
+| | 800,000 | 11.5 | 1,483 | 1.29 | 2.4/12.8; 2.3/11.0 | Pinned: 3,000 packets/s. 14 of 16 generators under 34 ms |
+| | 1,200,000 | 12.0 | infinite | 1.43 | 2.4/15.4; 2.4/8.0 | Pinned |
+| 96, 1,024, 30,000 (41b3ea3) | 300,000 | 6.9 | 22.4 | 1.31 | 1.7/7.7; 2.1/13.6 | |
+| | 1,200,000 | 24.2 | 76.3 | 1.78 | 2.6/12.8; 16.1/40.6 | |
+| | 2,400,000 | 56.6 | 4,653 | 1.94 | 4.2/19.8; 23.3/117 | 199,446 refused, 372 unknown |
+| | 800,000 | 8.8 | 19.6 | 1.08 | 1.7/6.9; 1.8/6.6 | Pinned. 26 of 32 generators under 20 ms |
+| | 1,600,000 | 9.1 | 21.2 | 1.31 | 1.9/8.9; 1.8/6.7 | Pinned. 19 of 32 |
+| | 1,600,000 | 9.5 | 18.6 | 1.31 | 1.8/6.5; 1.8/6.0 | Pinned. 25 of 32 |
+| | 2,000,000 | 8.7 | 21.0 | 1.44 | 1.8/7.6; 1.9/7.4 | Pinned. 24 of 32 |
+| | 2,400,000 | 10.0 | 745 | 1.48 | 1.9/8.0; 1.9/6.9 | Pinned. 16 of 32; 39,105 refused |
+| | 3,000,000 | 11.5 | 522 | 1.54 | 1.9/7.5; 1.9/7.3 | Pinned. 5 of 32, median 22.4 ms; none refused |
+
+All runs passed verification. The bottlenecks:
+
+1. **Jitter, at 12 nodes.** A write makes two round trips. With one exception the p99 was 2.2 to 3 times the nodes' echo p99, and hardly depended on the rate. No machine
+   used 4 of its 8 cores, or an eighth of its disk's bandwidth. At 400,000/s a node received 111 MB/s, which is 70% of the median network limit. The three options at
+   240,000/s ran once each and differ as much as their echo does, so they show only that fewer messages save CPU.
+2. **Packet rate, when every client writes to every node.** Wrong guess: that two replication peers per node keep the cost flat. Client streams grow with the cluster,
+   and each carries up to 1,000 messages/s each way. At 16,667 writes/s per node, CPU per write rose from 92 µs at 12 nodes to 108 µs at 48, while pinned it was 72, 78 and 79 µs at
+   12, 48 and 96. The larger effect was on the generators' tunnels, whose echo took 7 to 23 ms. A longer `BatchInterval` helps only partly: it applies from 8 appends in flight
+   per stream, and results are not paced. Not tried: an interval that grows with the client's stream count, in both directions.
+3. **The slowest machine, when pinned.** The three nodes behind each generator that collapsed at 96 nodes included one that lost 1.4 to 1.7 cores to steal time; those behind the best two lost at
+   most 0.2. One generator in 32 is 3% of the writes, so it sets the p99. Leaders move away from a slow disk, but not from a slow processor or link. That is the next thing to try.
+
+Unexplained: in the overloaded run at 2,400,000/s, one generator got no acknowledgment from one group for 15.7 s, with timeouts and `UNAVAILABLE`. The group's
+leadership had moved for balance as the load began. The other generators' longest outages were at most 4.9 s, and in other groups. The suspect is the SDK's
+leader search, whose requests time out after 250 ms on the same congested connection as the appends.
+
+## Faults at 12 nodes
+64 groups. The first three runs have 2,700 payment tenants and 34 MB/s of imports. One run each; all passed verification.
+
+| Run | p99 | Details |
+|---|---|---|
+| 300,000/s, one zone's disks capped at 60 IOPS for 30 s (e1eced9) | 62 ms | Fsyncs took up to 1.4 s, and the zone handed off all its leaderships. Before the fault, seconds had a p99 of 19 to 26 ms. During it, 26 seconds had 19 to 29 ms and four had 111 to 204 ms. In the catch-up, by snapshots, seven seconds had 102 to 236 ms. 11 refusals; imports 31 MB/s |
+| The same at 200,000/s (07ea0be) | 28 ms | 15 to 29 ms before. Four seconds of the fault had 69 to 141 ms, and four of the catch-up 58 to 182 ms. No refusal; imports 33 MB/s |
+| 300,000/s, power loss on one machine, restart after 10 s (e1eced9) | 26 ms | Outage 710 ms; 6,632 unknown outcomes, all resolved; 1,880 refusals. Three seconds of the catch-up had 186 to 428 ms |
+| 150,000/s, two of the three metadata replicas killed for 26 s (79e8a58) | 20.1 ms | No refusal, and 149,983/s. Creating a tenant timed out. A further node was killed meanwhile, and its groups elected within 86 ms; 847 unknown outcomes |
+| 200,000/s, one node added to each zone (07ea0be) | 20.7 ms | 12 groups moved in 25 s with no refusal or unknown outcome. The 5 s windows had 19 ms before, and 20 to 25 ms during the move. The 15 nodes then carried 440,000/s at 22.5 ms |
+
+The metadata group shares its three nodes with a quarter of the data groups, which lose their quorum with it. That run's tenants were in the other groups.
+
+Not solved: the bursts of 60 to 430 ms with a throttled zone and during catch-up. `fairlog status` named some of the busiest tenants as throttled then. The
+suspect, not confirmed, is that a short congestion backlogs them while a replica that is behind holds their window at its floor.
