@@ -119,7 +119,9 @@ func (s *State) HasStagedChunks() bool { return len(s.staged) > 0 }
 // LimitToStaged returns the lower of position and the position of the oldest staged chunk.
 func (s *State) LimitToStaged(position uint64) uint64 {
 	for _, chunks := range s.staged {
-		position = min(position, chunks[0].Record.Position)
+		for _, chunk := range chunks { // After an interrupted rewrite of entries, positions need not ascend.
+			position = min(position, chunk.Record.Position)
+		}
 	}
 	return position
 }

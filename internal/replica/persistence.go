@@ -71,6 +71,7 @@ func (r *Replica) Replay(record []byte, location wal.Location) error {
 			break
 		}
 		if index > r.log.appliedIndex {
+			r.hasReplayedRewrite = r.hasReplayedRewrite || index <= r.log.getLastIndex() && r.log.getInfo(index).term == entry.Term
 			r.log.putEntry(index, entry, location)
 			r.applyThrough(index - commitDistance)
 		}
@@ -96,13 +97,14 @@ func (r *Replica) Replay(record []byte, location wal.Location) error {
 func (r *Replica) EncodeCheckpoint(buffer []byte, stalePosition, endPosition uint64) ([]byte, uint64) {
 	replayPosition := endPosition
 	if firstIndex := r.log.appliedIndex + 1; firstIndex <= r.log.getLastIndex() {
-		if r.log.getInfo(firstIndex).position < stalePosition {
+		if r.log.getInfo(firstIndex).position < stalePosition || r.hasReplayedRewrite {
 			for index := firstIndex; index <= r.log.getLastIndex(); index++ {
 				r.writeEntry(index, r.log.getEntry(index), r.log.appliedIndex)
 			}
 		}
 		replayPosition = r.log.getInfo(firstIndex).position
 	}
+	r.hasReplayedRewrite = false
 	buffer = codec.AppendUvarints(buffer, r.id, r.log.term, r.log.vote, replayPosition)
 	return r.CaptureSnapshot(nil).encode(buffer), replayPosition
 }

@@ -74,6 +74,9 @@ type Replica struct {
 	replayPosition  uint64 // Replay ignores the records below it.
 	held            []heldMessage
 	header          []byte // Scratch space for WAL records.
+	// hasReplayedRewrite makes the next checkpoint write all unapplied entries again. A crash can cut an earlier
+	// rewrite short, which leaves the first of them at a higher position than those that follow it.
+	hasReplayedRewrite bool
 
 	// Leader state, valid for log.term.
 	followers      []*Follower // Sorted by ID.

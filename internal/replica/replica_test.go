@@ -110,6 +110,29 @@ func TestNewLeaderReplacesAnUncommittedTail(t *testing.T) {
 	cluster.checkApplied(1, "a", "b", "c")
 }
 
+func TestCheckpointAfterAnInterruptedRewriteKeepsEveryEntry(t *testing.T) {
+	cluster := startLedCluster(t)
+	m := cluster.members[1]
+	m.isolated = true
+	cluster.propose(1, "a", "b")
+	expectedIndex, recordCount, endPosition := m.replica.GetLastIndex(), len(m.records), uint64(len(m.walBytes))
+	m.replica.EncodeCheckpoint(nil, endPosition, endPosition)
+	m.durablePosition = m.records[recordCount].End() // Only the first rewritten entry survives.
+	m.restart(1, testVoters)
+
+	checkpoint, _ := m.replica.EncodeCheckpoint(nil, 0, uint64(len(m.walBytes)))
+	reader := codec.NewReader(checkpoint)
+	restored := DecodeCheckpoint(Options{GroupID: 1, Host: m}, &reader)
+	for _, location := range m.records {
+		if err := restored.Replay(m.readRange(location), location); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual := restored.GetLastIndex(); actual != expectedIndex {
+		t.Fatalf("last index after the second restart = %d, expected %d", actual, expectedIndex)
+	}
+}
+
 func TestReadJoinsOnlyARoundThatHasNotStarted(t *testing.T) {
 	cluster := startLedCluster(t)
 	leader := cluster.members[1].replica
