@@ -105,3 +105,21 @@ A WAL that finished overlapping flushes out of order failed 12 of the 60 fixed s
 Four scripts depend on the simulator's random sequence. Two more file operations at boot failed them without a product bug: a follower freed a
 segment before the expected `DISK_FULL`, a leader lost its quorum check after `moveLeader`, a compaction had not run in 3 s, and the capacity, which is measured
 in steps of 4 MiB or 5.3%, fell by one step. They are unchanged.
+
+## Repeat on the final code
+
+`fairlog check --duration 90s`, with all faults, three nodes, authentication and tmpfs, ran beside the simulator on a busy host.
+
+| Commit | Seed | Operations | Acknowledged appends | Result |
+|---|---|---|---|---|
+| 9fa1c5a | 7101 | 681,699 | 87,011 | Passed |
+| 9fa1c5a | 7102 | 389,100 | 48,955 | Passed |
+| 9fa1c5a | 7103 | 380,791 | 41,955 | Passed |
+| a975824 | 7104 | 379,442 | 45,531 | Passed |
+| a975824 | 7105 | 398,892 | 46,301 | Passed |
+| a975824 | 7106 | 596,310 | 68,964 | Passed |
+
+Of the simulator's new seeds 100,001 to 110,000, 102412 failed at 9fa1c5a: a replica lost entries after two crashes around a checkpoint
+([bug 16](simulator.md#bugs)). a975824 fixes that, and all 10,000 pass on it, in 431 s on 8 cores.
+
+The review ran 19,100 distinct seeds, and three of them found a bug that earlier runs had missed, so more of that rarity are likely.

@@ -36,6 +36,7 @@ Seed numbers belong to the code of their time. `regressions_test.go` has scripts
 | 13 | Seed 1567 | A trimmed key expires early | A fence set the batch's commit time, a transfer held the batch for 700 ms, and later appends got that time. The clocks jumped a day meanwhile | A fence does not set the time of later commands |
 | 14 | Reading, as a wrong guess at 13 | **A retry is stored twice** | The key horizon of an idle, fully trimmed log was 10 minutes above its last commit time. A leader whose clock was over a day behind stored keys below it | The horizon is at most the next possible commit time |
 | 15 | Seed 22900 | As 12, if the disk stalls before the leader's first commit | The handoff belongs to a leadership, which starts after that commit | After 1 s the leader tells a follower that has its whole log to campaign |
+| 16 | Seed 102412 | **A replica loses entries that it has acknowledged,** or quarantines itself | A power loss cut short a checkpoint's rewrite of unapplied entries, so the first lay after the second in the WAL. The next checkpoint replayed from the first | A replica that has replayed a rewrite repeats it. The test is in `internal/replica` |
 
 Bug 10 appeared once in about 25,000 runs, so more of that rarity are likely. Rollbacks now often isolate a replica first.
 Other fixes for 10 were considered. Waiting for a peer to persist the leader's mark adds a round trip and an fsync to each commit.
@@ -65,3 +66,6 @@ as soon as the first is reported as replaced.
 | `07ea0be` | 10,001 to 20,000 | All pass, in 257 s on 8 cores of a busy host |
 | `07bb606` | 1 to 2,100 | One fails, with bug 13 |
 | `91acefb` | 20,001 to 23,500 | One fails, with bug 15 |
+| `7803a1e` | 30,001 to 33,500 | All pass |
+| `9fa1c5a` | 100,001 to 110,000 | One fails, with bug 16 |
+| `a975824` | 100,001 to 110,000 | All pass |
