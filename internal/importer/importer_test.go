@@ -179,7 +179,9 @@ func TestConcurrentAndInterruptedImportsStoreEachLineOnce(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(random.IntN(300))*time.Millisecond)
 					defer cancel()
 					_, err := runImport(ctx, node, irregularReader{strings.NewReader(input), random}, true)
-					if err != nil && ctx.Err() == nil && !errors.Is(err, ErrSuperseded) && client.GetFailure(err).Reason != fairlogv1.Reason_TIMEOUT {
+					// The client can notice the deadline before the timer of ctx fires.
+					isTimeout := ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || client.GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT
+					if err != nil && !isTimeout && !errors.Is(err, ErrSuperseded) {
 						t.Errorf("import = %v, expected success, a timeout or ErrSuperseded", err)
 					}
 				})
