@@ -77,3 +77,14 @@ and 377 MB/s with a modelled 1,400 MB/s. It gained nothing on logs of 7.5 MB, wh
 - A drain at a load average of 70 had windows of up to 183 ms, and of 104 ms before it began.
 - A drain at a load average near 20 had three windows of 22 to 25 ms, exactly while another cluster ran a replay. A repeat of its first 27 s had at most 11.1 ms. The cause is not known.
   In the repeat, the receiver's flush p99 was 22 ms against 2 ms at the sources, probably because it writes a copied 8 MiB append in one piece. That is not fixed.
+
+## Repeats at 9fa1c5a and da43604
+
+| Workload | Result |
+|---|---|
+| `deep-state` (da43604), scored on a quiet machine | Passed: p99 6.5 ms at 200 million keys, all 201,298,915 appends read back, peak RSS 1.1 GiB. The 87 ms above was the host |
+| `rebuild` | p99 6.4 ms, but five windows at 25 to 48 ms, with the machine nearly quiet at the end. So this miss is not the host's |
+| `relocation` | Drain in 22 s with windows of 24, 21 and 38 ms; move in 22 s with at most 9.0 ms |
+| `cold-replay` (da43604) | 132 MB/s for the `Read` loop; payments' p99 10.9 ms beside 50 readers at 827 MB/s |
+
+A copy loads the disks of its source and its receiver at once, and each pacer reacts only to the *mean* flush time over 50 ms. That is the next thing to measure.
