@@ -1,0 +1,68 @@
+# The baseline, and the full-length runs
+
+`baseline` is commit 9fa1c5a: the first on which `demo.yaml`, `single-log-import.yaml` and `imports.yaml --scale 0.5` all passed, with the `fsync_delay` and kill checks.
+It still has a crash bug that a975824 fixes ([history-checks.md](history-checks.md)), so use it only to compare speed.
+
+One 32-core virtual machine. Latencies are the payments', in ms. Every run passed verification. The load average includes the run itself; other work shared the machine throughout.
+
+## 9fa1c5a
+
+| Workload | Load average | p50 | p99 | Worst tenant | Worst window | Other | Result |
+|---|---|---|---|---|---|---|---|
+| `demo` | 39 | 2.4 | 4.7 | 6.0 | 4.9 | | passed |
+| `single-log-import` | 28 | 5.2 | 9.3 | 9.8 | 9.5 | 253 MB/s | passed |
+| `imports --scale 0.5` | 61 | 4.0 | 9.7 | 13.4 | 10.4 | 78 MB/s | passed |
+| `hollowmere` | 66 | 9.7 | 41.5 | 48.9 | 55.3 | 52 µs, 3.43 bytes per byte | **failed** |
+| `slow-disk` | 50 to 72 | 5.9 | 17.3 | 18.8 | 27.9 | RSS 437 MiB, 67 MB/s | **failed** |
+| `failover` | 49 | | 22.8 | | 33.5 | Outage 637 ms, recovery 1.39 | **failed** |
+
+With fsync delayed by 150 ms from outside, on 3 nodes: any one, 1.2 to 6.2 ms for every append; any two, at least 152.8 ms. After SIGKILL of all nodes, 2,537 of 2,537 appends were there.
+
+## Before it
+
+| Commit | Workload | p50 | p99 | Worst tenant | Other | Result |
+|---|---|---|---|---|---|---|
+| 8c051e5, the first complete build | `imports --scale 0.5` | 6.1 | 37.4 | 88.6 | Load average 50 | failed |
+| da43604 | `imports --scale 0.5` | 4.5 | 11.3 | 29.2 | The spare segment stall ([batching.md](batching.md)) | failed |
+| da43604 | The same, `--admission none` | 4.3 | 19.5 | 35.1 | | failed |
+| da43604 | `single-log-import` | 5.2; 5.1 | 9.2; 9.0 | 9.9; 9.5 | 260; 258 MB/s | passed |
+| da43604 | `failover` | 8.7; 8.1 | 20.1; 16.2 | 25.1; 23.6 | Outage 624; 871 ms | failed; passed |
+
+## Alternating runs on a contended host
+
+A second machine of the same kind, running nothing else, while its host stole up to 4% of its CPU time and its disk's own fsync p99 was 10 to 32 ms, against 3 ms earlier that day. All failed.
+
+| Workload | Commit | p50 | p99 | Refused | Imports, MB/s |
+|---|---|---|---|---|---|
+| `imports` | 8c051e5 | 13.5; 10.1; 10.7 | 369; 149; 717 | 26,031; 16,270; 46,977 | 111; 104; 99 |
+| `imports` | da43604 | 17.5; 9.3; 9.4 | refused; 117; 307 | 63,143; 7,493; 11,476 | 131; 111; 122 |
+| `cpu-limit` | da43604 | 14.3; 6.6; 15.7 | refused; 24.4; 75.8 | 1,493,631; 0; 7,473 | |
+
+Both commits have the spare segment stall, so the host is not the only cause. Shortened runs on a quiet host, at 242354d and 41f3c06, gave 12.0 for `imports`, 13.4 for `flood` and 14.7 for `cpu-limit`.
+
+## Not explained
+
+- In `failover`, the second probe gets 32 to 39% more than the first, and the payments' p99 rises from 15 to as much as 33 ms. One disk then has 2 to 3 MB outstanding at 50 ms. The likely cause:
+  background work delays it enough to be flagged slow, which exempts it from the windows, so elastic work keeps it saturated. A zone that returned at 70 s also led only one group at 103 s.
+- Shortened `hollowmere` runs on the second machine stalled at 13 to 14 s in five of seven runs, before their fault. It did not happen on the first machine.
+
+## 9fa1c5a on the second machine
+
+| Workload | CPU time stolen | p50 | p99 | Other |
+|---|---|---|---|---|
+| `hollowmere-modelled` | about 16% | 13.1 | 27.6 | Imports 137 MB/s |
+| `hollowmere` | about 8% | 1,303 | 47% refused | The disk's own fsync p99 was 141 ms |
+| A program that only replicates and fsyncs, at 300,000/s with a slow zone, directly afterwards | none | 2.4 | 5.5 | 32 µs per write |
+
+That program saw no stolen time at all, a minute later. It overwrites 128 MiB rings, where fairlog touches over 12 GB of disk or tmpfs before it reuses any. So some of the "host noise" may be
+the host paying for fresh pages and blocks, which fairlog itself causes. This was not tested.
+
+## a975824, on the first machine with nothing else running
+
+| Workload | p50 | p99 | Worst tenant | Worst window | Other | Result |
+|---|---|---|---|---|---|---|
+| `imports` | 5.6 | 12.4 | 16.1 | 15.2 | 164 MB/s | passed |
+| `flood` | 8.2 | 17.7 | 21.8 | 19.6 | Ratio 3.015, imports 95 MB/s | **failed** |
+| `hollowmere` | 10.4 | 3% refused | | | Windows of 20 to 75 ms, then overload from 60 s, with the disk's own fsync p99 at 40 ms | **failed** |
+
+`baseline` has no run of `imports` at full scale, `flood` or `cpu-limit`. Its neighbors a975824 and da43604, above, differ from it by a crash fix and the spare segment fix.
