@@ -165,6 +165,10 @@ func TestSegmentsAreReusedAndUnusedSparesExpire(t *testing.T) {
 	if f.loop.Advance(time.Second); f.disk.GetUsedBytes() < minBusyBytes {
 		t.Fatalf("used bytes of a busy WAL = %d, expected at least %d", f.disk.GetUsedBytes(), minBusyBytes)
 	}
+	expectedBusyBytes := f.disk.GetUsedBytes() - 3*MinSegmentBytes
+	if f.loop.Advance(3 * busyRemovalInterval); f.disk.GetUsedBytes() != expectedBusyBytes {
+		t.Fatalf("used bytes after three removal intervals = %d, expected %d", f.disk.GetUsedBytes(), expectedBusyBytes)
+	}
 	f.loop.Advance(busyWindow)
 	expected := f.disk.GetUsedBytes()
 	if limit := int64(maxSpareCount+maxPreparedCount+1) * MinSegmentBytes; expected > limit {
