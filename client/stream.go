@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	// See journal/sdk-batching.md.
 	minBatchingInFlight = 8
 )
+
+var batchInterval = knob.GetMicroseconds("K_SDK", 1000)
 
 // appendStream is one AppendStream RPC, with a sender and a receiver goroutine.
 type appendStream struct {
@@ -167,7 +170,7 @@ func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration 
 	if len(s.inFlight) < minBatchingInFlight || s.queue.costBytes >= fullBatchBytes {
 		return 0
 	}
-	return s.client.config.BatchInterval - timeSinceSend
+	return batchInterval - timeSinceSend
 }
 
 // takeBatch moves up to about fullBatchBytes from the queue to inFlight, and appends those calls to batch.

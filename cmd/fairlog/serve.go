@@ -15,6 +15,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/gctuner"
 	"github.com/hollowmere/fairlog/internal/server"
 	"github.com/hollowmere/fairlog/internal/storage"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // nodeGarbageBytes is what a node allocates between two collections. See journal/batching.md.
@@ -50,7 +52,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
-			gctuner.Start(nodeGarbageBytes)
+			gctuner.Start(uint64(knob.GetInt("K_GC", 128)) << 20)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
 				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -45,6 +47,8 @@ type Source interface {
 	IsBlocked() bool
 	// AppendMembers appends the group's replicas to members.
 	AppendMembers(members []Member) []Member
+	// PrefetchItems announces up to prefetch.BatchSize items, some possibly canceled, that Admit is about to receive.
+	PrefetchItems(items []*Item)
 	// Admit receives an item. It reports whether the item joins the group's next entry.
 	Admit(item *Item) bool
 }
@@ -185,6 +189,9 @@ func (g *Group) admit(item *Item) {
 	if !g.source.Admit(item) {
 		g.cumulative[band] -= cost
 		return
+	}
+	if band == Bulk {
+		knob.Chunk.Add(0)
 	}
 	for _, member := range g.members {
 		if member.State == Current {

@@ -45,6 +45,11 @@ func (q *fifo) push(item *Item, band Band) {
 
 func (q *fifo) peek() *Item { return q.items[q.head] }
 
+// peekItems returns up to maxCount of the first items, which can include canceled ones.
+func (q *fifo) peekItems(maxCount int) []*Item {
+	return q.items[q.head:min(len(q.items), q.head+maxCount)]
+}
+
 func (q *fifo) pop() *Item {
 	item := q.peek()
 	item.Cancel()

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/prefetch"
 )
 
 // Policy selects the admission algorithm.
@@ -128,7 +130,10 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 
 func (s *Scheduler) serveInShare() {
 	for _, g := range s.groups {
-		for !g.blocked && !g.inShare.isEmpty() {
+		for count := 0; !g.blocked && !g.inShare.isEmpty(); count++ {
+			if count%prefetch.BatchSize == 0 {
+				g.source.PrefetchItems(g.inShare.peekItems(prefetch.BatchSize))
+			}
 			g.admit(g.inShare.pop())
 		}
 	}

@@ -70,6 +70,8 @@ func (m *modelGroup) AppendMembers(members []Member) []Member {
 	return members
 }
 
+func (m *modelGroup) PrefetchItems([]*Item) {}
+
 func (m *modelGroup) Admit(item *Item) bool {
 	m.batch = append(m.batch, item.Owner.(*modelRequest))
 	return true

@@ -6,6 +6,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/codec"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/logstore"
+	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/record"
 	"github.com/hollowmere/fairlog/internal/wal"
 )
@@ -19,6 +20,8 @@ type Indexes struct {
 	ApplyMetadata func(index uint64, command []byte)
 	// ObserveAppend, if set, receives the envelope of each applied append.
 	ObserveAppend func(tenantID uint64, envelope record.Append)
+
+	pendingAppends []pendingAppend // Scratch space of State.Apply.
 }
 
 // DropLog frees the records and keys of a log.
@@ -38,12 +41,16 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 	// locateLast returns the location of the size bytes that were read last.
 	locateLast := func(size int) wal.Location { return location.Slice(int(location.Length)-reader.Len()-size, size) }
 	for reader.Len() > 0 {
-		switch kind, subject := reader.ReadUvarint(), reader.ReadUvarint(); kind {
+		kind, subject := reader.ReadUvarint(), reader.ReadUvarint()
+		if kind != commandAppend || len(indexes.pendingAppends) == prefetch.BatchSize {
+			s.applyPendingAppends(indexes)
+		}
+		switch kind {
 		case commandAppend:
 			envelope, envelopeBytes := readEnvelope(&reader)
 			reader.ReadRaw(uint64(envelope.BodyBytes))
-			pieces := [1]wal.Location{locateLast(envelopeBytes + int(envelope.BodyBytes))}
-			s.applyAppend(indexes, subject, &envelope, envelopeBytes, pieces[:])
+			piece := locateLast(envelopeBytes + int(envelope.BodyBytes))
+			indexes.pendingAppends = append(indexes.pendingAppends, pendingAppend{subject, envelope, [1]wal.Location{piece}})
 		case commandChunk:
 			piece := locateLast(len(reader.ReadBytes()))
 			s.staged[subject] = append(s.staged[subject], Chunk{Record: location, Offset: uint32(piece.Position - location.Position), Length: piece.Length})
@@ -54,7 +61,10 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 			for _, chunk := range s.staged[uploadID] {
 				pieces = append(pieces, chunk.GetLocation())
 			}
-			s.applyAppend(indexes, subject, &envelope, envelopeBytes, pieces)
+			if storedBytes := sumLengths(pieces); storedBytes != envelopeBytes+int(envelope.BodyBytes) {
+				panic(fmt.Sprintf("log %d: upload %d has storedBytes=%d, but bodyBytes=%d", subject, uploadID, storedBytes, envelope.BodyBytes))
+			}
+			s.applyAppend(indexes, subject, indexes.Hasher.MakeKey(s.getLog(subject).TenantID, envelope.Key), &envelope, pieces)
 			delete(s.staged, uploadID)
 		case commandAbort:
 			delete(s.staged, subject)
@@ -75,6 +85,44 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 	if err := reader.Err(); err != nil {
 		panic(fmt.Sprintf("committed entry at index=%d, term=%d: %v", index, term, err))
 	}
+	s.applyPendingAppends(indexes)
+}
+
+// pendingAppend is a decoded append of the entry that is being applied.
+type pendingAppend struct {
+	logID    uint64
+	envelope record.Append
+	pieces   [1]wal.Location
+}
+
+// applyPendingAppends applies consecutive appends together, so that their cache misses overlap.
+func (s *State) applyPendingAppends(indexes *Indexes) {
+	appends := indexes.pendingAppends
+	if len(appends) == 0 {
+		return
+	}
+	logIDs, keys := make([]uint64, 0, prefetch.BatchSize), make([]keyindex.LogKey, 0, prefetch.BatchSize)
+	for index := range appends {
+		logIDs = append(logIDs, appends[index].logID)
+		prefetch.LoadValue(s.Logs[appends[index].logID])
+	}
+	indexes.Logs.PrefetchAdds(logIDs)
+	for index, logID := range logIDs {
+		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(s.getLog(logID).TenantID, appends[index].envelope.Key)})
+	}
+	indexes.Keys.PrefetchPuts(keys)
+	for index, logID := range logIDs {
+		s.applyAppend(indexes, logID, keys[index].Key, &appends[index].envelope, appends[index].pieces[:])
+	}
+	clear(appends)
+	indexes.pendingAppends = appends[:0]
+}
+
+func sumLengths(pieces []wal.Location) (sizeBytes int) {
+	for _, piece := range pieces {
+		sizeBytes += int(piece.Length)
+	}
+	return sizeBytes
 }
 
 func readEnvelope(reader *codec.Reader) (record.Append, int) {
@@ -101,24 +149,18 @@ func (s *State) advanceTime(log *Log, commitTime int64) {
 	log.LastTime, s.LastTime = max(log.LastTime, commitTime), max(s.LastTime, commitTime)
 }
 
-func (s *State) applyAppend(indexes *Indexes, logID uint64, envelope *record.Append, envelopeBytes int, pieces []wal.Location) {
+func (s *State) applyAppend(indexes *Indexes, logID uint64, key keyindex.Key, envelope *record.Append, pieces []wal.Location) {
 	log := s.getLog(logID)
-	storedBytes := 0
-	for _, piece := range pieces {
-		storedBytes += int(piece.Length)
+	if envelope.FirstOffset != log.EndOffset || envelope.FirstByte != log.EndByte || log.Phase == Sealed {
+		panic(fmt.Sprintf("log %d: append with firstOffset=%d, firstByte=%d does not continue %+v", logID, envelope.FirstOffset, envelope.FirstByte, *log))
 	}
-	if envelope.FirstOffset != log.EndOffset || envelope.FirstByte != log.EndByte || log.Phase == Sealed ||
-		storedBytes != envelopeBytes+int(envelope.BodyBytes) {
-		panic(fmt.Sprintf("log %d: append with firstOffset=%d, firstByte=%d, bodyBytes=%d, storedBytes=%d does not continue %+v",
-			logID, envelope.FirstOffset, envelope.FirstByte, envelope.BodyBytes, storedBytes, *log))
-	}
-	log.EndOffset, log.EndByte = envelope.GetEndOffset(), log.EndByte+uint64(storedBytes)
+	log.EndOffset, log.EndByte = envelope.GetEndOffset(), log.EndByte+uint64(sumLengths(pieces))
 	s.advanceTime(log, envelope.CommitTime)
 	if indexes.ObserveAppend != nil {
 		indexes.ObserveAppend(log.TenantID, *envelope)
 	}
 	indexes.Logs.Add(logID, envelope, pieces)
-	indexes.Keys.Put(logID, indexes.Hasher.MakeKey(log.TenantID, envelope.Key), keyindex.Value{
+	indexes.Keys.Put(logID, key, keyindex.Value{
 		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.Digest, RecordCount: envelope.RecordCount,
 	})
 }

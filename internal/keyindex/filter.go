@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+
+	"github.com/hollowmere/fairlog/internal/prefetch"
 )
 
 // A run's filter is a homogeneous ribbon filter (Dillinger and Walzer, 2021): a bit matrix with one
@@ -77,13 +79,11 @@ func (q *filterQuery) setHash(hash Hash) {
 	}
 }
 
-// prefetchGroup loads the cache lines that mayContain reads first. The caller must use the result.
-func (f filter) prefetchGroup(group int) byte {
-	if len(f) == 0 {
-		return 0
+// prefetchGroup prefetches what mayContain reads first.
+func (f filter) prefetchGroup(group int) {
+	if len(f) > 0 {
+		prefetch.LoadSlice(f[0][group*headColumns:][:128])
 	}
-	head := (*[128]byte)(f[0][group*headColumns:])
-	return head[0] ^ head[64] ^ head[127]
 }
 
 // mayContain returns false only if the key of query, whose rows start at group, was not added.

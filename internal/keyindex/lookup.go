@@ -1,5 +1,7 @@
 package keyindex
 
+import "github.com/hollowmere/fairlog/internal/prefetch"
+
 // maxConcurrentLoads limits the jobs of Load.
 const maxConcurrentLoads = 16
 
@@ -29,7 +31,6 @@ type lookupState struct {
 	// Scratch space of searchMemory.
 	selectedProbes []selectedProbe
 	matchedProbes  []*probe
-	prefetchSum    byte
 
 	waitingLogs []*logState // Logs with waiting loads, served round-robin.
 	loadCount   int         // Running jobs.
@@ -61,24 +62,28 @@ func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
 	return value, found, len(x.matchedProbes) == 0
 }
 
+// selectProbes returns the sections that a lookup of key must check, in scratch space. It prefetches
+// their filters and the key's buckets.
+func (x *Index) selectProbes(logID uint64, log *logState, key Key) []selectedProbe {
+	for _, table := range x.memtables {
+		prefetch.LoadValue(table.getBucket(key.Hash, 0))
+	}
+	probes, selected := x.getProbes(logID, log), x.selectedProbes[:0]
+	for index := range probes {
+		if p := &probes[index]; p.minPrefix <= key.Prefix && key.Prefix <= p.maxPrefix {
+			rowGroup := getRowGroup(getSlot(p.firstSlot, p.slotCount, key.Hash))
+			x.runs[p.runIndex].filter.prefetchGroup(rowGroup)
+			selected = append(selected, selectedProbe{p, rowGroup})
+		}
+	}
+	x.selectedProbes = selected
+	return selected
+}
+
 // searchMemory returns the key's value in the memtables, and sets matchedProbes to the sections that
 // may override it, oldest first.
 func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value, found bool) {
-	// Issue all memory reads before any branch depends on one, so that their cache misses overlap.
-	probes, selected, prefetchSum := x.getProbes(logID, log), x.selectedProbes[:0], byte(0)
-	for index := range probes {
-		if p := &probes[index]; p.minPrefix <= key.Prefix && key.Prefix <= p.maxPrefix {
-			selected = append(selected, selectedProbe{p, getRowGroup(getSlot(p.firstSlot, p.slotCount, key.Hash))})
-		}
-	}
-	for _, table := range x.memtables {
-		prefetchSum ^= byte(*table.getBucket(key.Hash, 0))
-	}
-	for _, s := range selected {
-		prefetchSum ^= x.runs[s.probe.runIndex].filter.prefetchGroup(s.rowGroup)
-	}
-	x.selectedProbes, x.prefetchSum = selected, prefetchSum
-
+	selected := x.selectProbes(logID, log, key)
 	for _, table := range x.memtables {
 		stored, _ := table.findEntry(logID, key.Hash)
 		if stored != nil && stored.commitTime >= log.horizon && (!found || stored.commitTime > value.CommitTime) {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/pacer"
 	"github.com/hollowmere/fairlog/internal/vfs"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	// mergeRetryDelay follows a merge that lacked disk space.
 	mergeRetryDelay = 10 * time.Second
 )
+
+var kPerPut, kPerSecond = float64(knob.GetInt("K_MPUT", 125)) / 100, float64(knob.GetInt("K_MSEC", 10000))
 
 // mergeState is the part of Index that schedules merges.
 type mergeState struct {
@@ -94,7 +98,7 @@ func (x *Index) startMerge(inputs []*run) {
 	b := &build{priority: pacer.Maintenance, costBytes: 2 * stepBytes}
 	startTime, startPutCount := x.loop.Now(), x.putCount
 	b.scheduleStep = func(step func()) {
-		allowedKeyCount := mergeKeysPerPut*(x.putCount-startPutCount) + uint64((x.loop.Now()-startTime).Seconds()*minMergeKeysPerSecond)
+		allowedKeyCount := uint64(kPerPut*float64(x.putCount-startPutCount) + (x.loop.Now()-startTime).Seconds()*kPerSecond)
 		if b.priority = pacer.Maintenance; len(x.runs) > overdueRunCount {
 			b.priority = pacer.OverdueMerge
 		}

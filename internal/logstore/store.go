@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/pacer"
+	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/record"
 	"github.com/hollowmere/fairlog/internal/vfs"
 	"github.com/hollowmere/fairlog/internal/wal"
@@ -21,6 +22,7 @@ import (
 const (
 	defaultMemtableBytes = 8 << 20
 	defaultCompactionAge = 5 * time.Minute
+	typicalEntryBytes    = 12
 	noPosition           = math.MaxUint64
 )
 
@@ -168,6 +170,21 @@ func (s *Store) snapshotLogs() []logState {
 		snapshot[index] = log.logState
 	}
 	return snapshot
+}
+
+// PrefetchAdds prefetches what Add changes for up to prefetch.BatchSize logs.
+func (s *Store) PrefetchAdds(logIDs []uint64) {
+	logs := make([]*openLog, 0, prefetch.BatchSize)
+	for _, logID := range logIDs {
+		if log := s.logsByID[logID]; log != nil {
+			prefetch.LoadValue(&log.logState)
+			logs = append(logs, log)
+		}
+	}
+	for _, log := range logs {
+		data := log.memory.open.data
+		prefetch.LoadSlice(data[len(data):min(len(data)+typicalEntryBytes, cap(data))])
+	}
 }
 
 // Add indexes a committed append, whose stored form is the concatenation of pieces. It retains

@@ -1,17 +1,28 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
+	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/record"
 )
 
-// SubmitAppend implements nodeapi.Engine.
-func (n *Node) SubmitAppend(request *nodeapi.Append) {
+// SubmitAppends implements nodeapi.Engine.
+func (n *Node) SubmitAppends(requests ...*nodeapi.Append) {
 	now := n.loop.Now()
+	for batch := range slices.Chunk(requests, prefetch.BatchSize) {
+		n.prefetchSubmissions(batch)
+		for _, request := range batch {
+			n.submitAppend(request, now)
+		}
+	}
+}
+
+func (n *Node) submitAppend(request *nodeapi.Append, now time.Duration) {
 	op := &operation{node: n, request: request, arrivedAt: now, deadline: now + maxQueueTime}
 	// The body has a length prefix of at least one byte for each record.
 	op.item.Owner, op.item.Cost = op, fairlogv1.ComputeCost(int(request.BodyBytes-request.RecordCount)+len(request.Headers), int(request.RecordCount))

@@ -145,7 +145,7 @@ func (h *harness) submitAppend(a testAppend, fenceToken uint64) nodeapi.AppendRe
 	}
 	result, _ := waitForResult(h, func(done func(nodeapi.AppendResult, *fairlogv1.Failure)) {
 		sink.done = done
-		h.engine.SubmitAppend(request)
+		h.engine.SubmitAppends(request)
 	})
 	return result
 }

@@ -10,7 +10,10 @@ import (
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/storage"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -212,9 +215,21 @@ func (l *leadership) completeProposal(index uint64) {
 	}
 	applied := l.proposals[0]
 	l.proposals[0] = proposal{}
-	l.proposals = l.proposals[1:]
+	knob.Commit.Add(now - applied.proposedAt)
 	for _, op := range applied.operations {
-		op.completeApplied(now)
+		if op.upload == nil && op.item.GetBand() == admission.InShare {
+			knob.Queue.Add(applied.proposedAt - op.arrivedAt)
+			knob.Total.Add(now - op.arrivedAt)
+		} else if op.upload == nil {
+			knob.Over.Add(now - op.arrivedAt)
+		}
+	}
+	l.proposals = l.proposals[1:]
+	for batch := range slices.Chunk(applied.operations, prefetch.BatchSize) {
+		prefetchOperations(batch)
+		for _, op := range batch {
+			op.completeApplied(now)
+		}
 	}
 	for _, done := range applied.callbacks {
 		done(nil)

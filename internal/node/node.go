@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
+	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 	"github.com/hollowmere/fairlog/internal/replica"
@@ -29,8 +30,9 @@ const (
 	ticksPerSecond = int(time.Second / tickPeriod)
 	// proposalInterval is the least time between proposal rounds while an earlier round is
 	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
-	proposalInterval = time.Millisecond
 )
+
+var proposalInterval = knob.GetMicroseconds("K_PROPOSAL", 2000)
 
 // Config holds what a node is built from. Every field but Observer is required.
 type Config struct {
@@ -127,6 +129,7 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.startedAt = n.loop.Now()
+	knob.StartTrace(n.id)
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
 	n.transport.SetHandler(n)
@@ -198,6 +201,9 @@ func (n *Node) runProposalRound(now time.Duration) {
 			}
 			return
 		}
+		if kEarly {
+			n.flushOutboxes() // Acknowledgments do not wait for the round.
+		}
 		n.scheduler.Dispatch(now)
 		n.startUploads(now)
 	}
@@ -207,6 +213,8 @@ func (n *Node) runProposalRound(now time.Duration) {
 		}
 	}
 }
+
+var kEarly = knob.GetInt("K_EARLY", 1) == 1
 
 func (n *Node) runTick() {
 	if n.failed {

@@ -16,8 +16,8 @@ import (
 // Engine. The caller has authorized and validated each request. A Failure may be shared between
 // requests, and must not be modified.
 type Engine interface {
-	// SubmitAppend starts an append. The engine owns request until it calls CompleteAppend.
-	SubmitAppend(request *Append)
+	// SubmitAppends starts appends in order. The engine owns each request until it calls CompleteAppend.
+	SubmitAppends(requests ...*Append)
 	// AddChunk passes the next 1 to MaxChunkBytes bytes of a bulk append's body, within its grant.
 	// The caller verifies the body's digest and record count before it passes the last chunk.
 	// The engine owns chunk, and ignores the call if the append has completed.

@@ -12,6 +12,8 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/auth"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	maxResultsPerMessage = 2048
 )
 
+var kPostResult = knob.GetInt("K_POST", 1) == 1
+
 // appendStream is one AppendStream call. A batchReader submits its appends, the event loop
 // completes them, and the handler's goroutine sends the results.
 type appendStream struct {
@@ -35,6 +39,7 @@ type appendStream struct {
 	caller      *caller
 	sendWakeup  chan struct{}
 	spaceWakeup chan struct{}
+	wakeSender  func()
 
 	mutex            sync.Mutex
 	results          []streamResult
@@ -90,6 +95,7 @@ func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 		server: s, caller: getCaller(ctx),
 		sendWakeup: make(chan struct{}, 1), spaceWakeup: make(chan struct{}, 1),
 	}
+	stream.wakeSender = func() { signal(stream.sendWakeup) }
 	if failure := stream.caller.requireScope(auth.ScopeAppend); failure != nil {
 		return newStatusError(failure)
 	}
@@ -179,7 +185,9 @@ func (a *appendStream) addResult(requestID uint64, encodedBytes int, result node
 	}
 	isFirst := len(a.results) == 1
 	a.mutex.Unlock()
-	if isFirst {
+	if isFirst && kPostResult {
+		a.server.loop.Post(a.wakeSender) // After the rest of this batch's results.
+	} else if isFirst {
 		signal(a.sendWakeup)
 	}
 }

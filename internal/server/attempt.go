@@ -43,7 +43,7 @@ func (a *attempt) submit(ctx context.Context) {
 			a.Timeout = timeout
 		}
 	}
-	a.server.loop.Post(func() { a.server.engine.SubmitAppend(&a.Append) })
+	a.server.loop.Post(func() { a.server.engine.SubmitAppends(&a.Append) })
 }
 
 func (a *attempt) addChunk(chunk []byte) {

@@ -61,7 +61,7 @@ type encodedAppend struct {
 
 // submission is the appends of one event.
 type submission struct {
-	appends         []*streamAppend
+	appends         []*nodeapi.Append
 	message         *pinnedMessage
 	slab            []streamAppend // Unused elements for appends that alias message.
 	metadataVersion uint64
@@ -160,7 +160,7 @@ func (r *batchReader) submitAppends(appends []encodedAppend, messageBytes int) t
 
 func (r *batchReader) newSubmission(appendCount int) submission {
 	return submission{
-		appends: make([]*streamAppend, 0, appendCount), metadataVersion: r.server.metadata.GetVersion(), now: readClock(),
+		appends: make([]*nodeapi.Append, 0, appendCount), metadataVersion: r.server.metadata.GetVersion(), now: readClock(),
 	}
 }
 
@@ -174,11 +174,7 @@ func (r *batchReader) postSubmission(batch *submission) {
 		batch.message.referenceCount.Store(int32(len(appends)))
 		r.server.pinnedBytes.Add(batch.message.sizeBytes)
 	}
-	r.server.loop.Post(func() {
-		for _, pending := range appends {
-			engine.SubmitAppend(&pending.Append)
-		}
-	})
+	r.server.loop.Post(func() { engine.SubmitAppends(appends...) })
 }
 
 // addAppend adds an append to batch, parks it or refuses it.
@@ -221,7 +217,7 @@ func (r *batchReader) addAppend(batch *submission, encoded encodedAppend) {
 	r.penalty.recordAppend(&tenant.hint, batch.now)
 	pending.TenantID, pending.Sink = tenant.id, pending
 	pending.stream, pending.tenant, pending.message, pending.encodedBytes = r.stream, tenant, batch.message, len(encoded.data)
-	batch.appends = append(batch.appends, pending)
+	batch.appends = append(batch.appends, &pending.Append)
 }
 
 func (r *batchReader) refuseAppend(encoded encodedAppend, failure *fairlogv1.Failure) {

@@ -64,7 +64,13 @@ func failAppend(request *nodeapi.Append, failure *fairlogv1.Failure) {
 	request.Sink.CompleteAppend(request, nodeapi.AppendResult{Failure: failure})
 }
 
-func (e *mockEngine) SubmitAppend(request *nodeapi.Append) {
+func (e *mockEngine) SubmitAppends(requests ...*nodeapi.Append) {
+	for _, request := range requests {
+		e.submitAppend(request)
+	}
+}
+
+func (e *mockEngine) submitAppend(request *nodeapi.Append) {
 	if e.intercept != nil && e.intercept(e.nodeID, request) {
 		return
 	}

@@ -102,7 +102,7 @@ func (s *simulation) sendAttempt(r route, w *write, options attemptOptions, done
 			finish(result.Failure)
 			s.checkAppendResult(a, floor, result)
 		}}
-		p.engine.SubmitAppend(request)
+		p.engine.SubmitAppends(request)
 		if options.cancelAfter > 0 {
 			p.After(options.cancelAfter, func() { p.engine.CancelAppend(request) })
 		}

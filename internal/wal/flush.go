@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -11,7 +13,6 @@ const (
 	maxFlushBytes = 4 << 20
 	// Up to maxFlushCount flushes overlap, so that the disk writes during an fsync's latency. Another
 	// starts when minOverlapBytes wait, or after overlapDelay on a disk whose every fsync takes that long.
-	maxFlushCount   = 4
 	minOverlapBytes = 160 << 10
 	overlapDelay    = 2 * time.Millisecond
 	// Once they have all run for writeAheadDelay, later frames are written without a sync, in pieces
@@ -20,6 +21,8 @@ const (
 	minWriteAheadBytes = 256 << 10
 	maxWriteAheadBytes = 1 << 20
 )
+
+var maxFlushCount = knob.GetInt("K_FLUSHES", 4)
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
 // starts when it ends, or earlier under the conditions at maxFlushCount.

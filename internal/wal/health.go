@@ -3,6 +3,8 @@ package wal
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -110,6 +112,7 @@ func (w *WAL) recordFlushEnd() {
 	}
 	w.scheduleHealthCheck()
 	health.lastFlushTime = flushTime
+	knob.Flush.Add(flushTime)
 	if health.isProbe {
 		return
 	}

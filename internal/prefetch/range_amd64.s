@@ -1,0 +1,14 @@
+#include "textflag.h"
+
+TEXT ·loadRange(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), AX
+	MOVQ sizeBytes+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+loop:
+	PREFETCHT0 (AX)
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JCS  loop
+	RET
