@@ -52,6 +52,9 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
+			if size := knob.GetInt("K_HUGE", 0); size > 0 {
+				gctuner.ReserveHugePages(size << 20)
+			}
 			gctuner.Start(uint64(knob.GetInt("K_GC", 128)) << 20)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
