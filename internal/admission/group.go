@@ -196,6 +196,9 @@ func (g *Group) admit(item *Item) {
 	for _, member := range g.members {
 		if member.State == Current {
 			member.Window.outstanding[band] += cost
+			if band == Bulk {
+				member.Window.paceCredit -= float64(cost)
+			}
 		}
 	}
 }

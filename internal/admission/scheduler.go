@@ -110,6 +110,7 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 		g.members = g.source.AppendMembers(g.members[:0])
 		for _, member := range g.members {
 			member.Window.outstanding = [bandCount]int{}
+			member.Window.refillPace(now)
 		}
 	}
 	for _, g := range s.groups {

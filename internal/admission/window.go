@@ -2,6 +2,8 @@ package admission
 
 import (
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -10,13 +12,17 @@ const (
 	// minOverShareBytes is the least value of Scheduler.getOverShareFloor.
 	minOverShareBytes = 96 << 10
 	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
-	increaseBytes = 48 << 10
 	// targetQueueDelay is the delay above the baseline that elastic work may cause. See journal/credits.md.
-	targetQueueDelay = 3 * time.Millisecond
 	// maxJitterAllowance bounds how far jitter raises the target. Other leaders' queues look like jitter too.
-	maxJitterAllowance = 4 * time.Millisecond
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
+)
+
+var (
+	increaseBytes      = float64(knob.GetInt("K_INC", 48) << 10)
+	targetQueueDelay   = knob.GetMicroseconds("K_TARGET", 3000)
+	maxJitterAllowance = knob.GetMicroseconds("K_JITTER", 4000)
+	kPace              = float64(knob.GetInt("K_PACE", 0)) / 100
 )
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
@@ -32,7 +38,9 @@ type Window struct {
 
 	sizeBytes   float64
 	outstanding [bandCount]int // Derived from log positions at each Dispatch.
-	limited     bool           // The window has held back work in this round.
+	paceCredit  float64
+	pacedAt     time.Duration
+	limited     bool // The window has held back work in this round.
 
 	baseline      time.Duration
 	periodMinimum time.Duration // Lowest delay of this period.
@@ -121,6 +129,10 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 	}
 	overShare, bulk := w.outstanding[OverShare], w.outstanding[Bulk]
 	var hasRoom bool
+	if class != overSharePoint && kPace > 0 && w.paceCredit <= 0 && bulk > 0 {
+		w.limited = w.limited || !atFloor
+		return false
+	}
 	switch class {
 	case bulkFloor:
 		return bulk < size/4
@@ -131,4 +143,14 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 	}
 	w.limited = w.limited || !hasRoom && !atFloor
 	return hasRoom
+}
+
+// refillPace adds the credit for the time since the last call.
+func (w *Window) refillPace(now time.Duration) {
+	if now == w.pacedAt {
+		return
+	}
+	rate := kPace * w.sizeBytes / max(w.delay, 100*time.Microsecond).Seconds()
+	w.paceCredit = min(max(w.paceCredit, -minWindowBytes)+rate*(now-w.pacedAt).Seconds(), rate*0.002)
+	w.pacedAt = now
 }
