@@ -43,6 +43,7 @@ type Client struct {
 	activeCalls   []*call
 	finishedCalls callList      // Delivered by unlockAndDeliver.
 	streamToWake  *appendStream // Woken by unlockAndDeliver, because waking a goroutine can take a system call.
+	streamCount   int           // Of open append streams.
 	heldBytes     int           // Cost of the point appends in all holds.
 	sweepTimer    *time.Timer
 	sweepTime     time.Duration // When sweepTimer fires, or never.

@@ -73,7 +73,6 @@ const (
 func (c *Config) applyDefaults() {
 	c.MaxBufferedBytes = cmp.Or(c.MaxBufferedBytes, 256<<20)
 	c.MaxUploadBytes = cmp.Or(c.MaxUploadBytes, 1<<30)
-	c.BatchInterval = cmp.Or(c.BatchInterval, time.Millisecond)
 	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, 500*time.Millisecond)
 }
 

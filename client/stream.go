@@ -13,18 +13,21 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
 	// fullBatchBytes is the size at which a message is sent without waiting for BatchInterval.
 	fullBatchBytes = 192 << 10
-	// minBatchingInFlight is the number of unanswered appends from which BatchInterval applies.
-	// See journal/sdk-batching.md.
-	minBatchingInFlight = 8
+	// BatchInterval applies to a stream with minBatchingInFlight unanswered appends, or with one if the
+	// client has minBatchingCallCount unfinished calls. See journal/sdk-batching.md.
+	minBatchingInFlight  = 8
+	minBatchingCallCount = 128
+	// The default BatchInterval is intervalPerStream for each open stream, within these bounds, so that
+	// the client's message rate does not grow with the cluster.
+	intervalPerStream  = 125 * time.Microsecond
+	minDefaultInterval = time.Millisecond
+	maxDefaultInterval = 4 * time.Millisecond
 )
-
-var batchInterval = knob.GetMicroseconds("K_SDK", 1000)
 
 // appendStream is one AppendStream RPC, with a sender and a receiver goroutine.
 type appendStream struct {
@@ -48,6 +51,7 @@ type appendStream struct {
 func (c *Client) openStream(node *node) *appendStream {
 	if node.stream == nil {
 		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), inFlight: map[uint64]*call{}}
+		c.streamCount++
 		go node.stream.runStream()
 	}
 	return node.stream
@@ -167,10 +171,13 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 // getBatchDelay returns how long the queue should wait for more appends. A stream with few appends
 // in flight, such as that of a sequential caller, never waits.
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
-	if len(s.inFlight) < minBatchingInFlight || s.queue.costBytes >= fullBatchBytes {
+	c := s.client
+	isLoaded := len(s.inFlight) >= minBatchingInFlight || len(s.inFlight) > 0 && len(c.activeCalls) >= minBatchingCallCount
+	if !isLoaded || s.queue.costBytes >= fullBatchBytes {
 		return 0
 	}
-	return batchInterval - timeSinceSend
+	defaultInterval := min(max(time.Duration(c.streamCount)*intervalPerStream, minDefaultInterval), maxDefaultInterval)
+	return cmp.Or(c.config.BatchInterval, defaultInterval) - timeSinceSend
 }
 
 // takeBatch moves up to about fullBatchBytes from the queue to inFlight, and appends those calls to batch.
@@ -232,6 +239,7 @@ func (s *appendStream) closeStream(failure *fairlogv1.Failure) {
 	c.lock()
 	defer c.unlockAndDeliver()
 	s.node.stream = nil
+	c.streamCount--
 	if failure.Reason == fairlogv1.Reason_TIMEOUT { // The stream has no deadline, so its connection was closed.
 		failure = fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", failure.Message)
 	}

@@ -49,9 +49,6 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			if err != nil {
 				return newUsageError("%w", err)
 			}
-			if size := knob.GetInt("K_HUGE", 0); size > 0 {
-				gctuner.ReserveHugePages(4*size << 20)
-			}
 			gctuner.Start(generatorGarbageBytes)
 			if options.StartTime, err = parseStartTime(startAt); err != nil {
 				return err

@@ -20,7 +20,7 @@ import (
 )
 
 // nodeGarbageBytes is what a node allocates between two collections. See journal/batching.md.
-const nodeGarbageBytes = 128 << 20
+const nodeGarbageBytes = 320 << 20
 
 func init() { rootCommand.AddCommand(newServeCommand()) }
 
@@ -52,10 +52,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
-			if size := knob.GetInt("K_HUGE", 0); size > 0 {
-				gctuner.ReserveHugePages(size << 20)
-			}
-			gctuner.Start(uint64(knob.GetInt("K_GC", 128)) << 20)
+			gctuner.Start(uint64(knob.GetInt("K_GC", 320)) << 20)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
 				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())

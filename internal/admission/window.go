@@ -19,10 +19,10 @@ const (
 )
 
 var (
-	increaseBytes      = float64(knob.GetInt("K_INC", 48) << 10)
-	targetQueueDelay   = knob.GetMicroseconds("K_TARGET", 3000)
-	maxJitterAllowance = knob.GetMicroseconds("K_JITTER", 4000)
-	kPace              = float64(knob.GetInt("K_PACE", 0)) / 100
+	increaseBytes      = float64(knob.GetInt("K_INC", 24) << 10)
+	targetQueueDelay   = knob.GetMicroseconds("K_TARGET", 2500)
+	maxJitterAllowance = knob.GetMicroseconds("K_JITTER", 3000)
+	kPace              = float64(knob.GetInt("K_PACE", 110)) / 100
 )
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
