@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -14,6 +15,8 @@ const (
 	maxSearchDelay     = 200 * time.Millisecond
 	// A search that starts this soon after the last one continues it, because that one's result was wrong.
 	searchResumeWindow = 50 * time.Millisecond
+	// lookupTimeout bounds a search's request, which can queue behind the appends on its connection.
+	lookupTimeout = 10 * time.Second
 )
 
 // group is what the client knows about a Raft group. All its tenants share it.
@@ -28,6 +31,7 @@ type group struct {
 	searchStartTime time.Duration
 	searchEndTime   time.Duration
 	replicaIndex    int
+	queriedNodes    []*node // Have an unanswered request of a search.
 }
 
 // startSearch polls the group's replicas until one names itself as the leader. Meanwhile the group's
@@ -59,38 +63,68 @@ func (c *Client) searchLeader(group *group, mustWait bool) {
 			c.mutex.Unlock()
 			return
 		}
-		tenant, node := group.waitingCalls.first.tenant, c.chooseReplica(group)
-		c.mutex.Unlock()
+		node := c.chooseReplica(group)
 		if node == nil {
+			c.mutex.Unlock()
 			mustWait = true
 			continue
 		}
+		answered := c.startLookup(group, node)
+		c.mutex.Unlock()
 
-		response, err := c.requestRoutes(node, c.config.SilenceTimeout/2, []string{tenant.name})
+		// After the timeout the next node is queried too. A late answer still counts, because on a congested connection all are late.
+		select {
+		case <-answered:
+		case <-time.After(c.config.SilenceTimeout / 2):
+		}
 
 		c.lock()
-		c.applySearchResponse(group, tenant, node, response, GetFailure(err))
+		if slices.Contains(group.queriedNodes, node) {
+			c.probeNode(node)
+		}
 		// A hint is followed at once, but not two in a row, which could form a cycle.
 		isHinted := c.checkNode(group.hintedLeader) && !wasHinted
 		mustWait, wasHinted = !isHinted && group.waitingCalls.first != nil, isHinted
-		c.unlockAndDeliver()
+		c.mutex.Unlock()
 	}
 }
 
-// chooseReplica returns the next node to ask about group, or nil if every node is down.
+// startLookup requests the route of the group's first waiting call from target. The returned channel
+// is closed once the response has been applied.
+func (c *Client) startLookup(group *group, target *node) <-chan struct{} {
+	tenant, answered := group.waitingCalls.first.tenant, make(chan struct{})
+	group.queriedNodes = append(group.queriedNodes, target)
+	go func() {
+		response, err := c.requestRoutes(target, max(lookupTimeout, c.config.SilenceTimeout), []string{tenant.name})
+		c.lock()
+		defer c.unlockAndDeliver()
+		group.queriedNodes = slices.DeleteFunc(group.queriedNodes, func(queried *node) bool { return queried == target })
+		if group.waitingCalls.first != nil { // Otherwise a newer response has ended the search.
+			c.applySearchResponse(group, tenant, target, response, GetFailure(err))
+		}
+		close(answered)
+	}()
+	return answered
+}
+
+// chooseReplica returns the next node to query about group, or nil if each is down or queried already.
 func (c *Client) chooseReplica(group *group) *node {
+	canQuery := func(node *node) bool { return c.checkNode(node) && !slices.Contains(group.queriedNodes, node) }
 	hinted := group.hintedLeader
-	if group.hintedLeader = nil; c.checkNode(hinted) {
+	if group.hintedLeader = nil; canQuery(hinted) {
 		return hinted
 	}
 	for range group.replicaNodeIDs {
 		group.replicaIndex = (group.replicaIndex + 1) % len(group.replicaNodeIDs)
-		if node := c.nodesByID[group.replicaNodeIDs[group.replicaIndex]]; c.checkNode(node) {
+		if node := c.nodesByID[group.replicaNodeIDs[group.replicaIndex]]; canQuery(node) {
 			return node
 		}
 	}
 	// The replicas may all have been replaced.
-	return c.chooseAnyNode()
+	if node := c.chooseAnyNode(); canQuery(node) {
+		return node
+	}
+	return nil
 }
 
 // applySearchResponse applies the answer of node to a lookup of tenant, one of the group's tenants.
@@ -98,9 +132,6 @@ func (c *Client) applySearchResponse(group *group, tenant *tenant, node *node, r
 	switch reason := failure.GetReason(); {
 	case reason == fairlogv1.Reason_CONNECTION_LOST:
 		c.markNodeDown(node, failure)
-		return
-	case reason == fairlogv1.Reason_TIMEOUT:
-		c.probeNode(node)
 		return
 	case isTransient(reason):
 		return

@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func TestSearchEndsWhenEveryLookupExceedsSilenceTimeout(t *testing.T) {
+	const silenceTimeout = 100 * time.Millisecond
+	var isCongested atomic.Bool
+	// Probes name no tenant and are not delayed, so the nodes stay up, as they do while their results arrive.
+	delayLookups := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if lookup, _ := request.(*fairlogv1.GetRoutesRequest); len(lookup.GetTenants()) > 0 && isCongested.Load() {
+			select {
+			case <-time.After(3 * silenceTimeout):
+			case <-ctx.Done():
+				return status.FromContextError(ctx.Err()).Err()
+			}
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{
+		Retry: oneAttempt, SilenceTimeout: silenceTimeout, DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(delayLookups)},
+	})
+	requireNoError(t, c.LoadRoutes(newContext(t), "a"))
+	isCongested.Store(true)
+	cluster.setLeader(1, 0)
+	finished := startAppend(newContext(t), c, newRequest("a", "during"))
+	cluster.waitUntil("the redirect without a hint", func() bool { return cluster.eventCounts["NOT_LEADER"] > 0 })
+	cluster.setLeader(1, 2)
+	requireNoError(t, <-finished)
+	requireEqual(t, "stored keys", cluster.getStoredKeys("a"), []string{"during"})
+}
