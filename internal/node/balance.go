@@ -13,8 +13,9 @@ const (
 	// slowHandoffTime is how long a disk is slow before its leaders hand off. They commit through
 	// their two followers meanwhile, so a short stall is not worth a transfer.
 	slowHandoffTime = 500 * time.Millisecond
-	// returnTime is how long a node must be fit and ready before it is given leaderships for balance.
+	// A node is given leaderships for balance once it has been fit for returnTime and ready for readyTime.
 	returnTime = 8 * time.Second
+	readyTime  = 2 * time.Second
 	// settleTime is the wait after a change of leaderships or a failed transfer, in which loads are measured anew.
 	settleTime      = 1500 * time.Millisecond
 	shutdownTimeout = 5 * time.Second
@@ -22,12 +23,17 @@ const (
 	shutdownGrace = 200 * time.Millisecond
 )
 
-// balancer decides when this node gives leaderships away: at once when it is unfit, slowly for balance.
+// balancer decides when this node gives leaderships away: at once when it is unfit, within seconds
+// when it commits much slower than its peers, and slowly for balance.
 type balancer struct {
 	fitAt     time.Duration // When the node was last fit to lead.
-	unfitAt   time.Duration // When it was last unfit, or not ready.
+	stableAt  time.Duration // From when it may be given leaderships for balance.
 	changedAt time.Duration
 	failedAt  time.Duration
+
+	delays           delayMeter
+	slowness         placement.SlownessDetector
+	plannedTransfers []placement.Transfer
 
 	shutdownDeadline time.Duration
 	shutdownDone     []func()
@@ -66,14 +72,32 @@ func (n *Node) tickBalance(now time.Duration) {
 		status.Load += uint64(l.pointRate.Get(now))
 	}
 	isUnfit := n.isUnfitToLead()
-	if !isUnfit {
+	if isUnfit {
+		b.stableAt = now + returnTime
+	} else {
 		b.fitAt = now
 	}
-	if isUnfit || n.isTickDue(ticksPerSecond, 0) && !n.isReady() || n.tickCount == 1 {
-		b.unfitAt = now
+	if n.isTickDue(ticksPerSecond/2, 0) && !n.isReady() || n.tickCount == 1 {
+		b.stableAt = max(b.stableAt, now+readyTime)
 	}
-	status.Stable = now-b.unfitAt > returnTime && now-b.changedAt > settleTime
-	if b.failedAt == 0 || now-b.failedAt > settleTime {
+	isSlow := n.tickDelays(now)
+	status.Stable = now > b.stableAt && now-b.changedAt > settleTime && !b.slowness.IsExcluded(now)
+	hasFailed := b.failedAt > 0 && now-b.failedAt <= settleTime
+	switch {
+	case isUnfit || hasFailed:
+		b.plannedTransfers = nil
+	case len(b.plannedTransfers) > 0:
+	case isSlow:
+		b.plannedTransfers = placement.PlanEvacuation(n.describeGroups(now, leaderships, func(_ *leadership, p *peer) bool {
+			return p.getCommitDelay() > 0 && placement.IsMuchSlower(n.self.getCommitDelay(), p.getCommitDelay())
+		}))
+	case n.isTickDue(ticksPerSecond, n.id) && now-b.changedAt > settleTime:
+		b.plannedTransfers = placement.PlanLeaderTransfers(n.self.describeLoad(), n.describeGroups(now, leaderships, func(l *leadership, p *peer) bool {
+			return p.status.Stable && now-l.startedAt > returnTime && !l.isAcknowledgingLate(p)
+		}))
+	}
+	n.startPlannedTransfer(now)
+	if !hasFailed {
 		for _, l := range leaderships {
 			isLeaving := !slices.Contains(n.metadata.GetGroup(l.group.id).GetDesiredReplicas(), l.group.replica.GetID())
 			// A node with a slow disk cannot be in the successor's quorum, so the other follower must be fit too.
@@ -86,33 +110,45 @@ func (n *Node) tickBalance(now time.Duration) {
 			})
 			if (isUnfit || isLeaving) && isUseful && l.transferToBest(nil) && !status.Stopping {
 				n.logger.Info("handing off leadership", "group", l.group.id, "slow_disk", status.Slow, "leaving", isLeaving)
+				if status.Slow {
+					b.slowness.Exclude(now)
+				}
 				break // One at a time, so that the elections do not queue behind each other.
 			}
-		}
-		if !isUnfit && n.isTickDue(ticksPerSecond, n.id) && now-b.changedAt > settleTime {
-			n.balanceLoad(now, leaderships)
 		}
 	}
 	n.finishShutdown(now, leaderships)
 }
 
-func (n *Node) balanceLoad(now time.Duration, leaderships []*leadership) {
-	describeLoad := func(p *peer) placement.NodeLoad {
-		return placement.NodeLoad{NodeID: p.id, Load: p.status.Load, LeaderCount: int(p.status.LeaderCount)}
-	}
-	var groups []placement.GroupLoad
+func (p *peer) describeLoad() placement.NodeLoad {
+	return placement.NodeLoad{NodeID: p.id, Load: p.status.Load, LeaderCount: int(p.status.LeaderCount)}
+}
+
+// describeGroups returns the load of each leadership, with the successors that satisfy isCandidate.
+func (n *Node) describeGroups(now time.Duration, leaderships []*leadership, isCandidate func(*leadership, *peer) bool) (groups []placement.GroupLoad) {
 	for _, l := range leaderships {
 		group := placement.GroupLoad{GroupID: l.group.id, Load: uint64(l.pointRate.Get(now))}
 		for _, follower := range l.listSuccessors() {
-			if p := n.getPeer(metadata.GetNodeID(follower.ID)); p.status.Stable && now-l.startedAt > returnTime {
-				group.Candidates = append(group.Candidates, describeLoad(p))
+			if p := n.getPeer(metadata.GetNodeID(follower.ID)); isCandidate(l, p) {
+				group.Candidates = append(group.Candidates, p.describeLoad())
 			}
 		}
 		groups = append(groups, group)
 	}
-	if groupID, nodeID, ok := placement.ChooseLeaderTransfer(describeLoad(n.self), groups); ok {
-		n.logger.Info("handing off leadership for balance", "group", groupID, "to", nodeID)
-		n.groupsByID[groupID].leadership.transferToNode(nodeID, nil)
+	return groups
+}
+
+// startPlannedTransfer starts one transfer in each tick, so that the elections do not queue behind each other.
+func (n *Node) startPlannedTransfer(now time.Duration) {
+	b := &n.balance
+	if len(b.plannedTransfers) == 0 {
+		return
+	}
+	next := b.plannedTransfers[0]
+	b.plannedTransfers = b.plannedTransfers[1:]
+	if g := n.groupsByID[next.GroupID]; g != nil && g.leadership != nil && g.leadership.transferToNode(next.NodeID, nil) {
+		n.logger.Info("handing off leadership for balance", "group", next.GroupID, "to", next.NodeID,
+			"slow_commits", b.slowness.IsExcluded(now), "commit_delay", n.self.getCommitDelay())
 	}
 }
 

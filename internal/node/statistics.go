@@ -94,7 +94,9 @@ func (n *Node) countRefusal(t *tenant, reason fairlogv1.Reason) {
 
 func (t *tenant) recordStored(op *operation, now time.Duration) {
 	statistics, cost, latency := &t.node.statistics, op.item.Cost, now-op.arrivedAt
-	statistics.storedCount++
+	if statistics.storedCount++; statistics.storedCount%commitSamplePeriod == 0 {
+		t.leadership.sampleCommitDelay(now)
+	}
 	if op.upload != nil {
 		statistics.bulkBytes += uint64(cost)
 		t.usage.bulkRate.Add(now, cost)

@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 const (
 	// idleLoad is the cost per second below which nodes balance leader counts. Balancing by load
 	// starts at twice this value, so that noise cannot alternate between the two rules.
@@ -24,21 +26,46 @@ type GroupLoad struct {
 	Candidates []NodeLoad // Its healthy and current followers.
 }
 
-// ChooseLeaderTransfer returns the most useful leadership transfer away from own, if there is one.
+// Transfer moves the leadership of a group to a node.
+type Transfer struct{ GroupID, NodeID uint32 }
+
+// PlanLeaderTransfers returns the useful leadership transfers away from own, the most useful first.
+// It modifies the candidates of groups.
 //
 // Each transfer lowers the sum of the squared node loads (of the leader counts, on idle nodes), so
 // repeated calls converge. The caller must move a group's load between the two nodes' figures as
 // soon as the group moves: a node's Load is the sum over the groups that it leads now.
-func ChooseLeaderTransfer(own NodeLoad, groups []GroupLoad) (groupID, nodeID uint32, ok bool) {
-	bestGain := 0.0
+func PlanLeaderTransfers(own NodeLoad, groups []GroupLoad) (transfers []Transfer) {
+	groups = slices.Clone(groups)
+	for {
+		bestIndex, bestNodeID, bestGain := 0, uint32(0), 0.0
+		for index, group := range groups {
+			for _, candidate := range group.Candidates {
+				if gain := computeTransferGain(own, candidate, group.Load); gain > bestGain {
+					bestIndex, bestNodeID, bestGain = index, candidate.NodeID, gain
+				}
+			}
+		}
+		if bestGain == 0 {
+			return transfers
+		}
+		moved := groups[bestIndex]
+		transfers, groups = append(transfers, Transfer{GroupID: moved.GroupID, NodeID: bestNodeID}), slices.Delete(groups, bestIndex, bestIndex+1)
+		own.Load, own.LeaderCount = own.Load-min(moved.Load, own.Load), own.LeaderCount-1
+		// The receiver's other peer may be sending it as much at the same time.
+		addToCandidates(groups, bestNodeID, 2*moved.Load, 2)
+	}
+}
+
+// addToCandidates raises the figures of nodeID wherever it is a candidate.
+func addToCandidates(groups []GroupLoad, nodeID uint32, load uint64, leaderCount int) {
 	for _, group := range groups {
-		for _, candidate := range group.Candidates {
-			if gain := computeTransferGain(own, candidate, group.Load); gain > bestGain {
-				groupID, nodeID, bestGain = group.GroupID, candidate.NodeID, gain
+		for index := range group.Candidates {
+			if candidate := &group.Candidates[index]; candidate.NodeID == nodeID {
+				candidate.Load, candidate.LeaderCount = candidate.Load+load, candidate.LeaderCount+leaderCount
 			}
 		}
 	}
-	return groupID, nodeID, bestGain > 0
 }
 
 // computeTransferGain returns a positive score if moving groupLoad from own to candidate is useful.

@@ -42,8 +42,8 @@ func simulateBalancing(layout *Layout, loads []float64, noise float64, random *r
 			ledGroups[leaders[groupID]] = append(ledGroups[leaders[groupID]], group)
 		}
 		for _, own := range nodes {
-			if groupID, nodeID, ok := ChooseLeaderTransfer(own, ledGroups[own.NodeID]); ok {
-				leaders[groupID] = nodeID
+			for _, transfer := range PlanLeaderTransfers(own, ledGroups[own.NodeID]) {
+				leaders[transfer.GroupID] = transfer.NodeID
 				transferCounts[round]++
 			}
 		}
@@ -112,5 +112,18 @@ func TestIdleNodesBalanceLeaderCounts(t *testing.T) {
 	}
 	if actual := sumCounts(transferCounts); actual != 40 {
 		t.Errorf("transfer count = %d, expected the minimum of 40", actual)
+	}
+}
+
+func TestOnePlanOfEachPeerRestoresARestartedNodeWithoutOvershoot(t *testing.T) {
+	for _, groupLoad := range []uint64{0, 2e6} {
+		groups := make([]GroupLoad, 32)
+		for index := range groups {
+			groups[index] = GroupLoad{GroupID: uint32(index), Load: groupLoad, Candidates: []NodeLoad{{2, 32 * groupLoad, 32}, {NodeID: 3}}}
+		}
+		transfers := PlanLeaderTransfers(NodeLoad{1, 32 * groupLoad, 32}, groups)
+		if len(transfers) < 10 || len(transfers) > 11 || slices.ContainsFunc(transfers, func(transfer Transfer) bool { return transfer.NodeID != 3 }) {
+			t.Errorf("transfers at groupLoad=%d = %v, expected 10 or 11 to node 3", groupLoad, transfers)
+		}
 	}
 }

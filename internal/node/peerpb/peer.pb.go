@@ -182,9 +182,11 @@ type Status struct {
 	// The payload that the receiver may have in flight to the sender.
 	SendWindowBytes uint64 `protobuf:"varint,17,opt,name=send_window_bytes,json=sendWindowBytes,proto3" json:"send_window_bytes,omitempty"`
 	// The sender runs on a copied data directory, which may lack its last writes.
-	IsCopy        bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCopy bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// The recent mean time from proposal to commit at the sender's leaders; 0 if they commit too little to tell.
+	CommitDelayMicroseconds uint64 `protobuf:"varint,19,opt,name=commit_delay_microseconds,json=commitDelayMicroseconds,proto3" json:"commit_delay_microseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -341,6 +343,13 @@ func (x *Status) GetIsCopy() bool {
 		return x.IsCopy
 	}
 	return false
+}
+
+func (x *Status) GetCommitDelayMicroseconds() uint64 {
+	if x != nil {
+		return x.CommitDelayMicroseconds
+	}
+	return 0
 }
 
 type Request struct {
@@ -646,7 +655,7 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\bEnvelope\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.fairlog.peer.StatusR\x06status\x12/\n" +
 	"\arequest\x18\x02 \x01(\v2\x15.fairlog.peer.RequestR\arequest\x122\n" +
-	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xc3\x04\n" +
+	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xff\x04\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -668,7 +677,8 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\x11backlogged_weight\x18\x0f \x01(\x04R\x10backloggedWeight\x12%\n" +
 	"\x0efeeding_weight\x18\x10 \x01(\x04R\rfeedingWeight\x12*\n" +
 	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12\x17\n" +
-	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\"\x80\x04\n" +
+	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12:\n" +
+	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +

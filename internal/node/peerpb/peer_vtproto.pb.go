@@ -60,6 +60,7 @@ func (m *Status) CloneVT() *Status {
 	r.FeedingWeight = m.FeedingWeight
 	r.SendWindowBytes = m.SendWindowBytes
 	r.IsCopy = m.IsCopy
+	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
 	if rhs := m.Mark; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -276,6 +277,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitDelayMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitDelayMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsCopy {
 		i--
@@ -741,6 +749,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.IsCopy {
 		n += 3
+	}
+	if m.CommitDelayMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitDelayMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1425,6 +1436,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCopy = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDelayMicroseconds", wireType)
+			}
+			m.CommitDelayMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitDelayMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2712,6 +2742,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCopy = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDelayMicroseconds", wireType)
+			}
+			m.CommitDelayMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitDelayMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
