@@ -32,6 +32,7 @@ type readRequest struct {
 	maxBytes          int
 	weight            uint32
 	done              func([]byte, error)
+	onPlanned         func() // If set, it is called once plan is final and the read is active.
 
 	reservedBytes  int
 	tables         []*table

@@ -36,6 +36,7 @@ type readScheduler struct {
 	jobCount       int
 	diskQueueBytes int // Sum of the running jobs' largestSpanBytes.
 	virtualTime    float64
+	streams        []*readStream
 }
 
 func (r *readScheduler) getPinnedPosition() uint64 {
@@ -143,6 +144,9 @@ func (s *Store) planRead(request *readRequest) {
 			scheduler.reservedBytes -= request.reservedBytes - sizeBytes
 			request.reservedBytes, request.batches = sizeBytes, request.plan.batches
 			s.startReadJobs()
+			if request.onPlanned != nil {
+				request.onPlanned()
+			}
 		}
 		s.activateReads()
 	})

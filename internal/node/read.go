@@ -12,12 +12,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/record"
 )
 
-const (
-	// maxTenantQueries bounds a tenant's unanswered reads, lookups and trims.
-	maxTenantQueries = 4096
-	// maxInlineDecodeBytes is the largest read that is decoded on the event loop.
-	maxInlineDecodeBytes = 32 << 10
-)
+// maxTenantQueries bounds a tenant's unanswered reads, lookups and trims.
+const maxTenantQueries = 4096
 
 // runQuery routes a request that changes no key, counts it against its tenant, and calls serve.
 func runQuery[Result any](n *Node, tenantID uint64, done func(Result, *fairlogv1.Failure), serve func(*tenant, func(Result, *fairlogv1.Failure))) {
@@ -102,23 +98,15 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 		done(result, nil)
 		return
 	}
-	n.store.Logs.Read(t.logID, request.Offset, log.EndOffset, request.MaxBytes, t.record.Weight, func(data []byte, err error) {
+	n.store.Logs.ReadAppends(t.logID, request.Offset, log.EndOffset, request.MaxBytes, t.record.Weight, func(appends []record.Append, err error) {
 		failure := t.checkStorageResult(err)
 		if t.closed == nil && errors.Is(err, logstore.ErrTrimmed) {
 			failure = refuseOffset(request.Offset, t.getApplied())
 		}
-		if failure != nil {
-			done(result, failure)
-			return
+		if failure == nil {
+			result.Appends = appends
 		}
-		decode := func() { result.Appends, err = record.SplitVerified(data) }
-		finish := func() { done(result, t.checkStorageResult(err)) }
-		if len(data) > maxInlineDecodeBytes {
-			n.loop.Go(decode, finish)
-			return
-		}
-		decode()
-		finish()
+		done(result, failure)
 	})
 }
 
