@@ -14,31 +14,35 @@ import (
 // maxTrimmedReadCount bounds how often one read restarts because retention passed its offset.
 const maxTrimmedReadCount = 8
 
-// startRead runs o on a goroutine of its own, because the SDK's Read blocks.
+// startRead runs o on a goroutine of its own, because the SDK's Read blocks. The content of the page is
+// checked after o has finished, so that the check does not count as the cluster's time.
 func (s *sender) startRead(ctx context.Context, o *operation) {
-	if s.readSlots != nil {
-		s.readSlots <- struct{}{}
+	if s.readSlots == nil { // A closed loop. Each operation can have one read and one check running.
+		s.readSlots = make(chan struct{}, 2*cap(s.ready))
 	}
-	go func() {
-		readPage := s.readNextPage
+	s.readSlots <- struct{}{}
+	s.inFlight.Go(func() {
+		defer func() { <-s.readSlots }()
+		readPage, m := s.readNextPage, o.member
 		if s.population.Read.From == workload.ReadFromLastAck {
 			readPage = s.readLastAck
 		}
-		page, err := readPage(ctx, o.member)
+		page, offset, err := readPage(ctx, m)
 		o.payloadBytes = 0
 		for index := range page.Records {
 			o.payloadBytes += len(page.Records[index].Data)
 		}
-		if s.readSlots != nil {
-			<-s.readSlots
+		if o.finish(client.GetFailure(err)); err != nil {
+			return
 		}
-		o.finish(client.GetFailure(err))
-	}()
+		if err := checkPage(s.generator.pool, page, offset); err != nil {
+			s.generator.failures.addf("tenant %s: a read at offset %d is wrong: %v", m.name, offset, err)
+		}
+	})
 }
 
-// readCheckedPage reads from offset, or from the log's start if that is higher, and checks the
-// page. It returns the offset that it read from.
-func (s *sender) readCheckedPage(ctx context.Context, m *member, offset uint64) (client.ReadResult, uint64, error) {
+// readRetainedPage reads from offset, or from the log's start if that is higher. It returns the offset that it read from.
+func (s *sender) readRetainedPage(ctx context.Context, m *member, offset uint64) (client.ReadResult, uint64, error) {
 	g := s.generator
 	for readCount := 1; ; readCount++ {
 		page, err := s.client.Read(ctx, client.ReadRequest{
@@ -51,37 +55,33 @@ func (s *sender) readCheckedPage(ctx context.Context, m *member, offset uint64) 
 		// Every offset that is read comes from an earlier answer, so it is never above the end.
 		if client.GetFailure(err).GetReason() == fairlogv1.Reason_OFFSET_OUT_OF_RANGE {
 			g.failures.addf("tenant %s: a read at offset %d, which an earlier answer covered, ended with: %v", m.name, offset, err)
-		} else if err == nil {
-			if err := checkPage(g.pool, page, offset); err != nil {
-				g.failures.addf("tenant %s: a read at offset %d is wrong: %v", m.name, offset, err)
-			}
 		}
 		return page, offset, err
 	}
 }
 
 // readNextPage reads the tenant's next page, and starts again after the last one.
-func (s *sender) readNextPage(ctx context.Context, m *member) (client.ReadResult, error) {
-	page, _, err := s.readCheckedPage(ctx, m, m.readOffset.Load())
+func (s *sender) readNextPage(ctx context.Context, m *member) (client.ReadResult, uint64, error) {
+	page, offset, err := s.readRetainedPage(ctx, m, m.readOffset.Load())
 	if err == nil && page.NextOffset < page.EndOffset {
 		m.readOffset.Store(page.NextOffset)
 	} else if err == nil {
 		m.readOffset.Store(page.StartOffset)
 	}
-	return page, err
+	return page, offset, err
 }
 
 // readLastAck checks that a read returns the highest append that was acknowledged before it began.
-func (s *sender) readLastAck(ctx context.Context, m *member) (client.ReadResult, error) {
+func (s *sender) readLastAck(ctx context.Context, m *member) (client.ReadResult, uint64, error) {
 	ack := m.getLastAck()
-	page, offset, err := s.readCheckedPage(ctx, m, ack.offset)
+	page, offset, err := s.readRetainedPage(ctx, m, ack.offset)
 	isTrimmed := offset != ack.offset // The verification checks whether retention permitted that.
 	if err == nil && ack.recordCount > 0 && !isTrimmed &&
 		(len(page.Records) < int(ack.recordCount) || page.Records[0].Key != ack.key) {
 		s.generator.failures.addf("tenant %s: a read at offset %d does not return append %s, which was acknowledged before it",
 			m.name, offset, ack.key)
 	}
-	return page, err
+	return page, offset, err
 }
 
 // checkPage checks that a page read at offset, an append boundary, has consecutive, whole appends
