@@ -41,7 +41,7 @@ func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 			chunk.Record, chunk.Offset = location, location.Length-chunk.Length
 			s.chunkPosition = cmp.Or(s.chunkPosition, location.Position)
 		}
-		n.waitUntilDurable(func() { s.copyChunks(chunks[len(requested):]) })
+		n.store.WAL.FlushAndNotify(func() { s.copyChunks(chunks[len(requested):]) })
 	})
 }
 

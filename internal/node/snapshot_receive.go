@@ -6,13 +6,9 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/groupstate"
-	"github.com/hollowmere/fairlog/internal/logstore"
 	"github.com/hollowmere/fairlog/internal/metadata"
-	"github.com/hollowmere/fairlog/internal/pacer"
-	"github.com/hollowmere/fairlog/internal/record"
 	"github.com/hollowmere/fairlog/internal/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/wal"
 )
 
 const (
@@ -23,8 +19,6 @@ const (
 	// A snapshot within repeatWindow of its group's previous one may use as many further slots. Were it to
 	// queue behind the other groups, a rebuild would have to outrun the writes of all groups together.
 	repeatWindow = 30 * time.Second
-	// copiedRecordBytes is the size of the WAL records that hold copied appends.
-	copiedRecordBytes = 64 << 10
 )
 
 // incomingSnapshot is a snapshot whose records and keys are being copied. Only what this replica
@@ -38,8 +32,10 @@ type incomingSnapshot struct {
 	started      bool
 	remaining    []uint64 // IDs of the logs that are still to be copied.
 	runningCount int
-	// chunkPosition is where the copies of the staged chunks start in this node's WAL; 0 before the first.
-	chunkPosition uint64
+	// chunkPosition is the lowest position in this node's WAL of copied bytes that no index references
+	// yet, or 0: staged chunks, or the writes in writePositions.
+	chunkPosition  uint64
+	writePositions []uint64 // Where each unfinished appendsWrite starts, ascending.
 }
 
 func (g *group) receiveSnapshot(message *replica.Message) {
@@ -174,63 +170,4 @@ func (s *incomingSnapshot) install() {
 		g.replica.StepSnapshot(leaderID, g.replica.GetTerm(), s.snapshot)
 	}
 	g.node.tickSnapshotCopies()
-}
-
-// snapshotSink stores one log of a snapshot in this node's own WAL and indexes.
-type snapshotSink struct {
-	*incomingSnapshot
-	logID uint64
-}
-
-func (s snapshotSink) skipTo(start logstore.Boundary, done func(bool)) {
-	if s.isActive() {
-		s.group.node.store.Logs.Trim(s.logID, start.Offset)
-	}
-	done(s.isActive())
-}
-
-func (s snapshotSink) storeAppends(data []byte, appends []record.Append, done func(bool)) {
-	n := s.group.node
-	n.store.GetPacer().Go(pacer.Read, len(data), func() {}, func() {
-		if !s.isActive() {
-			done(false)
-			return
-		}
-		var blocks, pieces []wal.Location
-		for block := range slices.Chunk(data, copiedRecordBytes) {
-			location := n.appendRecord(nil, block, recordCopiedData)
-			blocks = append(blocks, location.Slice(int(location.Length)-len(block), len(block)))
-		}
-		position := 0
-		for index := range appends {
-			pieces = pieces[:0]
-			for end := position + appends[index].GetStoredSize(); position < end; {
-				start := position % copiedRecordBytes
-				size := min(end-position, copiedRecordBytes-start)
-				pieces = append(pieces, blocks[position/copiedRecordBytes].Slice(start, size))
-				position += size
-			}
-			n.store.Logs.Add(s.logID, &appends[index], pieces)
-		}
-		s.waitForDisk(done)
-	})
-}
-
-func (s snapshotSink) storeKeys(page []byte, done func(bool)) {
-	if !s.isActive() || s.group.node.store.Keys.Import(s.logID, page) != nil {
-		done(false)
-		return
-	}
-	s.waitForDisk(done)
-}
-
-// waitForDisk paces the copy by this node's own flushes and checkpoints.
-func (s snapshotSink) waitForDisk(done func(bool)) {
-	n := s.group.node
-	resume := func() { done(s.isActive()) }
-	if n.store.Keys.NeedsFlush() {
-		n.store.RequestCheckpoint(resume)
-	} else {
-		n.waitUntilDurable(resume)
-	}
 }
