@@ -135,7 +135,7 @@ func (n *Node) sendEnvelope(nodeID uint32, class transport.Class, envelope *peer
 	case nodeID == n.id:
 		n.loop.Post(func() { n.handleEnvelope(n.self, envelope) })
 	default:
-		n.transport.Send(nodeID, class, [][]byte{{frameEnvelope}, mustMarshal(envelope)})
+		n.transport.Send(nodeID, class, encodeEnvelopeFrame(envelope))
 	}
 }
 
