@@ -47,7 +47,7 @@ type Source interface {
 	IsBlocked() bool
 	// AppendMembers appends the group's replicas to members.
 	AppendMembers(members []Member) []Member
-	// PrefetchItems announces up to prefetch.BatchSize items, some possibly canceled, that Admit is about to receive.
+	// PrefetchItems announces up to cpucache.BatchSize items, some possibly canceled, that Admit is about to receive.
 	PrefetchItems(items []*Item)
 	// Admit receives an item. It reports whether the item joins the group's next entry.
 	Admit(item *Item) bool

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/prefetch"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 )
 
 // Policy selects the admission algorithm.
@@ -132,8 +132,8 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 func (s *Scheduler) serveInShare() {
 	for _, g := range s.groups {
 		for count := 0; !g.blocked && !g.inShare.isEmpty(); count++ {
-			if count%prefetch.BatchSize == 0 {
-				g.source.PrefetchItems(g.inShare.peekItems(prefetch.BatchSize))
+			if count%cpucache.BatchSize == 0 {
+				g.source.PrefetchItems(g.inShare.peekItems(cpucache.BatchSize))
 			}
 			g.admit(g.inShare.pop())
 		}

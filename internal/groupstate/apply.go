@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"github.com/hollowmere/fairlog/internal/codec"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/logstore"
-	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/record"
 	"github.com/hollowmere/fairlog/internal/wal"
 )
@@ -42,7 +42,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 	locateLast := func(size int) wal.Location { return location.Slice(int(location.Length)-reader.Len()-size, size) }
 	for reader.Len() > 0 {
 		kind, subject := reader.ReadUvarint(), reader.ReadUvarint()
-		if kind != commandAppend || len(indexes.pendingAppends) == prefetch.BatchSize {
+		if kind != commandAppend || len(indexes.pendingAppends) == cpucache.BatchSize {
 			s.applyPendingAppends(indexes)
 		}
 		switch kind {
@@ -101,10 +101,10 @@ func (s *State) applyPendingAppends(indexes *Indexes) {
 	if len(appends) == 0 {
 		return
 	}
-	logIDs, keys := make([]uint64, 0, prefetch.BatchSize), make([]keyindex.LogKey, 0, prefetch.BatchSize)
+	logIDs, keys := make([]uint64, 0, cpucache.BatchSize), make([]keyindex.LogKey, 0, cpucache.BatchSize)
 	for index := range appends {
 		logIDs = append(logIDs, appends[index].logID)
-		prefetch.LoadValue(s.Logs[appends[index].logID])
+		cpucache.PrefetchValue(s.Logs[appends[index].logID])
 	}
 	indexes.Logs.PrefetchAdds(logIDs)
 	for index, logID := range logIDs {

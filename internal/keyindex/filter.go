@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"github.com/hollowmere/fairlog/internal/prefetch"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 )
 
 // A run's filter is a homogeneous ribbon filter (Dillinger and Walzer, 2021): a bit matrix with one
@@ -82,7 +82,7 @@ func (q *filterQuery) setHash(hash Hash) {
 // prefetchGroup prefetches what mayContain reads first.
 func (f filter) prefetchGroup(group int) {
 	if len(f) > 0 {
-		prefetch.LoadSlice(f[0][group*headColumns:][:128])
+		cpucache.PrefetchSlice(f[0][group*headColumns:][:128])
 	}
 }
 

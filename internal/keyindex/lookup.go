@@ -1,6 +1,6 @@
 package keyindex
 
-import "github.com/hollowmere/fairlog/internal/prefetch"
+import "github.com/hollowmere/fairlog/internal/cpucache"
 
 // maxConcurrentLoads limits the jobs of Load.
 const maxConcurrentLoads = 16
@@ -66,7 +66,7 @@ func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
 // their filters and the key's buckets.
 func (x *Index) selectProbes(logID uint64, log *logState, key Key) []selectedProbe {
 	for _, table := range x.memtables {
-		prefetch.LoadValue(table.getBucket(key.Hash, 0))
+		cpucache.PrefetchValue(table.getBucket(key.Hash, 0))
 	}
 	probes, selected := x.getProbes(logID, log), x.selectedProbes[:0]
 	for index := range probes {

@@ -11,9 +11,9 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/pacer"
-	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/record"
 	"github.com/hollowmere/fairlog/internal/vfs"
 	"github.com/hollowmere/fairlog/internal/wal"
@@ -172,18 +172,18 @@ func (s *Store) snapshotLogs() []logState {
 	return snapshot
 }
 
-// PrefetchAdds prefetches what Add changes for up to prefetch.BatchSize logs.
+// PrefetchAdds prefetches what Add changes for up to cpucache.BatchSize logs.
 func (s *Store) PrefetchAdds(logIDs []uint64) {
-	logs := make([]*openLog, 0, prefetch.BatchSize)
+	logs := make([]*openLog, 0, cpucache.BatchSize)
 	for _, logID := range logIDs {
 		if log := s.logsByID[logID]; log != nil {
-			prefetch.LoadValue(&log.logState)
+			cpucache.PrefetchValue(&log.logState)
 			logs = append(logs, log)
 		}
 	}
 	for _, log := range logs {
 		data := log.memory.open.data
-		prefetch.LoadSlice(data[len(data):min(len(data)+typicalEntryBytes, cap(data))])
+		cpucache.PrefetchSlice(data[len(data):min(len(data)+typicalEntryBytes, cap(data))])
 	}
 }
 

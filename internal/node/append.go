@@ -5,16 +5,16 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
-	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/record"
 )
 
 // SubmitAppends implements nodeapi.Engine.
 func (n *Node) SubmitAppends(requests ...*nodeapi.Append) {
 	now := n.loop.Now()
-	for batch := range slices.Chunk(requests, prefetch.BatchSize) {
+	for batch := range slices.Chunk(requests, cpucache.BatchSize) {
 		n.prefetchSubmissions(batch)
 		for _, request := range batch {
 			n.submitAppend(request, now)

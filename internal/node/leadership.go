@@ -7,10 +7,10 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/admission"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/metadata"
-	"github.com/hollowmere/fairlog/internal/prefetch"
 	"github.com/hollowmere/fairlog/internal/storage"
 
 	"github.com/hollowmere/fairlog/internal/knob"
@@ -225,7 +225,7 @@ func (l *leadership) completeProposal(index uint64) {
 		}
 	}
 	l.proposals = l.proposals[1:]
-	for batch := range slices.Chunk(applied.operations, prefetch.BatchSize) {
+	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
 			op.completeApplied(now)

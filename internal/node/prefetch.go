@@ -2,29 +2,29 @@ package node
 
 import (
 	"github.com/hollowmere/fairlog/internal/admission"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
-	"github.com/hollowmere/fairlog/internal/prefetch"
 )
 
 // The functions of this file prefetch what each stage of a batch of appends will access. They change no result.
 
 func (n *Node) prefetchSubmissions(requests []*nodeapi.Append) {
 	for _, request := range requests {
-		prefetch.LoadValue(request)
+		cpucache.PrefetchValue(request)
 	}
-	var tenants [prefetch.BatchSize]*tenant
+	var tenants [cpucache.BatchSize]*tenant
 	for index, request := range requests {
-		prefetch.LoadSlice(request.Key)
+		cpucache.PrefetchSlice(request.Key)
 		tenants[index] = n.tenants[request.TenantID]
-		prefetch.LoadValue(tenants[index])
+		cpucache.PrefetchValue(tenants[index])
 	}
-	keys := make([]keyindex.LogKey, 0, prefetch.BatchSize)
+	keys := make([]keyindex.LogKey, 0, cpucache.BatchSize)
 	for index, request := range requests {
 		if t := tenants[index]; t != nil {
-			prefetch.LoadValue(t.record)
-			prefetch.LoadValue(t.applied)
-			prefetch.LoadValue(t.share)
+			cpucache.PrefetchValue(t.record)
+			cpucache.PrefetchValue(t.applied)
+			cpucache.PrefetchValue(t.share)
 			keys = append(keys, keyindex.LogKey{LogID: t.logID, Key: n.indexes.Hasher.MakeKey(request.TenantID, request.Key)})
 		}
 	}
@@ -33,7 +33,7 @@ func (n *Node) prefetchSubmissions(requests []*nodeapi.Append) {
 
 // PrefetchItems implements admission.Source.
 func (l *leadership) PrefetchItems(items []*admission.Item) {
-	operations := make([]*operation, 0, prefetch.BatchSize)
+	operations := make([]*operation, 0, cpucache.BatchSize)
 	for _, item := range items {
 		if op, ok := item.Owner.(*operation); ok {
 			operations = append(operations, op)
@@ -41,10 +41,10 @@ func (l *leadership) PrefetchItems(items []*admission.Item) {
 	}
 	prefetchOperations(operations)
 	for _, op := range operations {
-		prefetch.LoadValue(op.tenant.record)
-		prefetch.LoadSlice(op.request.Key)
+		cpucache.PrefetchValue(op.tenant.record)
+		cpucache.PrefetchSlice(op.request.Key)
 		if records := op.request.Records; len(records) > 0 {
-			prefetch.LoadSlice(records[0][:min(len(records[0]), maxPrefetchBytes)])
+			cpucache.PrefetchSlice(records[0][:min(len(records[0]), maxPrefetchBytes)])
 		}
 	}
 }
@@ -54,10 +54,10 @@ const maxPrefetchBytes = 1024
 
 func prefetchOperations(operations []*operation) {
 	for _, op := range operations {
-		prefetch.LoadValue(op)
+		cpucache.PrefetchValue(op)
 	}
 	for _, op := range operations {
-		prefetch.LoadValue(op.tenant)
-		prefetch.LoadValue(op.request)
+		cpucache.PrefetchValue(op.tenant)
+		cpucache.PrefetchValue(op.request)
 	}
 }

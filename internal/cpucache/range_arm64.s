@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-TEXT ·loadRange(SB), NOSPLIT, $0-16
+TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
 	MOVD sizeBytes+8(FP), R1
 	ADD  R0, R1

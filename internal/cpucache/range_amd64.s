@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-TEXT ·loadRange(SB), NOSPLIT, $0-16
+TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ sizeBytes+8(FP), BX
 	ADDQ AX, BX
