@@ -18,11 +18,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // maxLockSpinCount lets a goroutine outwait a batch's critical section. sync.Mutex parks it sooner,
 // which costs a third of a client's throughput. See journal/sdk-batching.md.
-const maxLockSpinCount = 20000
+var maxLockSpinCount = knob.GetInt("K_SPIN", 20000)
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {

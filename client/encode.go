@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/grpccodec"
 )
 
@@ -30,6 +31,12 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) (grpccodec.
 		e.messages = append(e.messages, new(appendMessage))
 	}
 	e.batch.Appends = e.batch.Appends[:0]
+	for _, call := range calls {
+		cpucache.PrefetchValue(call)
+	}
+	for _, call := range calls {
+		cpucache.PrefetchSlice(call.request.Records[:1])
+	}
 	for index, call := range calls {
 		request := e.messages[index].setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId = call.requestID

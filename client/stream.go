@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 )
 
 const (
@@ -206,7 +207,12 @@ func (s *appendStream) receiveResults(rpc grpc.ClientStream) error {
 		}
 		c.lock()
 		s.node.responseTime = c.now
-		for _, result := range batch.Results {
+		for index, result := range batch.Results {
+			if index%cpucache.BatchSize == 0 {
+				for _, next := range batch.Results[index:min(index+cpucache.BatchSize, len(batch.Results))] {
+					cpucache.PrefetchValue(s.inFlight[next.RequestId])
+				}
+			}
 			// The result of an attempt that has timed out has no call.
 			if call := s.inFlight[result.RequestId]; call != nil && !call.isEncoding() {
 				call.detach()
