@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	// contactTimeout is how long a node counts as a contact after its last status.
 	contactTimeout = 3 * time.Second
+	// broadcastTimeout is the silence of a metadata node after which its next status is overdue.
+	broadcastTimeout = 1200 * time.Millisecond
 	// receiveWindowBytes is the unsynced payload that a disk accepts from all its leaders together.
 	// Two flushes of a 150 ms disk fit at 300 MB/s.
 	receiveWindowBytes = 96 << 20
@@ -92,10 +95,26 @@ func (n *Node) announceChanges(now time.Duration) {
 			n.sendStatus(p, false)
 		}
 	}
+	if isVersionNew {
+		n.broadcastStatus(now)
+	}
 }
 
-// tickPeers sends the periodic statuses: often to the nodes that share a group, and once a second to
-// the metadata group, so that the cost does not grow with the cluster.
+// broadcastStatus sends the status of a metadata node to every node that was not sent one at now. One
+// batch of sends costs far less than the wake-ups for a request from each node. See journal/scale.md.
+func (n *Node) broadcastStatus(now time.Duration) {
+	if n.groupsByID[metadata.GroupID] == nil {
+		return
+	}
+	for _, record := range n.metadata.GetNodes() {
+		if p := n.getPeer(record.Id); p != n.self && !p.sharesGroup && p.statusSentAt < now && record.Lifecycle != metadatapb.Node_REMOVED {
+			n.sendStatus(p, false)
+		}
+	}
+}
+
+// tickPeers sends the periodic statuses: often to the nodes that share a group, and once a second
+// between the metadata group and the other nodes.
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.status
 	status.SpaceLevel, status.FeedingWeight = uint32(n.store.GetSpace().Level), status.BackloggedWeight
@@ -115,15 +134,18 @@ func (n *Node) tickPeers(now time.Duration) {
 	}
 	if n.isTickDue(ticksPerSecond, n.id) || n.tickCount == 1 {
 		n.contactMetadataGroup(now)
+		n.broadcastStatus(now)
 	}
 }
 
+// contactMetadataGroup sends a status to each metadata node that is silent or has not witnessed this node's mark.
 func (n *Node) contactMetadataGroup(now time.Duration) {
 	isAnyHeard := false
 	for _, replicaID := range n.metadata.GetGroup(metadata.GroupID).GetDesiredReplicas() {
 		p := n.getPeer(metadata.GetNodeID(replicaID))
-		if p != n.self && !p.sharesGroup {
-			n.sendStatus(p, true)
+		isSilent := !p.isHeard(now, broadcastTimeout)
+		if p != n.self && !p.sharesGroup && (isSilent || !bytes.Equal(p.status.WitnessedMark, n.mark.Encode(nil))) {
+			n.sendStatus(p, isSilent)
 		}
 		isAnyHeard = isAnyHeard || p != n.self && p.isHeard(now, contactTimeout)
 	}
