@@ -25,10 +25,11 @@ var (
 	ErrTrimmed = errors.New("offset is trimmed")
 )
 
-// readRequest is one Read.
+// readRequest is one Read or ReadInterleaved.
 type readRequest struct {
 	log               *openLog
 	offset, endOffset uint64
+	ranges            []rangeRead // Of a ReadInterleaved, whose log is a placeholder.
 	maxBytes          int
 	weight            uint32
 	done              func([]byte, error)

@@ -121,11 +121,16 @@ func (s *Store) deactivateRead(request *readRequest) {
 func (s *Store) planRead(request *readRequest) {
 	snapshot := request.log.logState
 	request.memory = &snapshot.memory
+	s.snapshotRanges(request.ranges)
 	s.loop.Go(func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
-		entries := cursor{files: &files, incarnation: snapshot.incarnation, tables: request.tables, memory: &snapshot.memory}
-		request.plan, _, request.err = request.makePlan(&entries, maxReadBytes, maxReadFragmentCount)
+		if request.ranges != nil {
+			request.plan, request.err = request.makeInterleavedPlan(&files)
+		} else {
+			entries := cursor{files: &files, incarnation: snapshot.incarnation, tables: request.tables, memory: &snapshot.memory}
+			request.plan, _, request.err = request.makePlan(&entries, maxReadBytes, maxReadFragmentCount)
+		}
 		if request.err == nil && request.plan.getSizeBytes() <= request.reservedBytes {
 			request.data = make([]byte, request.plan.getSizeBytes())
 			request.plan.batches = makeBatches(request.plan.fragments)
@@ -133,7 +138,7 @@ func (s *Store) planRead(request *readRequest) {
 	}, func() {
 		scheduler := &s.reads
 		switch sizeBytes := request.plan.getSizeBytes(); {
-		case request.err != nil:
+		case request.err != nil || sizeBytes == 0:
 			s.finishRead(request)
 		case request.data == nil: // One append exceeds maxBytes. It waits for a larger reservation.
 			s.deactivateRead(request)
@@ -196,7 +201,11 @@ func (s *Store) finishReadJob(request *readRequest, err error) {
 	}
 	if request.jobCount == 0 && len(request.batches) == 0 {
 		s.loop.Go(func() {
-			if request.err == nil && verifyAppends(request.data, request.plan.start, request.plan.end) != nil {
+			switch {
+			case request.err != nil:
+			case request.ranges != nil:
+				request.err = request.verifyRanges()
+			case verifyAppends(request.data, request.plan.start, request.plan.end) != nil:
 				request.err = s.directory.restoreRead(request)
 			}
 		}, func() {

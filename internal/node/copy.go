@@ -183,6 +183,8 @@ func (n *Node) serveFetch(request *peerpb.Request, respond responder) {
 		}
 	}
 	switch {
+	case request.LogId == 0:
+		n.serveInterleavedFetch(request, respond)
 	case request.Method == peerpb.Request_FETCH_KEYS:
 		var cursor []byte
 		if len(request.Data) > 0 {

@@ -99,10 +99,16 @@ func (n *Node) tickSnapshotCopies() {
 		runningCount++
 		countsBySource[sourceNodeID]++
 		n.logger.Info("copying a snapshot", "group", g.id, "index", s.snapshot.Index, "from", sourceNodeID)
-		s.started, s.remaining, s.runningCount = true, s.state.ListLogIDs(), maxLogCopies
-		for range maxLogCopies {
-			s.copyNextLog()
-		}
+		s.started = true
+		s.copyInterleaved(s.state.ListLogIDs())
+	}
+}
+
+// copyLogs copies the missing records and keys of each log, and then the staged chunks.
+func (s *incomingSnapshot) copyLogs() {
+	s.remaining, s.runningCount = s.state.ListLogIDs(), maxLogCopies
+	for range maxLogCopies {
+		s.copyNextLog()
 	}
 }
 

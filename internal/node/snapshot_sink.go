@@ -12,7 +12,7 @@ import (
 const (
 	// copiedRecordBytes is the size of the WAL records that hold copied appends.
 	copiedRecordBytes = 64 << 10
-	// copyStepBytes is the most that one log's copy adds to a WAL flush, which live entries wait for.
+	// copyStepBytes is the most that one appendsWrite adds to a WAL flush, which live entries wait for.
 	copyStepBytes = 4 * copiedRecordBytes
 )
 
@@ -30,7 +30,7 @@ func (s snapshotSink) skipTo(start logstore.Boundary, done func(bool)) {
 }
 
 func (s snapshotSink) storeAppends(data []byte, appends []record.Append, done func(bool)) {
-	(&appendsWrite{snapshotSink: s, unwritten: data, appends: appends, done: done}).scheduleStep()
+	s.writeAppends(data, []copiedAppends{{s.logID, appends}}, done)
 }
 
 func (s snapshotSink) storeKeys(page []byte, done func(bool)) {
@@ -42,7 +42,7 @@ func (s snapshotSink) storeKeys(page []byte, done func(bool)) {
 }
 
 // waitForDisk paces the copy by this node's own flushes and checkpoints.
-func (s snapshotSink) waitForDisk(done func(bool)) {
+func (s *incomingSnapshot) waitForDisk(done func(bool)) {
 	n := s.group.node
 	resume := func() { done(s.isActive()) }
 	if n.store.Keys.NeedsFlush() {
@@ -52,11 +52,22 @@ func (s snapshotSink) waitForDisk(done func(bool)) {
 	}
 }
 
+// copiedAppends is consecutive appends of a log. If they start above its end offset here, the source has trimmed those below.
+type copiedAppends struct {
+	logID   uint64
+	appends []record.Append
+}
+
+// writeAppends stores logs, whose concatenated stored form is data. done is as in copySink.
+func (s *incomingSnapshot) writeAppends(data []byte, logs []copiedAppends, done func(ok bool)) {
+	(&appendsWrite{incomingSnapshot: s, unwritten: data, logs: logs, done: done}).scheduleStep()
+}
+
 // appendsWrite writes fetched appends to the WAL in steps of copyStepBytes, and then indexes them.
 type appendsWrite struct {
-	snapshotSink
+	*incomingSnapshot
 	unwritten []byte
-	appends   []record.Append
+	logs      []copiedAppends
 	blocks    []wal.Location // The written bytes. All but the last have copiedRecordBytes.
 	done      func(bool)
 }
@@ -97,16 +108,25 @@ func (s *incomingSnapshot) setWritePositions(positions []uint64) {
 }
 
 func (w *appendsWrite) indexAppends() {
+	g, logs := w.group, w.group.node.store.Logs
 	var pieces []wal.Location
 	position := 0
-	for index := range w.appends {
-		pieces = pieces[:0]
-		for end := position + w.appends[index].GetStoredSize(); position < end; {
-			start := position % copiedRecordBytes
-			size := min(end-position, copiedRecordBytes-start)
-			pieces = append(pieces, w.blocks[position/copiedRecordBytes].Slice(start, size))
-			position += size
+	for _, log := range w.logs {
+		if _, isListed := g.copiedLogs[log.logID]; !isListed {
+			g.copiedLogs[log.logID] = 0
 		}
-		w.group.node.store.Logs.Add(w.logID, &w.appends[index], pieces)
+		if firstOffset := log.appends[0].FirstOffset; firstOffset > logs.GetEndOffset(log.logID) {
+			logs.Trim(log.logID, firstOffset)
+		}
+		for index := range log.appends {
+			pieces = pieces[:0]
+			for end := position + log.appends[index].GetStoredSize(); position < end; {
+				start := position % copiedRecordBytes
+				size := min(end-position, copiedRecordBytes-start)
+				pieces = append(pieces, w.blocks[position/copiedRecordBytes].Slice(start, size))
+				position += size
+			}
+			logs.Add(log.logID, &log.appends[index], pieces)
+		}
 	}
 }

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"slices"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/codec"
+	"github.com/hollowmere/fairlog/internal/logstore"
+	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/record"
+)
+
+// An interleaved fetch is a FETCH_RECORDS without a log ID. Its data is the log ID, offset and end offset of
+// each range, and the response's cursor is the size of each range's part of the data, all as unsigned
+// varints. A source that does not know the form answers with nothing, as for any missing log.
+const fetchInterleavedBytes = 4 << 20
+
+// copyInterleaved copies the records of logIDs together, in the order in which the source stored them. One
+// disk read there then covers a Raft entry, and not one append. It is an optimization only: after any
+// failure, and at its end, copyLogs copies what is left. See journal/long-running.md.
+func (s *incomingSnapshot) copyInterleaved(logIDs []uint64) {
+	g, n := s.group, s.group.node
+	logIDs = slices.DeleteFunc(logIDs, func(logID uint64) bool {
+		target := s.state.Logs[logID]
+		return max(n.store.Logs.GetEndOffset(logID), target.Start.Offset) >= target.EndOffset
+	})
+	if len(logIDs) < 2 {
+		s.copyLogs()
+		return
+	}
+	requested := logIDs[:min(len(logIDs), logstore.MaxRangeCount)]
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID}
+	for _, logID := range requested {
+		request.Data = codec.AppendUvarints(request.Data, logID, n.store.Logs.GetEndOffset(logID), s.state.Logs[logID].EndOffset)
+	}
+	n.callNode(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+		if !s.isActive() {
+			return
+		}
+		switch logs, isValid := s.splitInterleaved(requested, response); {
+		case response.Failure != nil || !isValid:
+			s.copyLogs()
+		case len(logs) == 0: // The source has trimmed or dropped the rest of these logs.
+			s.copyInterleaved(logIDs[len(requested):])
+		default:
+			s.writeAppends(response.Data, logs, func(ok bool) {
+				if ok {
+					s.copyInterleaved(logIDs)
+				}
+			})
+		}
+	})
+}
+
+// splitInterleaved returns the appends of those of logIDs for which response has any.
+func (s *incomingSnapshot) splitInterleaved(logIDs []uint64, response *peerpb.Response) (logs []copiedAppends, isValid bool) {
+	sizes, rest := codec.NewReader(response.Cursor), response.Data
+	for _, logID := range logIDs {
+		sizeBytes := sizes.ReadUvarint()
+		if sizes.Err() != nil || sizeBytes > uint64(len(rest)) {
+			return nil, false
+		}
+		appends, err := record.SplitVerified(rest[:sizeBytes])
+		if err != nil || len(appends) > 0 && appends[0].FirstOffset < s.group.node.store.Logs.GetEndOffset(logID) {
+			return nil, false
+		}
+		if rest = rest[sizeBytes:]; len(appends) > 0 {
+			logs = append(logs, copiedAppends{logID, appends})
+		}
+	}
+	return logs, len(rest) == 0
+}
+
+// serveInterleavedFetch answers copyInterleaved. A range starts later than requested if its log is trimmed there.
+func (n *Node) serveInterleavedFetch(request *peerpb.Request, respond responder) {
+	g := n.findStartedReplica(request)
+	if g == nil {
+		respond(nil, n.refuseAsMissingReplica(request))
+		return
+	}
+	var ranges []logstore.Range
+	for reader := codec.NewReader(request.Data); len(ranges) == 0 || reader.Len() > 0; {
+		next := logstore.Range{LogID: reader.ReadUvarint(), Offset: reader.ReadUvarint(), EndOffset: reader.ReadUvarint()}
+		if reader.Err() != nil || len(ranges) == logstore.MaxRangeCount {
+			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "range %d of the request is malformed or above the limit of %d ranges", len(ranges), logstore.MaxRangeCount))
+			return
+		}
+		if log := g.state.Logs[next.LogID]; log != nil {
+			next.Offset = max(next.Offset, log.Start.Offset)
+		} else {
+			next.EndOffset = 0
+		}
+		ranges = append(ranges, next)
+	}
+	n.store.Logs.ReadInterleaved(ranges, fetchInterleavedBytes, fetchWeight, func(data []byte, sizes []int, err error) {
+		if n.checkStorageError(err) != nil {
+			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read the logs of group %d: %v", n.id, g.id, err))
+			return
+		}
+		response := &peerpb.Response{Data: data}
+		for _, sizeBytes := range sizes {
+			response.Cursor = codec.AppendUvarints(response.Cursor, uint64(sizeBytes))
+		}
+		respond(response, nil)
+	})
+}
