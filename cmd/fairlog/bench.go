@@ -49,7 +49,7 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			if err != nil {
 				return newUsageError("%w", err)
 			}
-			gctuner.Start(generatorGarbageBytes)
+			gctuner.Start(generatorGarbageBytes, generatorGarbageBytes)
 			if options.StartTime, err = parseStartTime(startAt); err != nil {
 				return err
 			}

@@ -33,7 +33,7 @@ func newReadCommand() *cobra.Command {
 	offset := command.Flags().Uint64("offset", 0, "first offset (default: the log's start offset)")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
-		gctuner.Start(readGarbageBytes)
+		gctuner.Start(readGarbageBytes, readGarbageBytes)
 		ctx := command.Context()
 		request := client.ReadRequest{Tenant: arguments[0], Offset: *offset}
 		var page client.ReadResult

@@ -15,12 +15,10 @@ import (
 	"github.com/hollowmere/fairlog/internal/gctuner"
 	"github.com/hollowmere/fairlog/internal/server"
 	"github.com/hollowmere/fairlog/internal/storage"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // nodeGarbageBytes is what a node allocates between two collections. See journal/batching.md.
-const nodeGarbageBytes = 320 << 20
+const minNodeGarbageBytes, maxNodeGarbageBytes = 96 << 20, 320 << 20
 
 func init() { rootCommand.AddCommand(newServeCommand()) }
 
@@ -52,7 +50,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
-			gctuner.Start(uint64(knob.GetInt("K_GC", 320)) << 20)
+			gctuner.Start(minNodeGarbageBytes, maxNodeGarbageBytes)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
 				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())

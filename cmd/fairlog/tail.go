@@ -26,7 +26,7 @@ func newTailCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("offset", "from-start")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, tenants []string) error {
-		gctuner.Start(readGarbageBytes)
+		gctuner.Start(readGarbageBytes, readGarbageBytes)
 		ctx := command.Context()
 		offsets := make(map[string]uint64, len(tenants))
 		for _, tenant := range tenants {

@@ -15,6 +15,11 @@ const (
 	// longer than its baseline. Single slow commits are noise, which throttling would not cure.
 	standingDelay    = 5 * time.Millisecond
 	standingInterval = 100 * time.Millisecond
+	// The baseline is the lowest delay of the fastest majority. With a replica out, or on a path with jitter, commits
+	// stay above it at any load. For allowanceTime after a sign of that, a standing queue must exceed a further
+	// allowance of 4 times the baseline, up to maxStandingAllowance. See journal/scale.md.
+	maxStandingAllowance = 16 * time.Millisecond
+	allowanceTime        = 5 * time.Second
 	// overdueDelay is the age above the baseline at which an uncommitted entry shows a stall.
 	overdueDelay = 30 * time.Millisecond
 	// stallDelay is the age of an unacknowledged entry at which its replica counts as slow, whatever its disk reports.
@@ -77,6 +82,7 @@ type Group struct {
 	committedCount int            // Of ledger.
 	baseline       time.Duration  // Of the commit delay.
 	queueSince     time.Duration  // Since when each commit has been delayed; 0 if the last was not.
+	allowanceUntil time.Duration
 
 	// Valid during Dispatch.
 	members []Member
@@ -91,8 +97,12 @@ func (g *Group) RecordProposal(now time.Duration, index uint64) {
 
 // RecordCommit states that the entries up to index are committed.
 func (g *Group) RecordCommit(now time.Duration, index uint64) {
+	threshold := g.baseline*3/2 + standingDelay
+	if now < g.allowanceUntil {
+		threshold += min(4*g.baseline, maxStandingAllowance)
+	}
 	for g.committedCount < len(g.ledger) && g.ledger[g.committedCount].index <= index {
-		if now-g.ledger[g.committedCount].proposedAt < g.baseline*3/2+standingDelay {
+		if now-g.ledger[g.committedCount].proposedAt < threshold {
 			g.queueSince = 0
 		} else if g.queueSince == 0 {
 			g.queueSince = now
@@ -162,6 +172,9 @@ func (g *Group) refreshMembers(now time.Duration) {
 // and on every healthy replica, since a group elsewhere may depend on that disk. A replica that is
 // behind holds the group at the floor, so that it can catch up.
 func (g *Group) checkRoom(class elasticClass) bool {
+	if class == overSharePoint && g.hasFloorRoomOnMajority() {
+		return true
+	}
 	atFloor := slices.ContainsFunc(g.members, func(member Member) bool {
 		return member.State == Behind && (class != overSharePoint || !member.Window.Slow)
 	})
@@ -180,6 +193,22 @@ func (g *Group) checkRoom(class elasticClass) bool {
 		}
 	}
 	return allHaveRoom && 2*roomCount > voterCount
+}
+
+// hasFloorRoomOnMajority reports whether the over-share band is below its floor on a majority. The floor
+// drains the tenants that a stall has backlogged, so like in-share work it must not wait for the slowest replica.
+func (g *Group) hasFloorRoomOnMajority() bool {
+	margin := 0
+	for _, member := range g.members {
+		switch {
+		case !member.IsVoter:
+		case member.State == Current && member.Window.outstanding[OverShare] < g.scheduler.getOverShareFloor():
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
 }
 
 func (g *Group) admit(item *Item) {
@@ -213,8 +242,12 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 	var baselines []time.Duration
 	g.members = g.source.AppendMembers(g.members[:0])
 	for _, member := range g.members {
-		if member.IsVoter {
-			baselines = append(baselines, member.Window.baseline)
+		if !member.IsVoter {
+			continue
+		}
+		baselines = append(baselines, member.Window.baseline)
+		if member.State != Current || member.Window.Slow || g.scheduler.hasBacklog && member.Window.sizeBytes == minWindowBytes {
+			g.allowanceUntil = now + allowanceTime
 		}
 	}
 	if slices.Sort(baselines); len(baselines) > 0 {

@@ -14,30 +14,28 @@ const (
 	minPercent = 10
 	// targetInterval is the time between collections, each of which delays other goroutines by milliseconds.
 	targetInterval = time.Second
-	// budgetRange is the ratio of the largest budget to the smallest.
-	budgetRange = 4
 )
 
 // budget is the allocation that is permitted between two collections.
 type budget struct {
-	sizeBytes, maxBytes uint64
-	startTime           time.Time
+	sizeBytes, minBytes, maxBytes uint64
+	startTime                     time.Time
 }
 
-// Start keeps the allocation between two collections near that of targetInterval, from a quarter of
-// maxGarbageBytes to all of it, unless GOGC is set. With a fixed percentage, a small heap is collected
+// Start keeps the allocation between two collections near that of targetInterval, within minBytes and
+// maxBytes, unless GOGC is set. With a fixed percentage, a small heap is collected
 // many times a second and a large one takes twice its size. Call it once.
-func Start(maxGarbageBytes uint64) {
+func Start(minBytes, maxBytes uint64) {
 	if os.Getenv("GOGC") == "" {
-		adjustPercent(budget{maxBytes: maxGarbageBytes})
+		adjustPercent(budget{minBytes: minBytes, maxBytes: maxBytes})
 	}
 }
 
 // computeNext returns the budget that follows b, which was used up at now.
 func (b budget) computeNext(now time.Time) budget {
 	idealBytes := float64(b.sizeBytes) * min(2, float64(targetInterval)/float64(max(now.Sub(b.startTime), 1)))
-	sizeBytes := (b.sizeBytes + uint64(idealBytes)) / 2
-	return budget{sizeBytes: min(max(sizeBytes, b.maxBytes/budgetRange), b.maxBytes), maxBytes: b.maxBytes, startTime: now}
+	b.sizeBytes, b.startTime = min(max((b.sizeBytes+uint64(idealBytes))/2, b.minBytes), b.maxBytes), now
+	return b
 }
 
 // adjustPercent sets the collector's percentage, now and after each collection.
