@@ -20,6 +20,10 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
+// maxLockSpinCount lets a goroutine outwait a batch's critical section. sync.Mutex parks it sooner,
+// which costs a third of a client's throughput. See journal/sdk-batching.md.
+const maxLockSpinCount = 20000
+
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	config       Config
@@ -32,7 +36,7 @@ type Client struct {
 
 	// mutex protects the fields below and the state of every call, tenant, group, node, stream and
 	// writer. Code that can send or finish a call releases it with unlockAndDeliver.
-	mutex    spinMutex
+	mutex    sync.Mutex
 	isClosed bool
 	now      time.Duration // Time since startTime, as of lock.
 
@@ -69,7 +73,6 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		startTime:    time.Now(),
 		pointBudget:  semaphore.NewWeighted(int64(config.MaxBufferedBytes)),
 		uploadBudget: semaphore.NewWeighted(int64(config.MaxUploadBytes)),
-		mutex:        spinMutex{wakeup: make(chan struct{}, 1)},
 		sweepTime:    never,
 		tenants:      map[string]*tenant{},
 		groups:       map[uint32]*group{},
@@ -116,7 +119,13 @@ func (c *Client) lock() { c.lockAt(time.Since(c.startTime)) }
 
 // lockAt is lock for a caller that has just read the clock.
 func (c *Client) lockAt(now time.Duration) {
-	c.mutex.Lock()
+	isLocked := false
+	for spinCount := 0; !isLocked && spinCount < maxLockSpinCount; spinCount++ {
+		isLocked = c.mutex.TryLock()
+	}
+	if !isLocked {
+		c.mutex.Lock()
+	}
 	c.now = max(c.now, now)
 }
 
