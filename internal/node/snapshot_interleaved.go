@@ -29,20 +29,20 @@ func (s *incomingSnapshot) copyInterleaved(logIDs []uint64) {
 		s.copyLogs()
 		return
 	}
-	requested := logIDs[:min(len(logIDs), logstore.MaxRangeCount)]
-	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID}
-	for _, logID := range requested {
-		request.Data = codec.AppendUvarints(request.Data, logID, n.store.Logs.GetEndOffset(logID), s.state.Logs[logID].EndOffset)
+	ranges := make([]logstore.Range, min(len(logIDs), logstore.MaxRangeCount))
+	for index, logID := range logIDs[:len(ranges)] {
+		ranges[index] = logstore.Range{LogID: logID, Offset: n.store.Logs.GetEndOffset(logID), EndOffset: s.state.Logs[logID].EndOffset}
 	}
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID, Data: encodeRanges(ranges)}
 	n.callNode(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		if !s.isActive() {
 			return
 		}
-		switch logs, isValid := s.splitInterleaved(requested, response); {
+		switch logs, isValid := splitInterleaved(ranges, response); {
 		case response.Failure != nil || !isValid:
 			s.copyLogs()
 		case len(logs) == 0: // The source has trimmed or dropped the rest of these logs.
-			s.copyInterleaved(logIDs[len(requested):])
+			s.copyInterleaved(logIDs[len(ranges):])
 		default:
 			s.writeAppends(response.Data, logs, func(ok bool) {
 				if ok {
@@ -53,20 +53,38 @@ func (s *incomingSnapshot) copyInterleaved(logIDs []uint64) {
 	})
 }
 
-// splitInterleaved returns the appends of those of logIDs for which response has any.
-func (s *incomingSnapshot) splitInterleaved(logIDs []uint64, response *peerpb.Response) (logs []copiedAppends, isValid bool) {
+func encodeRanges(ranges []logstore.Range) (data []byte) {
+	for _, r := range ranges {
+		data = codec.AppendUvarints(data, r.LogID, r.Offset, r.EndOffset)
+	}
+	return data
+}
+
+// decodeRanges returns nil unless data is 1 to logstore.MaxRangeCount ranges.
+func decodeRanges(data []byte) (ranges []logstore.Range) {
+	for reader := codec.NewReader(data); reader.Len() > 0; {
+		ranges = append(ranges, logstore.Range{LogID: reader.ReadUvarint(), Offset: reader.ReadUvarint(), EndOffset: reader.ReadUvarint()})
+		if reader.Err() != nil || len(ranges) > logstore.MaxRangeCount {
+			return nil
+		}
+	}
+	return ranges
+}
+
+// splitInterleaved returns the appends of those of ranges for which response has any.
+func splitInterleaved(ranges []logstore.Range, response *peerpb.Response) (logs []copiedAppends, isValid bool) {
 	sizes, rest := codec.NewReader(response.Cursor), response.Data
-	for _, logID := range logIDs {
+	for _, r := range ranges {
 		sizeBytes := sizes.ReadUvarint()
 		if sizes.Err() != nil || sizeBytes > uint64(len(rest)) {
 			return nil, false
 		}
 		appends, err := record.SplitVerified(rest[:sizeBytes])
-		if err != nil || len(appends) > 0 && appends[0].FirstOffset < s.group.node.store.Logs.GetEndOffset(logID) {
+		if err != nil || len(appends) > 0 && appends[0].FirstOffset < r.Offset {
 			return nil, false
 		}
 		if rest = rest[sizeBytes:]; len(appends) > 0 {
-			logs = append(logs, copiedAppends{logID, appends})
+			logs = append(logs, copiedAppends{r.LogID, appends})
 		}
 	}
 	return logs, len(rest) == 0
@@ -79,19 +97,17 @@ func (n *Node) serveInterleavedFetch(request *peerpb.Request, respond responder)
 		respond(nil, n.refuseAsMissingReplica(request))
 		return
 	}
-	var ranges []logstore.Range
-	for reader := codec.NewReader(request.Data); len(ranges) == 0 || reader.Len() > 0; {
-		next := logstore.Range{LogID: reader.ReadUvarint(), Offset: reader.ReadUvarint(), EndOffset: reader.ReadUvarint()}
-		if reader.Err() != nil || len(ranges) == logstore.MaxRangeCount {
-			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "range %d of the request is malformed or above the limit of %d ranges", len(ranges), logstore.MaxRangeCount))
-			return
-		}
-		if log := g.state.Logs[next.LogID]; log != nil {
-			next.Offset = max(next.Offset, log.Start.Offset)
+	ranges := decodeRanges(request.Data)
+	if ranges == nil {
+		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "the request has no log ID, and its data is not 1 to %d ranges", logstore.MaxRangeCount))
+		return
+	}
+	for index, r := range ranges {
+		if log := g.state.Logs[r.LogID]; log != nil {
+			ranges[index].Offset = max(r.Offset, log.Start.Offset)
 		} else {
-			next.EndOffset = 0
+			ranges[index].EndOffset = 0
 		}
-		ranges = append(ranges, next)
 	}
 	n.store.Logs.ReadInterleaved(ranges, fetchInterleavedBytes, fetchWeight, func(data []byte, sizes []int, err error) {
 		if n.checkStorageError(err) != nil {
