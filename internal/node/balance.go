@@ -93,7 +93,7 @@ func (n *Node) tickBalance(now time.Duration) {
 		}))
 	case n.isTickDue(ticksPerSecond, n.id) && now-b.changedAt > settleTime:
 		b.plannedTransfers = placement.PlanLeaderTransfers(n.self.describeLoad(), n.describeGroups(now, leaderships, func(l *leadership, p *peer) bool {
-			return p.status.Stable && now-l.startedAt > returnTime && !l.isAcknowledgingLate(p)
+			return p.status.Stable && now-l.startedAt > returnTime && !b.delays.isAcknowledgingLate(now, p)
 		}))
 	}
 	n.startPlannedTransfer(now)

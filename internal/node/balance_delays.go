@@ -1,10 +1,10 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/placement"
 	"github.com/hollowmere/fairlog/internal/replica"
 )
@@ -15,17 +15,24 @@ const (
 	// One stored append in commitSamplePeriod is a sample. An interval with fewer than minCommitSamples has no mean.
 	commitSamplePeriod = 4
 	minCommitSamples   = 4
-	// acknowledgmentSmoothingTicks is the time constant of delayMeter.acknowledgmentDelays.
+	// acknowledgmentSmoothingTicks is the time constant of acknowledgmentDelay.average.
 	acknowledgmentSmoothingTicks = 20
+	// lateHoldTime is how long a peer stays late, so that a stall of the fastest peer does not clear it.
+	lateHoldTime = 3 * time.Second
 )
 
 // delayMeter measures the delays that reveal a slow processor or link, which no disk reports.
 type delayMeter struct {
 	commitDelaySum    time.Duration // Of this interval.
 	commitSampleCount int
-	// acknowledgmentDelays has each peer's moving average of the time from a proposal here to its
-	// durable acknowledgment. It shows whether a node is still slow while it leads nothing.
-	acknowledgmentDelays map[uint32]time.Duration
+	acknowledgments   map[uint32]acknowledgmentDelay // By node ID.
+}
+
+// acknowledgmentDelay is the time from a proposal here to a peer's durable acknowledgment. It shows
+// whether that peer is still slow while it leads nothing.
+type acknowledgmentDelay struct {
+	average   time.Duration
+	lateUntil time.Duration
 }
 
 func (p *peer) getCommitDelay() time.Duration {
@@ -43,10 +50,8 @@ func (l *leadership) sampleCommitDelay(now time.Duration) {
 // tickDelays updates the measurements, and reports whether this node should give leaderships away because it is slow.
 func (n *Node) tickDelays(now time.Duration) bool {
 	meter := &n.balance.delays
-	if n.self.getCommitDelay() == 0 {
-		meter.acknowledgmentDelays = nil // The windows' delays are stale.
-	} else {
-		meter.sampleAcknowledgmentDelays(n.peers)
+	if n.self.getCommitDelay() > 0 { // Otherwise the windows' delays are stale.
+		n.sampleAcknowledgmentDelays(now)
 	}
 	if !n.isTickDue(delayIntervalTicks, 0) {
 		return false
@@ -65,21 +70,33 @@ func (n *Node) tickDelays(now time.Duration) bool {
 	return n.balance.slowness.RecordInterval(now, n.self.getCommitDelay(), peerDelays)
 }
 
-func (m *delayMeter) sampleAcknowledgmentDelays(peers []*peer) {
-	if m.acknowledgmentDelays == nil {
-		m.acknowledgmentDelays = map[uint32]time.Duration{}
+// sampleAcknowledgmentDelays marks the current followers' nodes that acknowledge much later than the fastest one.
+func (n *Node) sampleAcknowledgmentDelays(now time.Duration) {
+	meter := &n.balance.delays
+	if meter.acknowledgments == nil {
+		meter.acknowledgments = map[uint32]acknowledgmentDelay{}
 	}
-	for _, p := range peers {
-		if delay, _ := p.window.GetDelays(); p.sharesGroup {
-			m.acknowledgmentDelays[p.id] += (delay - m.acknowledgmentDelays[p.id]) / acknowledgmentSmoothingTicks
+	var followers []*peer
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+		if g.replica.IsCurrent(follower.ID) && !slices.Contains(followers, p) {
+			followers = append(followers, p)
+		}
+	})
+	lowest := time.Duration(math.MaxInt64)
+	for _, p := range followers {
+		measured := meter.acknowledgments[p.id]
+		delay, _ := p.window.GetDelays()
+		// The limit keeps one stall, or the end of a catch-up, from dominating the average.
+		measured.average += min(delay-measured.average, measured.average+time.Millisecond) / acknowledgmentSmoothingTicks
+		meter.acknowledgments[p.id], lowest = measured, min(lowest, measured.average)
+	}
+	for _, p := range followers {
+		if measured := meter.acknowledgments[p.id]; placement.IsMuchSlower(measured.average, lowest) {
+			meter.acknowledgments[p.id] = acknowledgmentDelay{average: measured.average, lateUntil: now + lateHoldTime}
 		}
 	}
 }
 
-// isAcknowledgingLate reports whether p acknowledges much later than another current follower of the group.
-func (l *leadership) isAcknowledgingLate(p *peer) bool {
-	delays, r := l.node.balance.delays.acknowledgmentDelays, l.group.replica
-	return slices.ContainsFunc(r.GetFollowers(), func(other *replica.Follower) bool {
-		return r.IsCurrent(other.ID) && placement.IsMuchSlower(delays[p.id], delays[metadata.GetNodeID(other.ID)])
-	})
+func (m *delayMeter) isAcknowledgingLate(now time.Duration, p *peer) bool {
+	return now < m.acknowledgments[p.id].lateUntil
 }

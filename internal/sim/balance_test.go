@@ -62,8 +62,12 @@ func TestLeadersLeaveASlowLinkAndReturnOnlyAfterItRecovers(t *testing.T) {
 		s.delayLinks(s.b, 15*time.Millisecond)
 		s.advance(3 * time.Second)
 		s.assertTrue(s.b.countLeaderships() == 0, "leader count = %d after 3 s, expected 0", s.b.countLeaderships())
-		for range 20 {
-			s.advance(time.Second)
+		for range 10 {
+			// Short delays of a healthy link must not make the slow one look equal.
+			s.getLink(s.c.id, s.a.id).extraDelay = 40 * time.Millisecond
+			s.advance(400 * time.Millisecond)
+			s.getLink(s.c.id, s.a.id).extraDelay = 0
+			s.advance(1900 * time.Millisecond)
 			s.assertTrue(s.b.countLeaderships() == 0, "a leader returned to the slow node")
 		}
 		s.delayLinks(s.b, 0)
