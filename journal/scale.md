@@ -33,7 +33,7 @@ phase differs between groups, so the number of frames would stay. Three alternat
 | `GET /v1/status` | 51 ms, 891 KB | 38 ms, 845 KB |
 
 What still grows with the cluster: every node holds all the metadata (350 bytes per tenant) and applies every change, and the metadata group's
-three nodes have connections to every node. The highest idle CPU was not attributed to a node; those three are the likely ones.
+three nodes have connections to every node.
 
 The change made the simulator's test of 1,000 leader changes fail: 56 MiB imported in 3 s afterwards, 72 MiB before. Wrong guesses: spurious elections,
 and rounding to whole imports. The trace had no election, and compacted bytes appeared exactly during the dip. The compaction of the test's own payments
@@ -90,7 +90,7 @@ start had backlogged was therefore served at the floor, below its arrival rate, 
 
 The chosen rule gave a p99 of 23 ms, 38 ms and infinity. e1eced9 later bounded its allowance at 4.5 ms, and the rate runs below include that bound.
 
-## Rates
+## Rates, first series
 1 KB payments with Zipf 0.6, 10 s of retention, no TLS, the default `point_capacity`, and one generator machine with one SDK client per three nodes. Each
 run scored 11 to 18 s. An infinite p99 means that over 1% was refused. Cores are fairlog's, on the mean node.
 
@@ -142,13 +142,13 @@ All runs passed verification. The bottlenecks:
    12, 48 and 96. The larger effect was on the generators' tunnels, whose echo took 7 to 23 ms. A longer `BatchInterval` helps only partly: it applies from 8 appends in flight
    per stream, and results are not paced. Not tried: an interval that grows with the client's stream count, in both directions.
 3. **The slowest machine, when pinned.** The three nodes behind each generator that collapsed at 96 nodes included one that lost 1.4 to 1.7 cores to steal time; those behind the best two lost at
-   most 0.2. One generator in 32 is 3% of the writes, so it sets the p99. Leaders move away from a slow disk, but not from a slow processor or link. That is the next thing to try.
+   most 0.2. One generator in 32 is 3% of the writes, so it sets the p99. Leaders then moved away from a slow disk only.
 
-Unexplained: in the overloaded run at 2,400,000/s, one generator got no acknowledgment from one group for 15.7 s, with timeouts and `UNAVAILABLE`. The group's
-leadership had moved for balance as the load began. The other generators' longest outages were at most 4.9 s, and in other groups. The suspect is the SDK's
-leader search, whose requests time out after 250 ms on the same congested connection as the appends.
+In the overloaded run at 2,400,000/s, one generator got no acknowledgment from one group for 15.7 s, with timeouts and `UNAVAILABLE`. The group's
+leadership had moved for balance as the load began. The other generators' longest outages were at most 4.9 s, and in other groups.
+See [the leader search](#a-leader-search-that-never-ended).
 
-## Faults at 12 nodes
+## Faults at 12 nodes, first series
 64 groups. The first three runs have 2,700 payment tenants and 34 MB/s of imports. One run each; all passed verification.
 
 | Run | p99 | Details |
@@ -161,5 +161,86 @@ leader search, whose requests time out after 250 ms on the same congested connec
 
 The metadata group shares its three nodes with a quarter of the data groups, which lose their quorum with it. That run's tenants were in the other groups.
 
-Not solved: the bursts of 60 to 430 ms with a throttled zone and during catch-up. `fairlog status` named some of the busiest tenants as throttled then. The
-suspect, not confirmed, is that a short congestion backlogs them while a replica that is behind holds their window at its floor.
+## A leader search that never ended
+The SDK canceled each lookup of a search after 250 ms. A lookup queues behind the appends on its connection, so under overload every one was canceled, while the
+arriving results kept the nodes marked as up. A test that delays each lookup beyond the timeout reproduced it: no acknowledgment in 20 s. The search now moves to the next replica
+after 250 ms but leaves the request open for 10 s, and applies a late answer (b03f27d). A timeout that doubles was not built, because a paused node would then delay the failover by the grown timeout.
+That this caused the 15.7 s is an inference; the run kept no client trace.
+
+## Leaders on a slow machine
+Each node publishes its mean time from proposal to commit every 250 ms. The limit is 1.5 times the slower of its two peers' figures, plus 2 ms. A cumulative sum of the excess, at most 1 per
+interval, must reach 6, so a large excess takes 1.5 s and one stall never counts. The node then gives away a third of its groups per interval while it is over the limit.
+It is excluded from balancing for 8 s, doubled at each relapse up to 8 minutes. A handoff for a slow disk counts too: one machine had left and returned four times in 60 s.
+
+| Option | Result |
+|---|---|
+| An append's own latency as the signal | Not built. It includes `after_key` and key lock waits, so one client could move a node's leaders |
+| Round trips of the status messages | Not built. Ten samples a second, on another connection than the entries |
+| One peer as the reference | Not built. Two nodes of a cell could then leave in turn, and an overload could move everything to the third |
+| Return when the exclusion ends | Not built. Each trial costs about 2 s of bad latency |
+| Return only if the node acknowledges as fast as the other follower (7ac471f) | A node that leads nothing can be judged this way. But a short delay of the healthy follower made the two look equal, and two leaders returned for 4 s |
+| The same, and a late verdict holds for 3 s | The last acknowledgments of a catch-up kept a restarted node out for longer than the simulator test's 5 s |
+| **The same, and a sample counts as at most twice the average plus 1 ms** | Passes both simulator tests |
+
+12 nodes, one run each:
+
+| Fault | Before (65f19e3) | After (7ac471f) |
+|---|---|---|
+| 15 ms added to what one node sends, 150,000/s | Leaders stay; p99 43 ms | They leave within 3 s; seconds then have 16 to 21 ms, and the run 23.7 ms with the false return above |
+| 12 busy loops on one 4-core node, 200,000/s | That node's disk had been flagged before the fault, so no comparison | They leave within 2 s, but as for a slow disk: the starved process sees its flushes late |
+| 720,000/s offered to 4-core nodes | | No node was found slow |
+| A zone is killed for 5 s, 200,000/s | 18 to over 23 s from the restart to the first leader | 17 to 20 s |
+
+Wrong guess: that the 8 s of required health and one transfer per 2 s made leaders return slowly after a restart. Under load the catch-up takes about 15 s, and dominates. Both were changed anyway: 2 s of readiness, and a plan of
+several transfers, one per tick, which counts each twice at its receiver because the other peer sends too. In the simulator a restarted node has at least 9 of 30 leaderships after 5 s.
+
+## Bursts with one replica out
+Wrong guess: that a replica which is behind holds the window at its floor. A trace of the scheduler showed every window at 64 KiB anyway. There are two causes.
+
+1. **The tunnel stalls.** Bare UDP between two machines takes 100 to 130 ms for a moment, several times a minute on some pairs, and 40 to 130 ms for seconds when that pair's link is full. A majority
+   of three hides that. With one replica out, every commit needs that link.
+2. **Throttling that cures nothing.** With one follower left, commits took 12 to 20 ms against a baseline of 3 ms, which is a minimum. That counted as a standing queue. The busy tenants moved to the over-share band, its floor
+   decayed to 96 KiB per round trip, or 5 to 10 MB/s, and they stayed backlogged for as long as the delay lasted. The same collapse lowered goodput to 231,000/s when 720,000/s were offered, with half the cores idle.
+
+A zone is killed for 5 s; 28 to 30 s, one run each. The 4-core runs have 240,000/s, and 17 MB/s of imports except where noted.
+
+| Option, on 4 cores | Refused | p99 ms |
+|---|---|---|
+| Unchanged | 196,034 | infinite |
+| `--admission none`, no imports | 0 | 81 |
+| A: the over-share floor needs room on a majority only | 239,998 | infinite |
+| A, and a floor that carries the rate which has left the in-share band, decaying over 4 s | 188,693 | infinite |
+| 1.6 GiB of WAL in memory, so no catch-up reads | 447,674 | infinite, already before the restart |
+| One group at a time reads from disk, instead of two | 149,494 | infinite |
+| All groups' catch-up reads in one scan in WAL order, no imports | 26,550 | 238; 137 with `--admission none` |
+| Standing queue threshold raised by 2 times the baseline; with A; with A and the scan | 25,791; 109,865; 99,388 | 272; infinite; infinite |
+| **Raised by 4 times the baseline, at most 16 ms, with A** | 0 | 65 |
+
+| Refused on 8 cores, with 34 MB/s of imports | Unchanged | The last option |
+|---|---|---|
+| The zone killed at 300,000/s | 758,731 | 64,607 |
+| A zone at 60 IOPS for 16 s at 240,000/s | 232,951 | 86,172 |
+
+A was added because a trace showed backlogged tenants waiting up to 200 ms for one stalled link while the other two replicas committed. The runs show no gain of its own.
+
+Catch-up reads each entry with its own direct read: 4,000 to 9,000 reads/s of 10 KB on each source, which was then flagged slow at times. Removing the reads did not remove the refusals. The scan read
+up to twice as much per read, gained no latency, and was not committed.
+
+## Idle cost, second attempt
+48 processes with 64 replicas each on an 8-core machine, in % of a core. The three highest were the metadata group's nodes, which woke for a request from every other node each second.
+They now send their status to all nodes in one batch, and a node writes to them only if they are silent or have not witnessed its mark (5deab0d).
+
+| | Median | The metadata nodes | Highest other node |
+|---|---|---|---|
+| Requests; with 30,000 tenants | 4.8; 5.0 | 6.7 to 7.1; 6.5 to 6.6 | 5.2; 5.7 |
+| Broadcast; with 30,000 tenants | 4.8; 4.9 | 5.7 to 5.8; under 5.2 | 5.1; 5.2 |
+
+Wrong guess: that a machine of its own would bring a node far below 5%. Twelve 4-core machines with one node and 64 replicas each:
+
+| | Lowest | Median | Highest |
+|---|---|---|---|
+| Heartbeats answered at once | 1.1 | 4.3 | 5.0 |
+| The same, 10 s after a load on 7,500 tenants | 3.8 | 4.7 | 5.8 |
+| **Answers wait for the node's own next heartbeat frame** | 0.9 | 3.5 | 4.2 |
+
+The same work cost four times as much on most machines as on one of them. About half of the profile is outside the event loop, in wake-ups and system calls.
