@@ -31,7 +31,8 @@ type Config struct {
 	// The default is 1 GiB.
 	MaxUploadBytes int
 	// BatchInterval is the minimum time between messages to a node that has many appends in flight.
-	// It never delays a lightly loaded client. The default is 1 ms; a negative value disables it.
+	// It never delays a lightly loaded client. The default is 125 µs for each node that the client
+	// appends to, from 1 ms to 4 ms. A negative value disables it.
 	BatchInterval time.Duration
 	// SilenceTimeout is the time after which a node that answers neither requests nor a probe is
 	// avoided. It must exceed twice the round-trip time. The default is 500 ms.

@@ -19,8 +19,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/bench/report"
 	"github.com/hollowmere/fairlog/internal/bench/workload"
 	"github.com/hollowmere/fairlog/internal/gctuner"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // generatorGarbageBytes is what the generator allocates between two collections.
@@ -58,7 +56,7 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			}
 			if options.External == nil && os.Getenv("GOMAXPROCS") == "" {
 				// Idle Go schedulers spin, on cores that the nodes need.
-				runtime.GOMAXPROCS(knob.GetInt("K_GEN", max(min(runtime.GOMAXPROCS(0), 4), runtime.GOMAXPROCS(0)*3/8)))
+				runtime.GOMAXPROCS(max(min(runtime.GOMAXPROCS(0), 4), runtime.GOMAXPROCS(0)*3/8))
 			}
 			if err := cmp.Or(options.Validate(w), outputs.checkDirectories()); err != nil {
 				return newUsageError("%w", err)

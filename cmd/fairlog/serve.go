@@ -17,8 +17,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-// nodeGarbageBytes is what a node allocates between two collections. See journal/batching.md.
-const minNodeGarbageBytes, maxNodeGarbageBytes = 96 << 20, 320 << 20
+// The bounds of what a node allocates between two collections. See journal/batching.md.
+const minNodeGarbageBytes, maxNodeGarbageBytes = 96 << 20, 256 << 20
 
 func init() { rootCommand.AddCommand(newServeCommand()) }
 

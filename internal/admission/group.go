@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -181,7 +179,7 @@ func (g *Group) checkRoom(class elasticClass) bool {
 	voterCount, roomCount := 0, 0
 	allHaveRoom := true
 	for _, member := range g.members {
-		hasRoom := member.State == Current && member.Window.hasRoom(class, atFloor, g.scheduler.getOverShareFloor())
+		hasRoom := member.State == Current && member.Window.hasRoom(class, atFloor, g.scheduler.getOverShareFloor(member.Window))
 		if member.State == Current && !member.Window.Slow && !hasRoom {
 			allHaveRoom = false
 		}
@@ -202,7 +200,7 @@ func (g *Group) hasFloorRoomOnMajority() bool {
 	for _, member := range g.members {
 		switch {
 		case !member.IsVoter:
-		case member.State == Current && member.Window.outstanding[OverShare] < g.scheduler.getOverShareFloor():
+		case member.State == Current && member.Window.outstanding[OverShare] < g.scheduler.getOverShareFloor(member.Window):
 			margin++
 		default:
 			margin--
@@ -219,15 +217,12 @@ func (g *Group) admit(item *Item) {
 		g.cumulative[band] -= cost
 		return
 	}
-	if band == Bulk {
-		knob.Chunk.Add(0)
+	if band == InShare {
+		g.scheduler.admittedInShareBytes += cost
 	}
 	for _, member := range g.members {
 		if member.State == Current {
-			member.Window.outstanding[band] += cost
-			if band == Bulk {
-				member.Window.paceCredit -= float64(cost)
-			}
+			member.Window.recordAdmission(band, cost)
 		}
 	}
 }

@@ -54,8 +54,15 @@ const (
 	bulkRemainder                      // What point writes leave of it.
 )
 
-// minPointLimit is the least value of Scheduler.pointLimit.
-const minPointLimit = 512 << 10
+const (
+	// minPointLimit is the least value of Scheduler.pointLimit.
+	minPointLimit = 512 << 10
+
+	// maxFloorTime bounds the floor of the over-share band, in time at the usual in-share rate.
+	maxFloorTime      = 24 * time.Millisecond
+	usualRateRiseTime = time.Second
+	usualRateFallTime = 5 * time.Second
+)
 
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
@@ -72,6 +79,9 @@ type Scheduler struct {
 	// which is a multiple of its usual value, a burst is building a queue that no delay shows yet.
 	pointBytes, pointLimit int
 	usualPointBytes        float64
+
+	admittedInShareBytes int     // Since the last Tick.
+	usualPointRate       float64 // Of in-share admissions. It rises within usualRateRiseTime and falls within usualRateFallTime.
 }
 
 // NewScheduler returns a scheduler without groups.
@@ -110,7 +120,7 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 		g.members = g.source.AppendMembers(g.members[:0])
 		for _, member := range g.members {
 			member.Window.outstanding = [bandCount]int{}
-			member.Window.refillPace(now)
+			member.Window.refillPacing(now)
 		}
 	}
 	for _, g := range s.groups {
@@ -191,9 +201,13 @@ func (s *Scheduler) DequeueUpload(accept func(Source) bool) *Item {
 	return g.uploads.dequeue()
 }
 
-// getOverShareFloor returns what the over-share band may have outstanding whatever the window. It
-// follows the usual in-share load, so that the tenants which a stall has pushed out of that band drain again.
-func (s *Scheduler) getOverShareFloor() int { return max(minOverShareBytes, int(s.usualPointBytes)) }
+// getOverShareFloor returns what the over-share band may have outstanding on w, whatever its size. It
+// follows the usual in-share load, so that the tenants which a stall or a rise in delay has pushed out
+// of that band keep their throughput and drain again.
+func (s *Scheduler) getOverShareFloor(w *Window) int {
+	displacedBytes := int(s.usualPointRate*min(2*w.delay, maxFloorTime).Seconds()) - w.outstanding[InShare]
+	return max(minOverShareBytes, int(s.usualPointBytes), displacedBytes)
+}
 
 // Refresh updates the congestion signal. The caller calls it after each batch of commits.
 func (s *Scheduler) Refresh(now time.Duration) {
@@ -228,5 +242,15 @@ func (s *Scheduler) Tick(now, period time.Duration) (backloggedWeight uint64) {
 	}
 	s.usualPointBytes += (sample - s.usualPointBytes) / 10
 	s.pointLimit = max(minPointLimit, int(4*s.usualPointBytes))
+	s.updateUsualRate(period)
 	return uint64(weight)
+}
+
+func (s *Scheduler) updateUsualRate(period time.Duration) {
+	rate, averagingTime := float64(s.admittedInShareBytes)/period.Seconds(), usualRateRiseTime
+	if rate < s.usualPointRate {
+		averagingTime = usualRateFallTime
+	}
+	s.usualPointRate += (rate - s.usualPointRate) * float64(period) / float64(averagingTime)
+	s.admittedInShareBytes = 0
 }

@@ -246,3 +246,34 @@ func TestLimitRateRefusesWithTheTimeUntilItAdmits(t *testing.T) {
 		t.Fatalf("second delay = %v, expected 1s, with bulk and a later retry admitted", delay)
 	}
 }
+
+func TestBulkIsPacedWithinTheWindow(t *testing.T) {
+	m := newModelGroup(Fair, time.Hour, 1e9)
+	for _, disk := range m.disks {
+		disk.window.sizeBytes, disk.window.delay = 22<<16, 11*time.Millisecond // 2.2 chunks per millisecond.
+	}
+	m.addTenant(1, modelTenant{isBulk: true, concurrency: 256})
+	for _, expectedChunkCount := range []int{9, 18, 22} {
+		m.runFor(4 * time.Millisecond)
+		if actual := m.group.countUncommitted(Bulk) >> 16; actual != expectedChunkCount {
+			t.Fatalf("%d chunks are admitted after %v, expected %d", actual, m.now, expectedChunkCount)
+		}
+	}
+}
+
+func TestDelayThatThrottlingDoesNotCureKeepsThroughput(t *testing.T) {
+	m := newModelGroup(Fair, 3*time.Millisecond, 2e9)
+	var payers []*modelTenant
+	for range 4 {
+		payers = append(payers, m.addTenant(1, modelTenant{period: stepTime}))
+	}
+	m.runFor(5 * time.Second)
+	for _, disk := range m.disks {
+		disk.latency = 10 * time.Millisecond
+	}
+	m.runFor(time.Second)
+	m.runFor(2 * time.Second)
+	if actual := payers[0].maxLatency; actual > 20*time.Millisecond {
+		t.Fatalf("payer's maximum latency = %v, expected at most 20ms", actual)
+	}
+}

@@ -2,8 +2,6 @@ package admission
 
 import (
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -12,17 +10,17 @@ const (
 	// minOverShareBytes is the least value of Scheduler.getOverShareFloor.
 	minOverShareBytes = 96 << 10
 	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
+	increaseBytes = 24 << 10
 	// targetQueueDelay is the delay above the baseline that elastic work may cause. See journal/credits.md.
+	targetQueueDelay = 2500 * time.Microsecond
 	// maxJitterAllowance bounds how far jitter raises the target. Other leaders' queues look like jitter too.
+	maxJitterAllowance = 3 * time.Millisecond
+	// Bulk work is paced at pacingGain windows per round trip, with a burst of pacingBurstTime. A whole
+	// window at once would be a queue in front of the next payments.
+	pacingGain      = 1.1
+	pacingBurstTime = 2 * time.Millisecond
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
-)
-
-var (
-	increaseBytes      = float64(knob.GetInt("K_INC", 24) << 10)
-	targetQueueDelay   = knob.GetMicroseconds("K_TARGET", 2500)
-	maxJitterAllowance = knob.GetMicroseconds("K_JITTER", 3000)
-	kPace              = float64(knob.GetInt("K_PACE", 110)) / 100
 )
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
@@ -36,11 +34,11 @@ type Window struct {
 	// additive increase, so the leaders' windows converge to the ratio of their weights.
 	WeightShare float64
 
-	sizeBytes   float64
-	outstanding [bandCount]int // Derived from log positions at each Dispatch.
-	paceCredit  float64
-	pacedAt     time.Duration
-	limited     bool // The window has held back work in this round.
+	sizeBytes    float64
+	outstanding  [bandCount]int // Derived from log positions at each Dispatch.
+	pacingCredit float64        // Bulk cost that may be admitted as of pacedAt.
+	pacedAt      time.Duration
+	limited      bool // The window has held back work in this round.
 
 	baseline      time.Duration
 	periodMinimum time.Duration // Lowest delay of this period.
@@ -128,11 +126,11 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 		size = minWindowBytes
 	}
 	overShare, bulk := w.outstanding[OverShare], w.outstanding[Bulk]
-	var hasRoom bool
-	if class != overSharePoint && kPace > 0 && w.paceCredit <= 0 && bulk > 0 {
+	if class != overSharePoint && w.pacingCredit <= 0 && bulk > 0 {
 		w.limited = w.limited || !atFloor
 		return false
 	}
+	var hasRoom bool
 	switch class {
 	case bulkFloor:
 		return bulk < size/4
@@ -145,12 +143,16 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 	return hasRoom
 }
 
-// refillPace adds the credit for the time since the last call.
-func (w *Window) refillPace(now time.Duration) {
-	if now == w.pacedAt {
-		return
-	}
-	rate := kPace * w.sizeBytes / max(w.delay, 100*time.Microsecond).Seconds()
-	w.paceCredit = min(max(w.paceCredit, -minWindowBytes)+rate*(now-w.pacedAt).Seconds(), rate*0.002)
+// refillPacing adds the credit for the time since the last call.
+func (w *Window) refillPacing(now time.Duration) {
+	rate := pacingGain * w.sizeBytes / max(w.delay, time.Microsecond).Seconds()
+	w.pacingCredit = min(max(w.pacingCredit, -minWindowBytes)+rate*(now-w.pacedAt).Seconds(), rate*pacingBurstTime.Seconds())
 	w.pacedAt = now
+}
+
+func (w *Window) recordAdmission(band Band, cost int) {
+	w.outstanding[band] += cost
+	if band == Bulk {
+		w.pacingCredit -= float64(cost)
+	}
 }

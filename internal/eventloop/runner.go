@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/precisetimer"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // maxIdleWorkerCount bounds the goroutines that are kept for later jobs.
@@ -103,11 +101,7 @@ func (r *Runner) Run(ctx context.Context) {
 			return
 		case !isIdle:
 			batch = r.timers.popExpired(now, batch)
-			if hasExpiredTimer {
-				knob.Wake.Add(now - deadline)
-			}
 			runBatch(batch, &r.batchHook)
-			knob.Batch.Add(r.Now() - now)
 		default:
 			if hasTimer && deadline != alarmDeadline {
 				alarm.Reset(deadline - now)

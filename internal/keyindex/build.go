@@ -33,8 +33,10 @@ func (x *Index) submitBuildStep(b *build) {
 	var err error
 	x.pacer.Go(b.priority, b.costBytes, func() {
 		if finished, err = b.writer.writeStep(); err != nil {
-			// Open removes the file if this fails.
-			_ = x.deleteRunFile(b.writer.run)
+			if file := b.writer.run.file; file != nil {
+				_ = file.Close() // The content is no longer needed.
+			}
+			_ = x.filesystem.Remove(b.writer.run.path) // Open removes the file if this fails.
 		}
 	}, func() {
 		switch {
@@ -91,22 +93,12 @@ func (x *Index) releaseRun(r *run) {
 		return
 	}
 	x.openRuns = slices.DeleteFunc(x.openRuns, func(other *run) bool { return other == r })
-	var err error
-	x.pacer.Go(pacer.Maintenance, blockBytes, func() { err = x.deleteRunFile(r) }, func() {
-		// After ENOSPC the file stays until the next Open.
-		if err != nil && !vfs.IsNoSpace(err) && !x.closed {
-			x.options.OnFatal(err)
-		}
+	x.loop.Go(func() { _ = r.file.Close() }, func() { // The content is no longer needed.
+		x.pacer.RemoveFile(x.filesystem, r.path, func(err error) {
+			// After ENOSPC the file stays until the next Open.
+			if err != nil && !vfs.IsNoSpace(err) && !x.closed {
+				x.options.OnFatal(fmt.Errorf("remove key index run: %w", err))
+			}
+		})
 	})
-}
-
-// deleteRunFile runs inside a job.
-func (x *Index) deleteRunFile(r *run) error {
-	if r.file != nil {
-		_ = r.file.Close() // The content is no longer needed.
-	}
-	if err := x.filesystem.Remove(r.path); err != nil {
-		return fmt.Errorf("remove key index run: %w", err)
-	}
-	return nil
 }

@@ -213,7 +213,7 @@ func TestMergeIsPaced(t *testing.T) {
 		}
 	}
 	for _, expected := range []int{1, 0} {
-		f.manual.Advance(250 * time.Millisecond)
+		f.manual.Advance(500 * time.Millisecond)
 		if actual := f.GetStats().MergeCount; actual != expected {
 			t.Fatalf("MergeCount at %v = %d, expected %d", f.manual.Now(), actual, expected)
 		}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/pacer"
 	"github.com/hollowmere/fairlog/internal/vfs"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -18,18 +16,18 @@ const (
 	maxMergeInputs      = 64
 	// mergeBufferBlocks is the size of one read from an input.
 	mergeBufferBlocks = 32
-	// A merge may process mergeKeysPerPut keys for each Put since its start, plus minMergeKeysPerSecond.
-	// It then ends before the next merge of its size is due, and is no burst on a disk that others share.
-	mergeKeysPerPut       = 4
-	minMergeKeysPerSecond = 200_000
+	// A merge may process mergeKeysPerPut keys for each Put, or else minMergeKeysPerSecond. It then ends just
+	// before the next merge of its size is due, and is no burst on the disk. Above relaxedRunCount runs,
+	// each of which a lookup probes, both rates rise with the square of the run count.
+	mergeKeysPerPut       = 1.25
+	minMergeKeysPerSecond = 100_000
+	relaxedRunCount       = 16
 	mergePollInterval     = 5 * time.Millisecond
 	// overdueRunCount is the run count above which merges get more of a congested disk. A lookup probes every run.
 	overdueRunCount = 28
 	// mergeRetryDelay follows a merge that lacked disk space.
 	mergeRetryDelay = 10 * time.Second
 )
-
-var kPerPut, kPerSecond = float64(knob.GetInt("K_MPUT", 125)) / 100, float64(knob.GetInt("K_MSEC", 10000))
 
 // mergeState is the part of Index that schedules merges.
 type mergeState struct {
@@ -96,13 +94,15 @@ func (x *Index) startMerge(inputs []*run) {
 	}
 	x.mergeCount++
 	b := &build{priority: pacer.Maintenance, costBytes: 2 * stepBytes}
-	startTime, startPutCount := x.loop.Now(), x.putCount
+	lastTime, lastPutCount, allowedKeyCount := x.loop.Now(), x.putCount, 0.0
 	b.scheduleStep = func(step func()) {
-		allowedKeyCount := uint64(kPerPut*float64(x.putCount-startPutCount) + (x.loop.Now()-startTime).Seconds()*kPerSecond)
+		now, urgency := x.loop.Now(), max(1, float64(len(x.runs))/relaxedRunCount)
+		allowedKeyCount += urgency * urgency * max(mergeKeysPerPut*float64(x.putCount-lastPutCount), minMergeKeysPerSecond*(now-lastTime).Seconds())
+		lastTime, lastPutCount = now, x.putCount
 		if b.priority = pacer.Maintenance; len(x.runs) > overdueRunCount {
 			b.priority = pacer.OverdueMerge
 		}
-		if b.writer.readKeyCount <= allowedKeyCount || x.closed {
+		if float64(b.writer.readKeyCount) <= allowedKeyCount || x.closed {
 			step()
 		} else {
 			x.loop.After(mergePollInterval, func() { b.scheduleStep(step) })

@@ -16,8 +16,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/hollowmere/fairlog/internal/metadata"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // logTailBytes bounds the part of a node's log that an Exit carries.
@@ -107,7 +105,7 @@ var hostCoreCount = runtime.GOMAXPROCS(0)
 // With every core for every node, idle Go schedulers spin and one node's garbage collector delays the others.
 // With fewer than 8, a checkpoint's jobs and a collection together delay the event loop.
 func getNodeProcessorCount(coreCount, nodeCount int) int {
-	return knob.GetInt("K_PROCS", min(coreCount, max(8, (coreCount+nodeCount-1)/nodeCount)))
+	return min(coreCount, max(8, (coreCount+nodeCount-1)/nodeCount))
 }
 
 // Restart starts a node that is down. It does not wait until the node is ready.

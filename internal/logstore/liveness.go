@@ -3,9 +3,6 @@ package logstore
 import (
 	"slices"
 	"sort"
-
-	"github.com/hollowmere/fairlog/internal/pacer"
-	"github.com/hollowmere/fairlog/internal/vfs"
 )
 
 // tableSet counts the references to tables. A table keeps its index file, its data files and its
@@ -112,8 +109,7 @@ func (s *Store) startRemoval() {
 	}
 	path := s.directory.getPath(set.obsoleteFiles[0])
 	set.obsoleteFiles, set.isRemoving = set.obsoleteFiles[1:], true
-	var err error
-	s.pacer.Go(pacer.Maintenance, vfs.BlockBytes, func() { err = s.directory.fs.Remove(path) }, func() {
+	s.pacer.RemoveFile(s.directory.fs, path, func(err error) {
 		if err != nil {
 			s.options.Logger.Warn("cannot remove an obsolete file", "path", path, "error", err)
 		}

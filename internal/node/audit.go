@@ -36,7 +36,7 @@ func (n *Node) Audit() Audit {
 	audit := Audit{
 		QueuedBytes:   n.queuedBytes,
 		UnsyncedBytes: int(n.store.WAL.GetEndPosition() - n.store.WAL.GetDurablePosition()),
-		RequestCount:  len(n.uploads.byRequest) + len(n.uploads.active) + len(n.durableWaiters),
+		RequestCount:  len(n.uploads.byRequest) + len(n.uploads.active),
 	}
 	audit.StaleCreditGroupCount, audit.UncommittedCreditBytes = n.scheduler.Audit()
 	for _, op := range n.uploads.active {

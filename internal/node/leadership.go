@@ -12,8 +12,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/storage"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -215,15 +213,6 @@ func (l *leadership) completeProposal(index uint64) {
 	}
 	applied := l.proposals[0]
 	l.proposals[0] = proposal{}
-	knob.Commit.Add(now - applied.proposedAt)
-	for _, op := range applied.operations {
-		if op.upload == nil && op.item.GetBand() == admission.InShare {
-			knob.Queue.Add(applied.proposedAt - op.arrivedAt)
-			knob.Total.Add(now - op.arrivedAt)
-		} else if op.upload == nil {
-			knob.Over.Add(now - op.arrivedAt)
-		}
-	}
 	l.proposals = l.proposals[1:]
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)

@@ -16,7 +16,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 	"github.com/hollowmere/fairlog/internal/replica"
@@ -30,9 +29,8 @@ const (
 	ticksPerSecond = int(time.Second / tickPeriod)
 	// proposalInterval is the least time between proposal rounds while an earlier round is
 	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
+	proposalInterval = 2 * time.Millisecond
 )
-
-var proposalInterval = knob.GetMicroseconds("K_PROPOSAL", 2000)
 
 // Config holds what a node is built from. Every field but Observer is required.
 type Config struct {
@@ -94,16 +92,10 @@ type Node struct {
 	balance     balancer
 	statistics  statistics
 
-	durableWaiters []durableWaiter
-	isRepairing    bool
+	isRepairing bool
 }
 
 var _ nodeapi.Engine = (*Node)(nil)
-
-type durableWaiter struct {
-	position uint64
-	resume   func()
-}
 
 // New recovers a node from its store, and starts it. It blocks while it replays the WAL. An error
 // that wraps vfs.ErrCorrupt means that the data directory must be quarantined.
@@ -129,7 +121,6 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.startedAt = n.loop.Now()
-	knob.StartTrace(n.id)
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
 	n.transport.SetHandler(n)
@@ -167,7 +158,7 @@ func (n *Node) finishBatch() {
 	n.flushOutboxes()
 }
 
-// releaseDurable resumes all that was waiting for the WAL.
+// releaseDurable sends the messages that were waiting for the WAL.
 func (n *Node) releaseDurable() {
 	durablePosition := n.store.WAL.GetDurablePosition()
 	n.mark.Position = min(durablePosition, n.raftPosition)
@@ -177,16 +168,6 @@ func (n *Node) releaseDurable() {
 			g.observeRole()
 		}
 	}
-	for len(n.durableWaiters) > 0 && n.durableWaiters[0].position <= durablePosition {
-		resume := n.durableWaiters[0].resume
-		n.durableWaiters = n.durableWaiters[1:]
-		resume()
-	}
-}
-
-// waitUntilDurable calls resume once all that the WAL holds now is durable.
-func (n *Node) waitUntilDurable(resume func()) {
-	n.durableWaiters = append(n.durableWaiters, durableWaiter{position: n.store.WAL.GetEndPosition(), resume: resume})
 }
 
 // runProposalRound admits what the credits allow, and proposes it as one entry per group.
@@ -201,9 +182,6 @@ func (n *Node) runProposalRound(now time.Duration) {
 			}
 			return
 		}
-		if kEarly {
-			n.flushOutboxes() // Acknowledgments do not wait for the round.
-		}
 		n.scheduler.Dispatch(now)
 		n.startUploads(now)
 	}
@@ -213,8 +191,6 @@ func (n *Node) runProposalRound(now time.Duration) {
 		}
 	}
 }
-
-var kEarly = knob.GetInt("K_EARLY", 1) == 1
 
 func (n *Node) runTick() {
 	if n.failed {

@@ -12,8 +12,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/auth"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -30,8 +28,6 @@ const (
 	maxResultsPerMessage = 2048
 )
 
-var kPostResult = knob.GetInt("K_POST", 1) == 1
-
 // appendStream is one AppendStream call. A batchReader submits its appends, the event loop
 // completes them, and the handler's goroutine sends the results.
 type appendStream struct {
@@ -39,7 +35,7 @@ type appendStream struct {
 	caller      *caller
 	sendWakeup  chan struct{}
 	spaceWakeup chan struct{}
-	wakeSender  func()
+	wakeSender  func() // Signals sendWakeup.
 
 	mutex            sync.Mutex
 	results          []streamResult
@@ -185,10 +181,8 @@ func (a *appendStream) addResult(requestID uint64, encodedBytes int, result node
 	}
 	isFirst := len(a.results) == 1
 	a.mutex.Unlock()
-	if isFirst && kPostResult {
-		a.server.loop.Post(a.wakeSender) // After the rest of this batch's results.
-	} else if isFirst {
-		signal(a.sendWakeup)
+	if isFirst {
+		a.server.loop.Post(a.wakeSender) // After the rest of this batch of events, whose results share the message.
 	}
 }
 

@@ -144,6 +144,16 @@ func (f *memoryFile) Allocate(sizeBytes int64) error {
 	return f.runOperation(OperationAllocate, nil, 0, func() error { return f.growFile(sizeBytes) })
 }
 
+func (f *memoryFile) Truncate(sizeBytes int64) error {
+	return f.runOperation(OperationRemove, nil, 0, func() error {
+		if !f.node.isRemoved || sizeBytes > f.node.sizeBytes {
+			return syscall.EINVAL
+		}
+		f.node.resizeFile(sizeBytes)
+		return nil
+	})
+}
+
 func (f *memoryFile) GetSize() (int64, error) {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()

@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 type osFS struct{}
@@ -42,13 +40,7 @@ func (osFS) Open(path string, flags OpenFlags) (File, error) {
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
-func (osFS) Remove(path string) error {
-	if knob.GetInt("K_NODELETE", 0) == 1 {
-		_ = os.Rename(path, filepath.Join(filepath.Dir(filepath.Dir(path)), "trash"+filepath.Base(path)))
-		return nil
-	}
-	return os.RemoveAll(path)
-}
+func (osFS) Remove(path string) error { return os.RemoveAll(path) }
 
 func (osFS) List(directory string) ([]string, error) {
 	entries, err := os.ReadDir(directory)

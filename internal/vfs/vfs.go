@@ -56,5 +56,7 @@ type File interface {
 	Sync() error
 	// Allocate reserves space and extends the file to sizeBytes.
 	Allocate(sizeBytes int64) error
+	// Truncate shrinks a removed file to sizeBytes, which frees its blocks.
+	Truncate(sizeBytes int64) error
 	GetSize() (int64, error)
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -13,16 +11,18 @@ const (
 	maxFlushBytes = 4 << 20
 	// Up to maxFlushCount flushes overlap, so that the disk writes during an fsync's latency. Another
 	// starts when minOverlapBytes wait, or after overlapDelay on a disk whose every fsync takes that long.
+	maxFlushCount   = 4
 	minOverlapBytes = 160 << 10
 	overlapDelay    = 2 * time.Millisecond
+	// A flush of several writes is overlapped only after its time at backlogRate. A disk that recovers
+	// from a fault then writes its backlog one write at a time, and leaves room in the device's queue.
+	backlogRate = 128 << 20
 	// Once they have all run for writeAheadDelay, later frames are written without a sync, in pieces
 	// of minWriteAheadBytes to maxWriteAheadBytes. The next flush then has little left to write.
 	writeAheadDelay    = 5 * time.Millisecond
 	minWriteAheadBytes = 256 << 10
 	maxWriteAheadBytes = 1 << 20
 )
-
-var maxFlushCount = knob.GetInt("K_FLUSHES", 4)
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
 // starts when it ends, or earlier under the conditions at maxFlushCount.
@@ -60,8 +60,11 @@ func (w *WAL) startJobs() {
 		w.startFlush()
 	case len(w.flushes) < maxFlushCount:
 		pendingBytes := w.endPosition - min(w.submittedPosition, w.endPosition)
-		isOverdue := w.health.baseline >= overlapDelay && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= overlapDelay
-		if pendingBytes >= minOverlapBytes || pendingBytes > 0 && isOverdue {
+		last := w.flushes[len(w.flushes)-1]
+		age := w.loop.Now() - last.start
+		isOverdue := w.health.baseline >= overlapDelay && age >= overlapDelay
+		isWritingBacklog := last.writeBytes > 2*maxBufferBytes && age.Seconds()*backlogRate < float64(last.writeBytes)
+		if !isWritingBacklog && (pendingBytes >= minOverlapBytes || pendingBytes > 0 && isOverdue) {
 			w.startFlush()
 		}
 	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:

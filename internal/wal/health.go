@@ -3,8 +3,6 @@ package wal
 import (
 	"slices"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -112,7 +110,6 @@ func (w *WAL) recordFlushEnd() {
 	}
 	w.scheduleHealthCheck()
 	health.lastFlushTime = flushTime
-	knob.Flush.Add(flushTime)
 	if health.isProbe {
 		return
 	}

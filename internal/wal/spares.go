@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/pacer"
 	"github.com/hollowmere/fairlog/internal/vfs"
 )
 
@@ -22,12 +21,10 @@ const (
 
 	maxSpareCount = 32
 	// spareLifetime is how long the pool of an idle WAL keeps spares. A busy one keeps them: on a
-	// filesystem with online discard, removing a few at once stalls every write for tens of milliseconds.
+	// filesystem with online discard, freeing blocks delays writes.
 	spareLifetime = 30 * time.Second
 	// busyRemovalInterval separates the removals of a busy WAL's spares above maxSpareCount.
 	busyRemovalInterval = 2 * time.Second
-	// removalCostBytes is what the pacer charges for removing one spare.
-	removalCostBytes = 128 << 10
 )
 
 // sparePool holds files of the segment size, freed or newly allocated. Preparing a spare renames
@@ -188,9 +185,7 @@ func (w *WAL) removeExcessSpares() {
 		w.loop.After(busyRemovalInterval, w.removeExcessSpares)
 	}
 	spares.isRemoving = true
-	path := spares.takeSpares(1)[0]
-	var err error
-	w.options.Pacer.Go(pacer.Maintenance, removalCostBytes, func() { err = w.layout.fs.Remove(path) }, func() {
+	w.options.Pacer.RemoveFile(w.layout.fs, spares.takeSpares(1)[0], func(err error) {
 		if err != nil {
 			w.stopWithError(fmt.Errorf("remove spare WAL segment: %w", err))
 		}

@@ -242,3 +242,18 @@ func TestReadRecordsReportsDamage(t *testing.T) {
 		t.Fatalf("error = %v and fatal error = %v, expected ErrDamagedRecord and nil", err, f.fatalErr)
 	}
 }
+
+func TestBusyWALKeepsItsSpares(t *testing.T) {
+	f := newFixture(t, 1, MinSegmentBytes)
+	f.commitRecords(100, 100)
+	f.retainFrom(99)
+	expected := f.disk.GetUsedBytes()
+	for range 3 * spareLifetime / (busyWindow / 2) {
+		f.commitRecords(4, 100)
+		f.retainFrom(len(f.records) - 1)
+		f.loop.Advance(busyWindow / 2)
+	}
+	if actual := f.disk.GetUsedBytes(); actual != expected {
+		t.Fatalf("used bytes after %v of writes = %d, expected %d", 3*spareLifetime, actual, expected)
+	}
+}
