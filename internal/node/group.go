@@ -199,7 +199,12 @@ func (g *group) SendMessage(message *replica.Message) {
 	if message.Type == raftpb.MsgPreVote && g.isAbstaining() {
 		return
 	}
-	g.node.getPeer(metadata.GetNodeID(message.To)).queueMessage(message)
+	p := g.node.getPeer(metadata.GetNodeID(message.To))
+	if message.Type == raftpb.MsgHeartbeatResp && len(message.Context) == 0 { // No read round waits for it.
+		p.heartbeatResponses = append(p.heartbeatResponses, *message)
+		return
+	}
+	p.queueMessage(message)
 }
 
 // ApplyEntry implements replica.Host.

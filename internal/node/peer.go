@@ -43,6 +43,9 @@ type peer struct {
 	sharesGroup   bool
 	witnessDiskID uint64 // The peer's disk when it last confirmed this node's disk; 0 before that.
 
+	// heartbeatResponses wait for this node's next heartbeat tick and share its frame, which halves an idle node's frames.
+	heartbeatResponses []replica.Message
+
 	outboxes [transport.ClassCount]outbox
 	// The payload in flight to the peer from all of this node's leaders, and the part that is catch-up.
 	inFlightBytes, catchUpBytes int

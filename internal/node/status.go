@@ -131,6 +131,12 @@ func (n *Node) tickPeers(now time.Duration) {
 		if p != n.self && p.sharesGroup && (n.isTickDue(replica.HeartbeatTicks, 0) || p.witnessDiskID == 0) {
 			n.sendStatus(p, false)
 		}
+		if n.isTickDue(replica.HeartbeatTicks, 0) {
+			for index := range p.heartbeatResponses {
+				p.queueMessage(&p.heartbeatResponses[index])
+			}
+			p.heartbeatResponses = p.heartbeatResponses[:0]
+		}
 	}
 	if n.isTickDue(ticksPerSecond, n.id) || n.tickCount == 1 {
 		n.contactMetadataGroup(now)
