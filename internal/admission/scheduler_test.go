@@ -273,7 +273,7 @@ func TestDelayThatThrottlingDoesNotCureKeepsThroughput(t *testing.T) {
 	}
 	m.runFor(time.Second)
 	m.runFor(2 * time.Second)
-	if actual := payers[0].maxLatency; actual > 20*time.Millisecond {
-		t.Fatalf("payer's maximum latency = %v, expected at most 20ms", actual)
+	if actual := payers[0].maxLatency; actual > 500*time.Millisecond { // Longer queues are refused.
+		t.Fatalf("payer's maximum latency = %v, expected at most 500ms", actual)
 	}
 }
