@@ -3,6 +3,7 @@ package pacer
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 func TestRemoveFileFreesBlocksInPacedSteps(t *testing.T) {
 	const path, sizeBytes = "/file", 16 * removalStepBytes
-	loop, disk := eventloop.NewManual(), vfs.NewMemory()
+	loop, disk := eventloop.NewManual(), vfs.NewMemory(rand.New(rand.NewPCG(1, 1)))
 	if err := vfs.AllocateFile(disk, path, sizeBytes); err != nil {
 		t.Fatal(err)
 	}
