@@ -12,27 +12,27 @@ func TestSlownessNeedsAPersistentExcessOverTwoPeers(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		// Delays in milliseconds. ownDelays repeats.
-		ownDelays, peerDelays []time.Duration
-		expectedIntervalCount int // Until the detection; 0 for none.
+		ownDelays, peerDelays []int // Milliseconds.
+		expectedIntervalCount int   // Until the detection; 0 for none.
 	}{
-		{"large excess", []time.Duration{40}, []time.Duration{4, 4}, 6},
-		{"small excess", []time.Duration{10}, []time.Duration{4, 4}, 24},
-		{"excess in every other interval", []time.Duration{40, 4}, []time.Duration{4, 4}, 21},
-		{"below the limit", []time.Duration{7}, []time.Duration{4, 4}, 0},
-		{"isolated stalls", []time.Duration{2000, 4, 4, 4}, []time.Duration{4, 4}, 0},
-		{"uniform overload", []time.Duration{120, 60}, []time.Duration{70, 80}, 0},
-		{"one peer is slow too", []time.Duration{40}, []time.Duration{4, 40}, 0},
-		{"one peer leads nothing", []time.Duration{40}, []time.Duration{4, 0}, 0},
-		{"one of four peers is slow too", []time.Duration{40}, []time.Duration{4, 40, 4, 4}, 6},
+		{"large excess", []int{40}, []int{4, 4}, 6},
+		{"small excess", []int{10}, []int{4, 4}, 24},
+		{"excess in every other interval", []int{40, 4}, []int{4, 4}, 21},
+		{"below the limit", []int{7}, []int{4, 4}, 0},
+		{"isolated stalls", []int{2000, 4, 4, 4}, []int{4, 4}, 0},
+		{"uniform overload", []int{120, 60}, []int{70, 80}, 0},
+		{"one peer is slow too", []int{40}, []int{4, 40}, 0},
+		{"one peer leads nothing", []int{40}, []int{4, 0}, 0},
+		{"one of four peers is slow too", []int{40}, []int{4, 40, 4, 4}, 6},
 	} {
 		var detector SlownessDetector
 		actual := 0
 		for index := 0; index < 1000 && actual == 0; index++ {
 			var peerDelays []time.Duration
 			for _, delay := range test.peerDelays {
-				peerDelays = append(peerDelays, delay*time.Millisecond)
+				peerDelays = append(peerDelays, time.Duration(delay)*time.Millisecond)
 			}
-			if detector.RecordInterval(time.Duration(index)*delayInterval, test.ownDelays[index%len(test.ownDelays)]*time.Millisecond, peerDelays) {
+			if detector.RecordInterval(time.Duration(index)*delayInterval, time.Duration(test.ownDelays[index%len(test.ownDelays)])*time.Millisecond, peerDelays) {
 				actual = index + 1
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -66,10 +65,9 @@ func (d *disk) losePower() {
 	}
 }
 
-// hasReserve reports whether the data directory holds space for a restart.
+// hasReserve reports whether the data directory holds space for a restart. A crash can leave a reserve file empty.
 func (d *disk) hasReserve() bool {
-	paths := d.memory.ListFiles(dataDirectory)
-	return slices.Contains(paths, dataDirectory+"/reserve") || slices.Contains(paths, dataDirectory+"/restart-reserve")
+	return d.memory.GetFileBytes(dataDirectory+"/reserve")+d.memory.GetFileBytes(dataDirectory+"/restart-reserve") > 0
 }
 
 // sleep suspends the current job, if there is one, and reports whether its process is still alive.

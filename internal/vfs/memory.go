@@ -283,6 +283,16 @@ func (m *Memory) Lock(path string) (io.Closer, error) {
 	}), nil
 }
 
+// GetFileBytes returns the size of the file at path, or 0 if there is none. It calls no Hook.
+func (m *Memory) GetFileBytes(path string) int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if _, node := m.resolvePath(path); node != nil {
+		return node.sizeBytes
+	}
+	return 0
+}
+
 // GetInode implements FS.
 func (m *Memory) GetInode(path string) (uint64, error) {
 	m.mutex.Lock()
