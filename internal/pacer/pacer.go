@@ -3,7 +3,8 @@
 //
 // The budget is a rate in bytes per second. It grows while WAL flushes stay near their baseline
 // and shrinks while they do not. The priorities that have work divide it by weight, and each has a
-// floor. While the WAL is idle, only the concurrency limits apply.
+// floor. Cold reads also have a limit that follows the longest flushes. While the WAL is idle, only the
+// concurrency limits apply.
 package pacer
 
 import (
@@ -44,6 +45,10 @@ const (
 	adjustInterval = 50 * time.Millisecond
 	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
 	delayTarget = 3 * time.Millisecond
+	// tailDelayTarget bounds the longest flush of an interval in the same way, but limits only Read, whose
+	// CPU time delays a few flushes much more than their mean. A noisy disk leaves Read minimumReadLimit.
+	tailDelayTarget  = 4 * time.Millisecond
+	minimumReadLimit = 96e6
 	// idleTimeout is the time without a flush after which the WAL counts as idle.
 	idleTimeout = 100 * time.Millisecond
 	// burstTime is how much unused budget a priority keeps. It absorbs late timers.
@@ -78,10 +83,12 @@ type Pacer struct {
 	loop      eventloop.Loop
 	classes   [priorityCount]class
 	rate      float64
+	readLimit float64       // Upper bound of the rate of Read.
 	busyUntil time.Duration // The WAL is idle from this time on.
 
 	intervalStart      time.Duration
 	intervalDelay      time.Duration
+	intervalMaxDelay   time.Duration
 	intervalFlushCount int
 	intervalCostBytes  int
 	intervalWriteBytes uint64
@@ -89,7 +96,9 @@ type Pacer struct {
 }
 
 // New returns a Pacer that runs its jobs on loop.
-func New(loop eventloop.Loop) *Pacer { return &Pacer{loop: loop, rate: initialRate} }
+func New(loop eventloop.Loop) *Pacer {
+	return &Pacer{loop: loop, rate: initialRate, readLimit: maximumRate}
+}
 
 // Go is like eventloop.Loop.Go, but starts work when the budget allows. costBytes estimates the
 // bytes that work reads and writes. The caller bounds the number of its jobs.
@@ -114,6 +123,7 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	p.busyUntil = now + idleTimeout + 2*flushTime
 	p.intervalDelay += flushTime - baseline
+	p.intervalMaxDelay = max(p.intervalMaxDelay, flushTime-baseline)
 	p.intervalFlushCount++
 	elapsed := now - p.intervalStart
 	if elapsed < adjustInterval {
@@ -124,8 +134,14 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	} else if usedRate := float64(p.intervalCostBytes) / elapsed.Seconds(); p.rate < max(2*usedRate, initialRate) {
 		p.rate = min(p.rate+rateIncrease, maximumRate) // A mostly unused budget does not grow.
 	}
+	if p.intervalMaxDelay > max(tailDelayTarget, 2*baseline) {
+		p.readLimit = max(p.readLimit*rateDecrease, minimumReadLimit)
+	} else {
+		p.readLimit = min(p.readLimit+rateIncrease, maximumRate)
+	}
 	p.writeRate += (float64(p.intervalWriteBytes)/elapsed.Seconds() - p.writeRate) * min(elapsed.Seconds(), 1)
-	p.intervalStart, p.intervalDelay, p.intervalFlushCount, p.intervalCostBytes, p.intervalWriteBytes = now, 0, 0, 0, 0
+	p.intervalStart, p.intervalDelay, p.intervalMaxDelay = now, 0, 0
+	p.intervalFlushCount, p.intervalCostBytes, p.intervalWriteBytes = 0, 0, 0
 }
 
 func (p *Pacer) getClassRate(priority Priority) float64 {
@@ -135,11 +151,15 @@ func (p *Pacer) getClassRate(priority Priority) float64 {
 			totalWeight += classLimits[other].weight
 		}
 	}
-	floorRate := classLimits[priority].floorRate
-	if priority == CatchUp {
-		floorRate = max(floorRate, catchUpFactor*p.writeRate)
+	rate := max(p.rate*classLimits[priority].weight/totalWeight, classLimits[priority].floorRate)
+	switch priority {
+	case CatchUp:
+		return max(rate, catchUpFactor*p.writeRate)
+	case Read:
+		return min(rate, p.readLimit)
+	default:
+		return rate
 	}
-	return max(p.rate*classLimits[priority].weight/totalWeight, floorRate)
 }
 
 func (p *Pacer) startJobs(priority Priority) {

@@ -79,3 +79,25 @@ func TestOnlyDelayedFlushesAreCongestion(t *testing.T) {
 		t.Fatal("IsCongested of an idle WAL = true, expected false")
 	}
 }
+
+func TestDelayedTailLimitsOnlyReads(t *testing.T) {
+	loop := eventloop.NewManual()
+	pacer := New(loop)
+	for _, tailTime := range []time.Duration{10 * time.Millisecond, time.Millisecond} {
+		for index := range 5000 {
+			flushTime := time.Millisecond
+			if index%50 == 0 {
+				flushTime = tailTime
+			}
+			loop.Advance(2 * time.Millisecond)
+			pacer.intervalCostBytes += 1 << 20 // Only a used budget grows.
+			pacer.RecordFlush(flushTime, time.Millisecond)
+		}
+		expectedReadRate := maximumRate
+		if tailTime > time.Millisecond {
+			expectedReadRate = minimumReadLimit
+		}
+		checkRate(t, Read, pacer.getClassRate(Read), expectedReadRate)
+		checkRate(t, Maintenance, pacer.getClassRate(Maintenance), maximumRate)
+	}
+}
