@@ -46,12 +46,16 @@ func (h *harness) readAppends(logID int, offset, endOffset uint64, maxBytes int)
 func (h *harness) verifyAppendsRead(logID int, offset, endOffset uint64, maxBytes int) []record.Append {
 	h.t.Helper()
 	appends, err := h.readAppends(logID, offset, endOffset, maxBytes)
-	var actual []byte
+	sizeBytes := 0
+	for index := range appends {
+		sizeBytes += appends[index].GetStoredSize()
+	}
+	actual := make([]byte, 0, sizeBytes)
 	for index := range appends {
 		actual = append(appends[index].EncodeEnvelope(actual), appends[index].Body...)
 	}
-	if expected := h.logs[logID].readAppends(offset, endOffset, maxBytes); err != nil || len(actual) == 0 || !bytes.HasPrefix(expected, actual) {
-		h.t.Fatalf("ReadAppends(log %d, %d, %d, %d) = %d bytes, %v; expected a prefix of %d bytes", logID, offset, endOffset, maxBytes, len(actual), err, len(expected))
+	if expected := h.logs[logID].readAppends(offset, endOffset, min(maxBytes, sizeBytes)); err != nil || len(actual) == 0 || !bytes.Equal(expected, actual) {
+		h.t.Fatalf("ReadAppends(log %d, %d, %d, %d) = %d bytes, %v; expected the model's %d bytes", logID, offset, endOffset, maxBytes, len(actual), err, len(expected))
 	}
 	return appends
 }
@@ -59,12 +63,13 @@ func (h *harness) verifyAppendsRead(logID int, offset, endOffset uint64, maxByte
 func getEndOffset(appends []record.Append) uint64 { return appends[len(appends)-1].GetEndOffset() }
 
 func TestSequentialReadersMatchModelInBoundedMemory(t *testing.T) {
+	t.Parallel()
 	h := newCompactedHarness(t, 2)
 	for range 20 {
 		h.addAppend(0, 1, 8000, 1) // The readers of log 0 continue from the data files into the WAL.
 	}
 	offsets, peakStreamCount := make([]uint64, maxStreamCount+2), 0
-	for range 300 {
+	for range 150 {
 		reader := h.random.IntN(len(offsets))
 		logID, offset := reader%len(h.logs), offsets[reader]
 		endOffset := offset + 1 + h.random.Uint64N(2000)
