@@ -40,7 +40,8 @@ type balancer struct {
 }
 
 func (n *Node) isUnfitToLead() bool {
-	return n.self.status.Stopping || n.store.WAL.GetSlowDuration() > slowHandoffTime || n.self.getSpaceLevel() == storage.SpaceFull
+	return n.self.status.Stopping || n.store.WAL.GetSlowDuration() > slowHandoffTime || n.isDiskFallingBehind() ||
+		n.self.getSpaceLevel() == storage.SpaceFull
 }
 
 // Shutdown implements nodeapi.Engine.

@@ -138,7 +138,11 @@ func (l *leadership) IsBlocked() bool {
 func (l *leadership) AppendMembers(members []admission.Member) []admission.Member {
 	r := l.group.replica
 	configuration := r.GetConfiguration()
-	members = append(members, admission.Member{Window: l.node.self.window, IsVoter: true, DurableIndex: r.GetDurableIndex()})
+	self := admission.Member{Window: l.node.self.window, IsVoter: true, DurableIndex: r.GetDurableIndex()}
+	if l.node.isDiskFallingBehind() {
+		self.State = admission.Behind
+	}
+	members = append(members, self)
 	for _, follower := range r.GetFollowers() {
 		p := l.node.getPeer(metadata.GetNodeID(follower.ID))
 		member := admission.Member{Window: p.window, IsVoter: configuration.IsVoter(follower.ID), DurableIndex: follower.GetDurableIndex()}

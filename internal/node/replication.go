@@ -20,6 +20,12 @@ func (n *Node) isWriteBacklogged() bool {
 	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes || n.store.IsCheckpointBehind()
 }
 
+// isDiskFallingBehind reports whether a slow disk has a third of the backlog that would stop this node's leaders.
+// They then hand off at once, and hold bulk work at its floor until they have.
+func (n *Node) isDiskFallingBehind() bool {
+	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes/3 && n.store.WAL.IsSlow()
+}
+
 // forEachFollower calls visit for each follower of each group that this node leads.
 func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, p *peer)) {
 	for _, g := range n.groups {
