@@ -41,12 +41,63 @@ Overlapping syncs of one buffered file could let the wrong caller consume a writ
 - Fewer threads use less CPU, so they should lower the tail on a shared host. With two, a checkpoint's job and a collection leave none for the event loop.
 - Most early measurements shared the machine with other work. Equal runs differed by a factor of three.
 
-## Not tried
-
-A second event loop per node, prefetching the key and offset indexes for a whole entry, and pooling frame buffers. The first two address the loop's 64% utilization, which each append meets four times.
-
 ## A stall at 45 s and 75 s
 
 Full-length runs of `imports.yaml` on the real disk had one window with a p99 of 48 to 89 ms, and their longest outage, at 45 s or 75 to 78 s. The shortened runs used for tuning never got that far.
 Those are the times at which the WAL's 30 s timer removed unused spare segments, on all nodes at once, and this filesystem discards freed blocks synchronously. A busy WAL now keeps its spares, and removes
 any beyond 32 one at a time.
+
+## Second pass: fewer wake-ups, overlapped cache misses
+
+65f19e3 refused 16% of `hollowmere.yaml` and used 62 µs per write. At 600,000/s the nodes used 19 cores and at 300,000/s 18, so nearly all CPU was a fixed cost per round.
+One node made 11,000 context switches a second: 40% were the Go runtime's own short sleeps (`sysmon` and work stealing) and 47% were threads going idle.
+Commit 2167cfb has the settings below as environment variables, and a trace of each node's flush, batch, queue and commit times per 100 ms.
+Each row is one shortened run unless it shows two. CPU is comparable between rows of one block; p99 moves by 3 ms or more between equal runs.
+
+| `hollowmere.yaml` on tmpfs | p50 | p99 | µs per write | Generator cores | Kept |
+|---|---|---|---|---|---|
+| 1 ms between proposals and in the SDK (12% steal) | 12.2 | 55.3 | 59.0 | 4.7 | |
+| 2 ms between proposals (11% steal) | 7.4 | 20.9 | 55.2 | 5.1 | yes |
+| 3 ms, and 2 ms in the SDK and the generator (6% steal) | 7.9 | 16.6 | 53.4 | 4.8 | no |
+| 2 ms everywhere, `GOMAXPROCS` 1; 2; 3; 8 | 6.2; 6.7; 6.4; 6.9 | 93.2; 27.1; 12.7; 12.1 | 34.2; 47.7; 50.8; 53.7 | 3.3; 3.8; 4.1; 5.0 | 8 |
+| 3 ms between proposals, 2 ms in the SDK | 7.2 | 12.4 | 52.7 | 5.2 | |
+| + arriving appends wait for the next round instead of waking the loop (not committed) | 8.1 | 14.3 | 50.8 | 5.2 | no |
+| + a stream's results are sent after the loop's batch, not at the first of them | 8.2 | 13.6 | 46.2 | 4.5 | yes |
+
+With one scheduler slot the same work takes 34 µs, so a third of the cost is handing work between threads. It is not usable: any background job then delays every append.
+
+Then the loop: about 55% of its time was in some thirty dependent cache misses per append, of roughly 280 ns each. Each stage (submit, admit, apply, complete) now prefetches one
+level of objects for up to 32 appends before it touches any. Prefetching changes no result, so the simulator and the tests need not know about it.
+
+| `hollowmere-modelled.yaml` | p99 | Imports, MB/s | µs per write | Loop busy | Kept |
+|---|---|---|---|---|---|
+| Before | 28.2 | 353 | 62.3 | 68% | |
+| Batch prefetch | 21.9 | 445 | 58.1 | 62% | yes |
+| + acknowledgments sent before the round, and 384 MiB between collections | 23.3 | 416 | 61.5 | 64% | no |
+| Huge pages for the heap, this time confirmed in `/proc/meminfo` (019fa28) | 22.8, 18.7 | 483, 448 | 56.1, 54.2 | 53%, 51% | no |
+| Without them, between those two runs | 19.3 | 450 | 57.6 | 57% | |
+| 1.3 ms between proposals; 2 ms | 20.7; 20.9 | 445; 443 | 60.2; 59.9 | 64%; 58% | 2 ms |
+| `GOMAXPROCS` 4 | 22.3 | 439 | 59.0 | 57% | no |
+
+Huge pages save about 4% of the CPU. They were left out because a fault can then wait for memory compaction, and the first run had the worst tail of the three.
+After prefetching, 13% of the loop is the prefetch instruction itself, probably waiting for page walks, and 10% is Go map lookups, which do not overlap.
+
+Of the loop's events that took over 3 ms, 60% ran during a garbage collection; most of the others were preempted by the kernel. The heap now grows by one second of allocation, from 96 to 256 MiB. That change was not measured alone.
+
+### What limits `cpu-limit.yaml`
+
+At 600,000/s, 0.1 to 0.4% of the appends spent over 14 ms in a node. The rest of the tail is the generator: its senders were 5 to 13 ms late at p99, 2.8 goroutines were waiting for an SDK mutex
+on average, and each of its collections stalled it for 15 to 19 ms. `vmstat` showed 50 to 69 runnable threads while a fifth of the CPU time was idle; a node's threads waited for a processor
+half as long as they ran. This guest kernel packs threads onto few virtual processors.
+
+| Change | p99 | Generator lag p99 | Kept |
+|---|---|---|---|
+| None | 23.2, 28.7 | 7.7, 12.9 | |
+| `GOMAXPROCS` 4 for the nodes | 25.6, 21.4, 19.5 | 11.6, 7.2, 5.4 | no: modelled disks were worse |
+| `GOMAXPROCS` 3 | 26.4, 18.8 | 9.9, 5.2 | no |
+| 4, and each three nodes pinned to six cores | 31.4 | 7.9 | no |
+| 4, and an SDK mutex that never hands the lock to a parked goroutine (c8702ff) | 21.8, 22.3, 21.1 | 5.2, 5.1, 4.6 | no: less lag, the same p99 |
+
+### Not tried
+
+A second event loop per node, an index by dense IDs instead of Go maps, pooled frame buffers, and one SDK mutex per stream.

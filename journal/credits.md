@@ -48,7 +48,7 @@ disks per group, where the two coincide. It was dropped on reasoning, not on a n
 | 3.5 to 4.5 ms | 19.3, 19.2 | 452, 453 | quiet |
 | 3.5 to 4.5 ms | 27.0 | 261 | 9% stolen |
 
-The default is 3 to 4 ms. There is little room on either side, because payments alone already take about 9 ms at the median there. Stolen CPU time looks like queueing, so
+The default was then 3 to 4 ms. There is little room on either side, because payments alone already take about 9 ms at the median there. Stolen CPU time looks like queueing, so
 imports slow down on a noisy host although the disks are free.
 
 ## Wrong guesses
@@ -58,3 +58,36 @@ imports slow down on a noisy host although the disks are free.
 - **Twice the measured jitter is a safe allowance.** It cured a real problem ([scale.md](scale.md)), but other leaders' queues look like jitter too, and delays reached 8 to 15 ms. It is capped.
 - **A constant floor is enough for the over-share band.** After a stall it drained 96 KiB per round trip, less than the heavy tenants kept sending, so they stayed throttled.
   The floor now follows the usual in-share load.
+
+## Pacing within the window
+
+With imports at 60% of the bytes, `hollowmere-modelled.yaml` had a p99 of 20.9 ms, against 12.9 without them. The longest flush of a typical 100 ms was 6.8 ms, against 2.8: a window that
+opens releases all its chunks in one round, and the mean delay that controls it does not see the burst. Bulk work is now also paced at 1.1 windows per round trip. Shortened runs, one each; 2167cfb has the settings.
+
+| Pacing | Allowance, ms | Increase, KiB | p99 | Imports, MB/s | Longest flush of a typical 100 ms |
+|---|---|---|---|---|---|
+| no | 3 to 4 | 48 | 20.0 | 452 | 6.7 |
+| yes | 3 to 4 | 48 | 19.7 | 447 | 5.6 |
+| no | 2.5 to 3 | 48 | 17.3 | 394 | 5.2 |
+| **yes** | **2.5 to 3** | **24** | 17.5 | 472 | 4.9 |
+| yes | 2 to 2.5 | 24 | 16.0 | 363 | 4.3 |
+| yes | 2.5 to 3 | 12 | 18.9 | 248 | 4.8 |
+
+The chosen row's first full-length run had 20.7 ms and 286 MB/s, with more CPU in use: delay from a busy host still counts as queueing.
+
+## When throttling cures nothing
+
+A step in the commit delay, from a lost replica, a slower device or a busy host, looked like overload. The busy tenants moved to the over-share band, whose floor followed the *in-share* bytes in flight,
+which then decayed to zero. On one host 300,000/s fell to 150,000/s with the disk half idle. [scale.md](scale.md) has the same collapse on separate machines, and the measurements of the first two changes.
+
+- A standing queue must exceed a further allowance. An allowance that always applies was measured; the kept one applies only for 5 s after a replica was out or slow, or a window was at its floor
+  with a backlog, because otherwise a slowly growing overload could settle at over 20 ms. That restriction is reasoned, not measured.
+- The over-share floor needs room on a majority only.
+- The floor keeps the recent in-share *rate*, which decays over 5 s, at up to 24 ms in flight. In the scheduler's model, 40 MB/s of payments and a step from 3 to 10 ms per flush gave a longest wait of 2,298 ms before and 288 ms after.
+
+Beyond 24 ms the throughput still falls in proportion.
+
+## A stalled leader under fast imports
+
+In `bursts.yaml`, with 900 MB/s of imports, a stalled fsync gave one second with a p99 of 121 ms, or 1,004 refusals. The leader's WAL reached its backlog limit of 144 MiB within 0.3 s, which stops its proposals,
+and the handoff began only at 0.5 s. It now hands off, and holds bulk work at the floor, from 48 MiB. The worst window went from 270 and 56 ms to 15.4.

@@ -69,3 +69,9 @@ Six faults each, three of them with the client under the race detector. Every ap
 | Kill | 34 to 66 |
 | Pause | 555 to 621 |
 | Partition from its peers | 775 to 858 |
+
+## An interval that grows with the cluster
+Each stream sent up to 1,000 messages a second, so a client's packet rate grew with the node count ([scale.md](scale.md)). The default interval is now 125 µs for each open stream, from 1 to 4 ms, and
+applies to any stream with an append in flight once the client has 128. An interval that follows the round trip was not built: a throttled tenant's queueing would lengthen it for the stream's other tenants.
+At 12 nodes this is 1.5 ms. On `hollowmere-modelled.yaml`, one shortened run at 1.5 ms had a p99 of 16.1 ms at 55.7 µs per write, and one at 1 ms had 17.5 ms at 59.9 µs.
+[batching.md](batching.md) has a mutex without handoff, which was dropped.

@@ -52,3 +52,26 @@ The crash tests passed once with 5,060 seeds of 8 crashes (WAL) and 600 seeds of
 counts are smaller. Six safeguards were removed, one at a time, to see whether the tests notice: the sync of the recovered tail, the
 salt, the link to the previous frame, the directory sync of prepared segments, the wait for a write-ahead job, and the
 checkpoint's wait for the WAL. The last was not noticed, and now has its own test.
+
+## The shared disk at 300,000 writes/s
+
+`hollowmere.yaml` writes 1.11 to 1.17 GB/s. With `fio` (12 jobs, 256 KiB writes, each synced, 14 GB of files), the device did 1.1 to 1.2 GB/s on fresh blocks, 1.5 to 1.8 on written ones, and
+1.05 to 1.3 on written ones while fairlog ran on tmpfs beside it. So the workload uses about all of what the device has left once the processors are busy.
+
+A block trace showed what the tail is. Every 1.07 s, in some periods and not in others, the device completes half as many bytes for about 20 ms, and requests take up to 10 ms. A flush is three or four
+requests in series on this filesystem, which has no journal: the data, the inode, and one or two cache flushes. So every node has a flush of 20 to 40 ms at the same moment, which delays 1 to 3% of the writes.
+The period matches no timer of fairlog, and the offered bytes do not rise before it. The cause is presumably the host's own writeback; that could not be observed from inside.
+
+| Tried, one run each | p99 | Note |
+|---|---|---|
+| 3 ms between proposals | 24.1 | No refusal; the worst windows had key index merges, at 105 MB/s read and written |
+| + merges at 1.25 keys per new key, and no file ever deleted | 22.5 | Merges at 41 MB/s; the periodic stall remained. The slower merges were kept |
+| At most 1 flush at a time; 2, with 2 ms between proposals | 23.3; 18.8 | |
+| At most 2; 4, alternating an hour later | 40.2; 67.6, 42.8 | The device was slower then. 4 was kept, for disks with a long fsync |
+
+Wrong guesses: that the stall was the merges, the discards of deleted files, or the generator's garbage collector.
+
+Two causes were fairlog's own, and showed in `slow-disk.yaml`. Neither change was measured alone.
+
+- **Removing a file** discards its blocks, at about 0.5 ms per MiB in which the device does nothing else. Files are now unlinked and then truncated by 2 MiB at a time.
+- **A disk that recovers** wrote its backlog in four overlapping flushes of 4 MiB. Four such nodes gave the others flushes of 50 to 85 ms for 300 ms. Large flushes now overlap only after their time at 128 MiB/s.
