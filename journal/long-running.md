@@ -1,8 +1,9 @@
 # Long runs: what real processes showed
 
 The storage packages had passed their own benchmarks. These runs put them behind real nodes, for long enough to compact, merge and rebuild.
-[docs/storage.md](../docs/storage.md) has the current figures. All ran on tmpfs with modelled disks, at the lowest priority on a 32-core virtual machine
-whose load average was 20 to 70. That noise spoiled several comparisons; the generator's send lag and a second cluster served as controls.
+[docs/storage.md](../docs/storage.md) has the current figures. All ran on tmpfs with modelled disks. The sections up to "Repeats" ran at the lowest priority on a
+32-core virtual machine whose load average was 20 to 70. That noise spoiled several comparisons; the generator's send lag and a second cluster served as controls.
+The later sections ran on 8-core virtual machines, one run at a time on each. Their speed varied by up to a third between machines and over time.
 
 ## Dead segments waited for the last expiring tenant
 
@@ -68,7 +69,7 @@ A read of 80-byte appends that are not compacted takes one disk read for each. A
 
 A loop of 4 MiB `Read` calls reached 75 to 150 MB/s on the modelled disk, and 89 to 176 MB/s on the real one at a load average of 55 to 70. In a trace, one page spent 10 ms on the
 disk, 4 ms being verified and decoded, and 17 to 20 ms in gRPC and the client, one after another. `Tail` overlaps the last part with the others: it reached 192 MB/s on a log of 1 GB,
-and 377 MB/s with a modelled 1,400 MB/s. It gained nothing on logs of 7.5 MB, where it starts with small pages. Read-ahead in the node would overlap the disk too, and was not built.
+and 377 MB/s with a modelled 1,400 MB/s. It gained nothing on logs of 7.5 MB, where it starts with small pages. Read-ahead in the node overlaps the disk too; see [below](#read-ahead-and-short-pages).
 
 ## Runs that missed
 
@@ -76,7 +77,7 @@ and 377 MB/s with a modelled 1,400 MB/s. It gained nothing on logs of 7.5 MB, wh
 - Of the three bad windows in the rebuild, one holds the wipe itself, and two coincide with spikes in a separate cluster that copied nothing.
 - A drain at a load average of 70 had windows of up to 183 ms, and of 104 ms before it began.
 - A drain at a load average near 20 had three windows of 22 to 25 ms, exactly while another cluster ran a replay. A repeat of its first 27 s had at most 11.1 ms. The cause is not known.
-  In the repeat, the receiver's flush p99 was 22 ms against 2 ms at the sources, probably because it writes a copied 8 MiB append in one piece. That is not fixed.
+  In the repeat, the receiver's flush p99 was 22 ms against 2 ms at the sources, probably because it writes a copied 8 MiB append in one piece. That was true, but it was [not the cause](#the-copys-spikes-were-one-memory-copy).
 
 ## Repeats at 9fa1c5a and da43604
 
@@ -87,4 +88,90 @@ and 377 MB/s with a modelled 1,400 MB/s. It gained nothing on logs of 7.5 MB, wh
 | `relocation` | Drain in 22 s with windows of 24, 21 and 38 ms; move in 22 s with at most 9.0 ms |
 | `cold-replay` (da43604) | 132 MB/s for the `Read` loop; payments' p99 10.9 ms beside 50 readers at 827 MB/s |
 
-A copy loads the disks of its source and its receiver at once, and each pacer reacts only to the *mean* flush time over 50 ms. That is the next thing to measure.
+A copy loads the disks of its source and its receiver at once, and each pacer reacts only to the *mean* flush time over 50 ms. That was the guess, and it was wrong.
+
+## The copy's spikes were one memory copy
+
+The suspects were the two loaded disks, the pacer's mean, bursts of reads, and the import of keys. Per second, however, p99 was near 10 ms with isolated seconds of 30 to 86 ms, which
+is a stall and not a queue. A build that logged each loop event over 3 ms and each flush over 10 ms showed events of 30 to 65 ms at the **source**, with 2 to 12 KB in the flush that they delayed.
+The source marshalled each fetched 8 MiB append into a new buffer on its event loop. The frame now references the data (7b26b63, b9acfd2). Whether the
+collector's assist or page faults made that copy so slow was not determined.
+
+The receiver wrote the same append in one piece, which gave flushes of 20 to 23 ms. It now writes 256 KiB for each flush (e965a8c), and checkpoints retain the unindexed part.
+Without that retention the simulator's test fails with a missing segment. Worst 5 s window of `relocation`, in ms:
+
+| Build | Worst window | Drain, s |
+|---|---|---|
+| Neither | 27.4 | 23 |
+| Steps only | 21.6; 74.8 in a run with 34% steal time | 35; 82 |
+| No copy only | 11.6, 9.9 | 25, 22 |
+| **Both** | 9.6 | 30 |
+
+So the steps gain nothing in this workload, whose receiver is outside the fastest majority, and they slow a drain of one large log. They stay because a receiver
+can be needed for another group's quorum, whose entries would wait for that flush. `rebuild` went from worst windows of 46.8 and 43.0 ms to 13.2 ms, and from 53 to 72 s
+for each node to 20 s. The two changes were not separated there.
+
+## A rebuild at full load
+
+Three nodes take 75,000 appends/s of 1 KB from 750 tenants in 16 groups, and one is wiped. With `retention_age: 45s` the rebuild ended after 44 and 46 s, and after 47 s beside compaction.
+Without retention it did not end before the load did, in three of three runs, two of them with the interleaved copy below, and payments were refused. There were two causes.
+
+**Admission collapsed with one replica out.** Tenants fell into the over-share band and stayed there; [scale.md](scale.md) has the trace and the fix. A wrong guess came first: that a
+replica which is behind holds their window at its floor. Without that rule the refusals continued, on separate machines. Those runs, with each node on its own machine, proved little: one
+collapsed for 20 s before any fault, and the other rebuilt 12.5 GB in 124 s among refusals.
+
+**Each uncompacted append cost one disk read**, 20,000 a second at each source. A group's entry holds 4 to 9 appends of different logs side by side, so the receiver now asks for
+up to 64 logs at once, and the source takes their appends in WAL order (906c74f). At half the load, 4 MiB took about 1,100 reads instead of 4,000, and a source's CPU time in reads
+fell from 8.5 to 3.9 s. Time from the wipe to the last snapshot, with the admission fix:
+
+| Copy | Full load, no retention, s | Half the load and disk bandwidth, without the admission fix, s |
+|---|---|---|
+| Log by log | 25; twice not within the 80 s of load | 30, 32 |
+| **Interleaved** | 20, 30, 32, 34 | 22, 27 |
+
+The first look, at half the load, suggested no gain: there the CPU was not the limit. `rebuild`, whose bytes are mostly imports, takes 20 s with either.
+The interleaved fetch is a first pass that may stop at any point, and the copy by log then finishes. Damage, patches, dropped logs and older sources therefore need no second implementation.
+
+| Not built | Why |
+|---|---|
+| Merge the concurrent fetches of single logs at the source | It needs no new request, but the receiver would have to align the logs in time, and the read scheduler is fair by log |
+| Keep more than 2 GiB of WAL for the follower | It avoids repeated snapshots only, and a rebuild of 16 groups had only a few of those |
+
+These machines cannot show the p99 at that load: three nodes and the generator share 8 cores, and a run without any fault had 28.8 ms. In one run with retention the p99 was 12 to 43 ms while
+the WAL grew and 7.4 to 8.5 ms once it reused segments, so fresh tmpfs pages are a likely part of it.
+
+## Read-ahead and short pages
+
+`cold-replay` reads a log of 7.5 MB in pages of 4 MiB, over and over. A page took 30 ms: 10 on the disk, and the rest in one stage after another of the node and the client.
+Reading only the *next* page ahead would have helped every second page; the estimate was 160 MB/s. A cache would have served the whole log from memory, which is not a cold read.
+
+A read of compacted data now starts prefetches of 1 MiB and returns those that have arrived (3a9f2be). The first page leaves after 1 MiB, and the disk works while it is sent and decoded.
+A distant client gets larger pages, because more arrive during its round trip. Compaction was set to 10 s for these runs.
+
+| Change | MB/s |
+|---|---|
+| None | 114, 115 |
+| Prefetches of 512 KiB | 176, at 5% steal time |
+| **Prefetches of 1 MiB** | 204 |
+| **The generator checks a page after its read is timed** (e671634) | 231 with an unbounded check; 205 and 208 as committed, on another machine |
+
+The check took 19% of the reader's time in a profile, but its gain is within the machines' spread. The reader is now bound by CPU time in series: encoding, the socket, and the client's
+copy and decoding. An encoder from stored bytes straight to the wire would save an estimated 1 ms for each MB, and was not built, because it would be a second encoder of `Record`.
+
+## The pacer needed the tail after all, for readers
+
+Beside 50 readers at 620 MB/s, payments had a p99 of 23 to 34 ms on 8 cores, while the mean flush was under 1 ms above its baseline and the budget stayed at its maximum. The readers
+used CPU time, which delays a few flushes by 10 to 20 ms. A generator of their own for the payments gave 20.5 ms, and pinning the generator to two cores 41 ms.
+
+Cold reads and copies now have a further limit, which falls by a fifth in each 50 ms that has a flush 4 ms above the baseline (a96aea1). It stops at 96 MB/s and applies to no other
+priority, so a noisy disk starves neither a rebuild nor compaction. Pairs of runs on one machine each:
+
+| | Payments' p99 without, with, ms | Readers without, with, MB/s |
+|---|---|---|
+| Machine 1 | 14.3, 10.7 | 767, 614 |
+| Machine 2 | 30.7, 11.8 | 637, 490 |
+| Machine 3, the slowest | 28.0, 35.1; windows over 20 ms fell from 4 to 2 | 608, 246 |
+| Rebuild at half the load, two machines | 21.8, 17.4; 10.3, 10.7 | The rebuild took 1 s longer |
+
+Deleting 24 index files of 3 MiB at once, or one every 100 ms, made no difference to a synced write on these machines' ext4 with online discard: the longest took 2 to 4 ms in both cases.
+On a disk that twelve nodes share, freeing blocks did delay flushes, so `Pacer.RemoveFile` frees them in steps.
