@@ -196,6 +196,18 @@ func TestRestartReserveIsRecreatedWhenSpaceReturns(t *testing.T) {
 	}
 }
 
+func TestEmptyRestartReserveIsAllocatedAtTheNextBoot(t *testing.T) {
+	f, path := startFixture(t), testDirectory+"/"+restartReserveName
+	f.loop.Advance(time.Second)
+	// A crash between the file's creation and its allocation leaves it empty.
+	if err := vfs.WriteFileAtomically(f.disk, path, nil); err != nil {
+		t.Fatal(err)
+	}
+	if f.restartStore(); f.disk.GetFileBytes(path) == 0 {
+		t.Fatal("the restart reserve has 0 bytes after a boot, expected it to hold space")
+	}
+}
+
 func TestRealDirectoryIsLockedAndCopiesAreDetected(t *testing.T) {
 	f := newFixture(t, 1)
 	f.loop = disktest.NewLoop(rand.New(rand.NewPCG(1, 1)), f.disk)
