@@ -106,7 +106,7 @@ Four scripts depend on the simulator's random sequence. Two more file operations
 segment before the expected `DISK_FULL`, a leader lost its quorum check after `moveLeader`, a compaction had not run in 3 s, and the capacity, which is measured
 in steps of 4 MiB or 5.3%, fell by one step. They are unchanged.
 
-## Repeat on the final code
+## Repeat on the first release
 
 `fairlog check --duration 90s`, with all faults, three nodes, authentication and tmpfs, ran beside the simulator on a busy host.
 
@@ -123,3 +123,59 @@ Of the simulator's new seeds 100,001 to 110,000, 102412 failed at 9fa1c5a: a rep
 ([bug 16](simulator.md#bugs)). a975824 fixes that, and all 10,000 pass on it, in 431 s on 8 cores.
 
 The review ran 19,100 distinct seeds, and three of them found a bug that earlier runs had missed, so more of that rarity are likely.
+
+## Repeat after the performance work
+
+All at 04f4a92, with authentication, on virtual machines with their own disks. No run showed a violation, and no product code changed as a result.
+
+| Run | Seed | Operations | Acknowledged appends |
+|---|---|---|---|
+| `fairlog check --duration 90s`, all faults, three nodes on one 8-core machine | 8101 | 528,932 | 66,727 |
+| | 8102 | 548,745 | 63,559 |
+| | 8103 | 509,540 | 64,224 |
+
+The simulator's new seeds 200,001 to 210,000 passed, in 111 s on 16 cores.
+
+### Separate machines
+
+Six 4-core machines in three zones, with 16 groups and a `--scrub-period` of 60 s. Three programs ran together: `fairlog check --endpoints`, a verifying bench
+with 20,000 payments/s and 4 MB/s of imports, and the cold-read check below. Each run ended by comparing all replicas.
+
+| Run | Faults | Operations checked | Bench: acknowledged; unknown, all resolved | Longest outage |
+|---|---|---|---|---|
+| 480 s | Power loss on one node, one zone and all nodes. One zone partitioned for 7 s; a zone that cannot send, and one that cannot receive, for 10 s each; all zones partitioned for 4 s. Power loss on all nodes, with one zone back 12 s after the others. All within 140 s | 1,795,043 | 9,421,099; 83,789 | 5.6 s, at the partition of all zones |
+| 240 s | 40 ms of delay on one node, which handed off two leaderships within 3 s. One machine destroyed, and replaced by an empty one after a minute. Power loss on all nodes while it copied four snapshots | 933,173 | 4,780,607; 14,736 | 1.9 s |
+| Upgrade, 200 s | 65f19e3 to 04f4a92, one node at a time, with the bench of 65f19e3. One node was wiped and refilled as the new version, from both versions, and one as the old version, from the new | 894,741 | 4,000,749; 0, and no refusal | 144 ms |
+
+These runs say nothing about guarantee 8: the payments' p99 was about 20 ms or more without a fault.
+
+### Read-ahead, interleaved copies and stepwise removal
+
+The load of `fairlog check` reads at most 64 KiB at a time, and read-ahead starts at 256 KiB. So a separate program, which is not in the repository, paged through
+logs that the bench's expiring traffic had forced into compacted files. It used page sizes from 1 byte to 4 MiB, offsets inside appends, and `Tail`, while it trimmed
+and moved the tenants, and deleted and recreated them under the same names. It compared every byte, and each page's bounds with the acknowledged appends and trims.
+
+| Beside | Pages | GB | Trims | Moves | Deletions |
+|---|---|---|---|---|---|
+| The three runs above | 61,021 | 55.0 | 1,506 | 80 | 31 |
+| Three nodes of 65f19e3, killed together and restarted as 04f4a92 with the race detector | 10,094 | 9.5 | 270 | 18 | 5 |
+
+The old directories held WAL segments, key runs, indexes and compacted files. None was quarantined, no race was reported, and a coverage profile shows that every function of
+the read-ahead and the removal ran.
+
+A random seed's logs and segments are small beside the new step sizes. So seeds 210,001 to 220,000 ran on a build with prefetches of 1,500 bytes, removal steps of 4 KiB,
+interleaved fetches of 2 logs and 20,000 bytes, copy steps of 4 KiB, batches of 3 appends and earlier compaction. All passed, and every function of those paths ran.
+
+No other handle is in use when a file is truncated. Reads, prefetches, the scrub, exports and compactions hold a reference to their tables or runs, and a freed WAL segment
+becomes a spare only after its readers have ended. A patch file has no reference count, but it is removed only once its append is trimmed, and its content is verified.
+
+### Changed tests
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| An empty reserve file counts as no reserve (917c084) | The old check was wrong | In seed 2309 of 35d8bae, a boot on a full disk spent the last reserve, and the power failed while it created the file again. The next boot had no free byte and a reserve of 0 bytes. A build that never allocates the restart reserve still fails two storage tests. A new test requires that a boot allocates an empty one |
+| `TestMergeIsPaced` waits twice as long | As strict | The minimum rate was halved, and both bounds keep their ratio to it. The rate per `Put` and its rise with the run count have no test |
+| The slow-link script in `balance_test.go` (48f737f) | A harder fault, sampled less often | It adds delays on a healthy link, and lasts 23 s instead of 20. It samples every 2.3 s instead of every second, so it could miss a return that ends at the earliest, after 1.5 s |
+| `TestDelayThatThrottlingDoesNotCureKeepsThroughput`: 20 ms became 500 ms (7ad0c9e) | **Weaker than its first form**, which this code does not meet | The latency is 288 ms, and 2.3 s without the floor that follows the usual rate. Three slow replicas are outside guarantee 8. It passes without the standing-queue allowance, so it does not test that |
+| The read-ahead model test has 150 reads instead of 300 (3ef9280) | The same comparison on half the reads | |
+| `simulateBalancing` applies a whole plan in each round | As strict | Its limits are unchanged |
