@@ -4,9 +4,9 @@
 The target is 30,000 tenants, 1,024 groups and 3,000,000 writes/s on 96 nodes, with a cost per node that does not grow with the
 cluster. Until these runs, every figure came from one host, with loopback and one shared disk.
 
-Result: CPU per write is the same at 12 and 96 nodes when each client writes to few nodes, and 96 nodes stored 3,000,000 writes/s. The latency goals were
-missed. The best rate under 20 ms at 96 nodes was 1,600,000/s with pinned clients, or 67% per node of the pinned rate at 12, against a target of 85%. With clients
-that write to every node, no run at 96 nodes was under 20 ms. [docs/sizing.md](../docs/sizing.md) has the summary.
+Result: CPU per write is the same at 12 and 96 nodes when each client writes to few nodes, and 96 nodes stored 3,000,000 writes/s. The latency goals and the target of 85% per node were missed in both series.
+The first, on quieter hosts, reached 1,600,000/s under 20 ms with pinned clients, or 67% per node. The second reached 400,000/s pinned, and 100,000/s or 25% per node with clients that write to every node.
+[docs/sizing.md](../docs/sizing.md) has the summary.
 
 ## 48 nodes on one host
 1,024 groups, so 64 replicas per node, on tmpfs with `GOMAXPROCS=4`. The 32-core host had a load average of 22 to 42 from other work,
@@ -39,7 +39,7 @@ The change made the simulator's test of 1,000 leader changes fail: 56 MiB import
 and rounding to whole imports. The trace had no election, and compacted bytes appeared exactly during the dip. The compaction of the test's own payments
 had moved into the second measurement. The test now postpones compaction, with its limits unchanged.
 
-## The machines
+## The machines of the first series
 Virtual machines with 8 vCPUs (AMD EPYC), 32 GiB and an 8 GiB ext4 volume, one process each. Their hosts are shared, and their speeds differ by up
 to a factor of 2. The network is a user-space tunnel that runs on the machines' own cores, with an MTU of 60,000. Each cluster had new machines.
 
@@ -221,6 +221,7 @@ A zone is killed for 5 s; 28 to 30 s, one run each. The 4-core runs have 240,000
 | The zone killed at 300,000/s | 758,731 | 64,607 |
 | A zone at 60 IOPS for 16 s at 240,000/s | 232,951 | 86,172 |
 
+6a92b63 has the last option, with the allowance limited to 5 s after a replica is out or slow or a backlog waits on a window at its floor, and a floor that follows the usual in-share rate.
 A was added because a trace showed backlogged tenants waiting up to 200 ms for one stalled link while the other two replicas committed. The runs show no gain of its own.
 
 Catch-up reads each entry with its own direct read: 4,000 to 9,000 reads/s of 10 KB on each source, which was then flagged slow at times. Removing the reads did not remove the refusals. The scan read
@@ -241,6 +242,82 @@ Wrong guess: that a machine of its own would bring a node far below 5%. Twelve 4
 |---|---|---|---|
 | Heartbeats answered at once | 1.1 | 4.3 | 5.0 |
 | The same, 10 s after a load on 7,500 tenants | 3.8 | 4.7 | 5.8 |
-| **Answers wait for the node's own next heartbeat frame** | 0.9 | 3.5 | 4.2 |
+| **Answers wait for the node's own next heartbeat frame** (e9f7000) | 0.9 | 3.5 | 4.2 |
 
 The same work cost four times as much on most machines as on one of them. About half of the profile is outside the event loop, in wake-ups and system calls.
+
+On the final code, 96 machines with 32 replicas each and 30,000 tenants used 2.0 to 6.3%, median 3.6%. Four were above 5%, and none of them was a metadata node. So the limit holds on most of these machines, not on all.
+
+## Rates, second series
+The hosts were busier than in the first series: a loaded machine lost 0.25 cores to steal time on average, and the worst 1 to 3. 65f19e3, which has the first series' code apart from small fixes, gave 33.5 ms at 300,000/s on 4 vCPUs, and 7ac471f gave 27 ms on 8.
+Six vCPUs were chosen to fit the 128 machines into the budget. No machine was replaced for being slow. The two series are therefore not comparable, and only alternating runs on the same machines compare code. At 200,000/s on 12 nodes:
+
+| Code | p99 ms | CPU per write, µs | Packets/s from a generator |
+|---|---|---|---|
+| 65f19e3 | 35.8; 31.6 | 85; 84 | 10,100; 10,400 |
+| 3ef9280: 2 ms between proposals, and an SDK interval that grows with the stream count | 32.3; 22.8 | 72; 74 | 6,900; 7,300 |
+| The same with 1 ms between proposals | 31.5; 26.6 | 80; 80 | 7,200; 7,400 |
+
+Steal time fell during these six runs, which explains more of the p99 than the code does. Other runs of 3ef9280 on these machines: 150,000/s gave 30.8 ms, and 24.6 pinned; 300,000/s gave 43.3, and 37.6 pinned. Two runs of 65f19e3 and 7ac471f on 4 vCPUs
+at 300,000/s, the first pinned, the second with imports: 47.6 and 43.8 ms. A comparison of CUBIC with BBR was lost to an error in the run script; its one BBR run gave 39.7 ms.
+
+The rest is 04f4a92, with a new cluster for each run, 7 s of warmup and 13 s scored. All runs passed verification. Steal is the mean and the highest node's, in cores. Packets are those that a generator sends.
+
+| Nodes | Writes/s | p50 | p99 | Cores | Steal | Echo of nodes; of generators | Packets/s | Note |
+|---|---|---|---|---|---|---|---|---|
+| 12 | 50,000 | 9.8 | 19.8 | 1.00 | 0.21, 0.87 | 2.2/6.8; 2.3/8.9 | 6,900 | |
+| | 100,000 | 12.0 | 23.8 | 1.11 | 0.29, 0.84 | 2.6/8.3; 3.0/10.4 | 7,000 | |
+| | 300,000 | 14.7 | 37.4 | 1.33 | 0.29, 0.88 | 3.1/25.8; 2.5/9.8 | 7,200 | |
+| 12, pinned | 100,000 | 11.2 | 24.4 | 0.96 | 0.37, 1.55 | 2.7/9.4; 2.5/9.5 | 2,200 | |
+| | 200,000 | 12.5 | 27.6 | 1.11 | 0.26, 0.94 | 2.6/10.1; 2.7/9.2 | 2,300 | |
+| 48 | 200,000 | 11.6 | 27.9 | 1.04 | 0.27, 1.56 | 2.3/9.3; 2.3/13.8 | 10,300 | |
+| | 400,000 | 13.2 | 34.0 | 1.18 | 0.25, 1.14 | 2.4/10.8; 2.4/15.5 | 12,200 | |
+| | 800,000 | 15.4 | 36.9 | 1.31 | 0.20, 1.02 | 2.7/11.9; 2.8/16.1 | 12,700 | 56 ms in the first series |
+| | 1,200,000 | 17.7 | 64.8 | 1.38 | 0.20, 1.71 | 3.0/20.7; 3.0/24.0 | 12,500 | Refused in the first series |
+| 48, pinned | 400,000 | 10.0 | 20.9 | 0.95 | 0.13, 0.81 | 2.1/6.5; 2.1/9.2 | 2,200 | 12 of 16 generators under 20 ms |
+| | 800,000 | 11.5 | 21.4 | 1.05 | 0.16, 1.31 | 2.3/8.5; 2.1/7.7 | 2,300 | 9 of 16 |
+| | 1,200,000 | 13.3 | 34.0 | 1.15 | 0.18, 1.59 | 2.5/14.5; 2.3/7.8 | 2,600 | 2 of 16 |
+| 96 | 100,000 | 8.6 | 18.7 | 0.77 | 0.26, 1.54 | 2.1/7.9; 2.2/8.0 | 4,500 | |
+| | 400,000 | 12.3 | 62.7 | 1.07 | 0.30, 1.49 | 2.5/11.3; 3.1/47.2 | 12,600 | One generator lost 3.2 cores; the median one saw 29.6 ms |
+| | 800,000 | 17.8 | 46.6 | 1.24 | 0.27, 1.24 | 2.9/14.0; 5.4/30.9 | 18,900 | |
+| | 1,600,000 | 24.4 | 66.6 | 1.35 | 0.23, 2.09 | 3.2/17.7; 10.2/34.8 | 22,300 | |
+| | 2,400,000 | 32.6 | 244 | 1.43 | 0.25, 2.40 | 4.4/35.4; 12.9/55.2 | 21,900 | 7,876 refused, 31 unknown; 4,653 ms in the first series |
+| 96, pinned | 400,000 | 9.6 | 18.9 | 0.87 | 0.22, 1.50 | 2.1/8.1; 2.3/7.8 | 2,200 | 26 of 32 |
+| | 1,600,000 | 12.5 | 33.3 | 1.06 | 0.23, 1.13 | 2.4/11.1; 2.6/12.2 | 2,300 | 8 of 32 |
+| | 2,400,000 | 14.7 | 64.5 | 1.15 | 0.26, 1.94 | 2.8/34.6; 2.7/16.9 | 2,600 | 3 of 32; none refused |
+| | 3,000,000 | 17.2 | 1,696 | 1.21 | 0.26, 2.26 | 3.1/41.2; 2.9/29.8 | 2,900 | 2,975,000/s stored; 10,108 refused |
+
+As a control, the same 128 machines then ran eight separate 12-node clusters at once. Their p99 in ms, in the same order in each row:
+
+| Writes/s of each | p99 | The 96-node cluster at that rate per node |
+|---|---|---|
+| 50,000 | 20.2, 19.5, 22.1, 101, 18.7, 24.6, 23.2, 24.7 | 62.7 |
+| 200,000 | 29.3, 23.0, 28.9, 63.2, 26.4, 28.7, 25.9, 27.9 | 66.6 |
+| 300,000 | 36.4, 31.2, 36.1, 30.6, 141, infinite, 28.2, infinite | 244 |
+| 200,000, pinned | 32.4, 27.8, 30.7, 45.8, 30.2, 35.1, 23.8, 26.9 | 33.3 |
+| 300,000, pinned | 38.4, 27.3, 41.0, 29.4, 157, 2,228, 64.8, 35.8 | 64.5 |
+
+1. **Pinned, 96 nodes behave like the eight small clusters together.** The machines set the p99. Over the 32 sets of three nodes and a generator, its rank correlation with their steal time was 0.72 at 1,600,000/s, 0.79 at
+   2,400,000/s and 0.43 at 3,000,000/s.
+2. **Not pinned, the cluster's size still costs.** The median doubles, from 12.7 to 24.4 ms at 16,667 writes/s per node. The SDK's interval stops growing at 4 ms, or 32 streams, so a generator's packets triple from 12 to 96 nodes and its tunnel queues.
+   Not tried: a longer interval, which would add its own delay, and pacing the results.
+3. Wrong guess: that leaving slow nodes would bring 96 nodes under 20 ms. It cannot help a slow generator, a stalling link, or a set in which two machines are slow. Over the runs on the 128 machines, 55 leaderships moved for slow commits and 604 for slow
+   disks. No run compared it on and off at that size.
+
+The longest outage at 2,400,000/s was 4.8 s, against 15.7 s in the first series. Its cause was not traced.
+
+## Faults at 12 nodes, second series
+64 groups, 2,700 payment tenants and, except in the last two rows, 34 MB/s of imports offered. These machines lost up to 1.8 cores to steal time. All runs passed verification. They are worse than those of the first series, and no alternating run
+separates the code from the hosts.
+
+| Run | p99 | Details |
+|---|---|---|
+| 200,000/s, a zone at 60 IOPS for 20 s (2cff08f) | infinite | 140,372 refused. A remaining node lost 1.0 cores and logged a commit delay of 88 ms. No trace |
+| The same, with the scheduler traced | 82 ms | No refusal, and almost no backlog in the trace. Nine seconds had 130 to 214 ms; in two of them the echo had 99 ms or more |
+| 300,000/s, the same for 23 s (04f4a92) | 408 ms | 47,641 refused, in the catch-up. Echo p99 23 ms |
+| 300,000/s, a zone killed for 5 s (3ef9280) | infinite | 526,461 refused; p50 30 ms, echo p99 28 ms |
+| 300,000/s, power loss on one machine for 10 s (2cff08f) | 485 ms | Outage 1.3 s; 78,912 refused; 7,143 unknown, all resolved. Echo p99 42 ms. It led again 13 s after its restart. An earlier such run was stopped during its verification and has no result |
+| 200,000/s, one node added to each zone (04f4a92) | 26.4 ms | 12 groups moved in 20 s, with no refusal |
+| Then 375,000/s on the 15 nodes | 36.1 ms | No refusal |
+
+Not solved: with a replica out, a second slow machine or link still ends in refusals, and single seconds of 130 to 210 ms remain even without a backlog. Most of those were not matched by a slow echo, which samples each link only 25 times a second.
