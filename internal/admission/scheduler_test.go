@@ -261,19 +261,32 @@ func TestBulkIsPacedWithinTheWindow(t *testing.T) {
 	}
 }
 
-func TestDelayThatThrottlingDoesNotCureKeepsThroughput(t *testing.T) {
+// measureLatencyAfterStep returns the longest latency of 40 MB/s of payments, from 1 s after their disks'
+// latency has risen from 3 ms.
+func measureLatencyAfterStep(latency time.Duration, thirdReplica MemberState) time.Duration {
 	m := newModelGroup(Fair, 3*time.Millisecond, 2e9)
-	var payers []*modelTenant
 	for range 4 {
-		payers = append(payers, m.addTenant(1, modelTenant{period: stepTime}))
+		m.addTenant(1, modelTenant{period: stepTime})
 	}
 	m.runFor(5 * time.Second)
+	m.disks[2].state = thirdReplica
 	for _, disk := range m.disks {
-		disk.latency = 10 * time.Millisecond
+		disk.latency = latency
 	}
 	m.runFor(time.Second)
 	m.runFor(2 * time.Second)
-	if actual := payers[0].maxLatency; actual > 500*time.Millisecond { // Longer queues are refused.
+	return m.tenants[0].maxLatency
+}
+
+func TestDelayWithAReplicaOutThrottlesNobody(t *testing.T) {
+	if actual := measureLatencyAfterStep(9500*time.Microsecond, Unreachable); actual > 20*time.Millisecond {
+		t.Fatalf("payer's maximum latency = %v, expected at most 20ms", actual)
+	}
+}
+
+// Two flushes of these disks exceed 20 ms, so the tenants are throttled. Their queues must stay below the 750 ms that is refused.
+func TestDelayThatThrottlingDoesNotCureKeepsThroughput(t *testing.T) {
+	if actual := measureLatencyAfterStep(10*time.Millisecond, Current); actual > 500*time.Millisecond {
 		t.Fatalf("payer's maximum latency = %v, expected at most 500ms", actual)
 	}
 }

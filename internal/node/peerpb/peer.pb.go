@@ -35,6 +35,7 @@ const (
 	// Asks the leader of group_id to make log_id ready to be copied, and to seal it if seal is set.
 	Request_PREPARE_MOVE Request_Method = 4
 	// Asks replica_id for the stored appends of log_id in [offset, end_offset).
+	// With log_id 0, data lists ranges of several logs instead.
 	Request_FETCH_RECORDS Request_Method = 5
 	// Asks replica_id for the keys of log_id from since_time, at the cursor in data.
 	Request_FETCH_KEYS Request_Method = 6
