@@ -175,3 +175,15 @@ priority, so a noisy disk starves neither a rebuild nor compaction. Pairs of run
 
 Deleting 24 index files of 3 MiB at once, or one every 100 ms, made no difference to a synced write on these machines' ext4 with online discard: the longest took 2 to 4 ms in both cases.
 On a disk that twelve nodes share, freeing blocks did delay flushes, so `Pacer.RemoveFile` frees them in steps.
+
+## Runs of 3ef9280, just before the documented ones
+
+| Workload | Result |
+|---|---|
+| `rebuild` | Worst window 15.3 ms at 12% steal time. **23.8 ms, a miss**, at 11% on another machine, with most seconds of one copy at 17 to 27 ms |
+| `relocation` | Worst windows 16.0 and 13.1 ms, at 10% and 7% steal time; drains of 50 and 37 s |
+| `rebuild-full-load` | Rebuilt in 27 and 29 s with no refusal; p99 39.9 and 34.6 ms |
+| `cold-replay` | 285 MB/s. The shortened copy gave 246 and **193 MB/s, a miss**. Slow periods of one machine gave 157 and 162 shortly before |
+| One log of 1 GB, at 04f4a92 alternating with 65f19e3 | 145, 143, 177 MB/s before; 271, 277, 279 after. This includes moving the generator's check |
+
+The 30-minute run needed no change. On a quiet machine 65f19e3 passed it, with a p99 of 7.1 ms and no window above 9.6 ms, so its earlier failure was the host's.
