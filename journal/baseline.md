@@ -66,3 +66,14 @@ the host paying for fresh pages and blocks, which fairlog itself causes. This wa
 | `hollowmere` | 10.4 | 3% refused | | | Windows of 20 to 75 ms, then overload from 60 s, with the disk's own fsync p99 at 40 ms | **failed** |
 
 `baseline` has no run of `imports` at full scale, `flood` or `cpu-limit`. Its neighbors a975824 and da43604, above, differ from it by a crash fix and the spare segment fix.
+
+## 04f4a92
+
+[docs/performance.md](../docs/performance.md) has its three runs of each workload, and the alternating runs against `baseline`. [batching.md](batching.md), [credits.md](credits.md) and [wal.md](wal.md) have the changes.
+
+- Compilers used two cores of the first machine now and then during the first two of the three rounds.
+- `failover`'s second probe no longer gains on the first: the ratio is 0.96 to 0.99. Which change cured it was not established.
+- The stall at 13 to 14 s appeared in `cpu-limit` in the runs with the most stolen time, and was not explained.
+- On the second machine, `baseline` stored more of `hollowmere` than 04f4a92 in two of three pairs, and imported more in `imports` in all three. The lower delay target gives up throughput on a disk that stalls.
+- In `slow-disk`'s refill the device read 300 to 490 MB/s and discarded up to 618 MB/s. A removal step is charged 128 KiB, although its 2 MiB discard takes as long as writing about 1.5 MB. A higher charge was not tried.
+- Not explained: `hollowmere-modelled`'s second with a p99 of 68 to 98 ms, at the start of the fault on the first machine. It did not fail a window on the second.
