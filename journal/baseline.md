@@ -75,5 +75,8 @@ the host paying for fresh pages and blocks, which fairlog itself causes. This wa
 - `failover`'s second probe no longer gains on the first: the ratio is 0.96 to 0.99. Which change cured it was not established.
 - The stall at 13 to 14 s appeared in `cpu-limit` in the runs with the most stolen time, and was not explained.
 - On the second machine, `baseline` stored more of `hollowmere` than 04f4a92 in two of three pairs, and imported more in `imports` in all three. The lower delay target gives up throughput on a disk that stalls.
+- Wrong guess, or at least unconfirmed: that the second machine's disk sustains only 0.7 GB/s once the files exceed the host's cache. On a fresh machine of that kind, `fio` (12 jobs, synced 256 KiB writes,
+  limited to 1,208 MB/s, six runs) held 1,174 to 1,208 MB/s over 14 GB for 45 s. Its longest sync was 27 to 50 ms, against 2 to 10 ms over 1.5 GB for 10 s. So the size of the files can explain the stalls, but not the lost
+  throughput. That may be the particular host, the busy processors, or fairlog's own reads, new index files and discards.
 - In `slow-disk`'s refill the device read 300 to 490 MB/s and discarded up to 618 MB/s. A removal step is charged 128 KiB, although its 2 MiB discard takes as long as writing about 1.5 MB. A higher charge was not tried.
 - Not explained: `hollowmere-modelled`'s second with a p99 of 68 to 98 ms, at the start of the fault on the first machine. It did not fail a window on the second.
