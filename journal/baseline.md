@@ -81,3 +81,4 @@ the host paying for fresh pages and blocks, which fairlog itself causes. This wa
 - In `slow-disk`'s refill the device read 300 to 490 MB/s and discarded up to 618 MB/s. A removal step is charged 128 KiB, although its 2 MiB discard takes as long as writing about 1.5 MB. A higher charge was not tried.
 - Not explained: `hollowmere-modelled`'s second with a p99 of 68 to 98 ms, at the start of the fault on the first machine. It did not fail a window on the second.
 - `imports` with `--admission none` had a p99 of 86.5 ms, but with 9% of the CPU time stolen, against under 1% in the runs with admission. It is not used as the comparison.
+- `hollowmere` on commits just before 04f4a92: p99 31.5 ms at full length, and 38.9 ms in a 45 s run beside 26.8 ms for 2167cfb. One pair cannot tell a regression from the device's drift.
