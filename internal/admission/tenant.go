@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"github.com/hollowmere/fairlog/internal/knob"
+	"time"
+)
 
 const (
 	// burstBytes and burstTime size the burst that a tenant may send within its share when the node is congested.
@@ -82,6 +85,7 @@ func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
 		g.pushInShare(item)
 		return
 	}
+	knob.Over.Add(0)
 	t.overShareUntil = now + overShareMemory
 	g.elastic[OverShare].enqueue(&t.overShare, item, OverShare)
 }
@@ -127,6 +131,7 @@ func (t *Tenant) EnqueueChunk(item *Item) {
 		t.group.pushInShare(item)
 		return
 	}
+	knob.Chunk.Add(0)
 	t.group.elastic[Bulk].enqueue(&t.chunks, item, Bulk)
 }
 

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"context"
+	"github.com/hollowmere/fairlog/internal/knob"
 	"sync"
 	"time"
 
@@ -100,8 +101,12 @@ func (r *Runner) Run(ctx context.Context) {
 		case isStopped:
 			return
 		case !isIdle:
+			if hasExpiredTimer {
+				knob.Wake.Add(now - deadline)
+			}
 			batch = r.timers.popExpired(now, batch)
 			runBatch(batch, &r.batchHook)
+			knob.Batch.Add(r.Now() - now)
 		default:
 			if hasTimer && deadline != alarmDeadline {
 				alarm.Reset(deadline - now)

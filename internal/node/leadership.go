@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"github.com/hollowmere/fairlog/internal/knob"
 	"slices"
 	"time"
 
@@ -218,9 +219,14 @@ func (l *leadership) completeProposal(index uint64) {
 	applied := l.proposals[0]
 	l.proposals[0] = proposal{}
 	l.proposals = l.proposals[1:]
+	knob.Commit.Add(now - applied.proposedAt)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
+			if op.upload == nil {
+				knob.Queue.Add(applied.proposedAt - op.arrivedAt)
+				knob.Total.Add(now - op.arrivedAt)
+			}
 			op.completeApplied(now)
 		}
 	}

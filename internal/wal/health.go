@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"github.com/hollowmere/fairlog/internal/knob"
 	"slices"
 	"time"
 )
@@ -110,6 +111,7 @@ func (w *WAL) recordFlushEnd() {
 	}
 	w.scheduleHealthCheck()
 	health.lastFlushTime = flushTime
+	knob.Flush.Add(flushTime)
 	if health.isProbe {
 		return
 	}
