@@ -28,6 +28,8 @@ const (
 	// targetFrameBytes is the size at which a Raft frame is sent without waiting for the end of the batch.
 	targetFrameBytes  = 1 << 20
 	outboxBufferBytes = 16 << 10
+	// maxStatusAge is how long the status of a peer that shares a group counts as current.
+	maxStatusAge = 5 * tickPeriod
 )
 
 // peer is what this node knows of a node, possibly itself.

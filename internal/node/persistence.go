@@ -75,16 +75,28 @@ func (n *Node) isMetadataUnsaved() bool {
 
 // GetPinnedPosition implements storage.Source.
 func (n *Node) GetPinnedPosition() uint64 {
-	pinned := uint64(math.MaxUint64)
-	minPosition := max(n.store.WAL.GetEndPosition(), maxPinnedBytes) - maxPinnedBytes
-	for _, g := range n.groups {
-		pinned = min(pinned, g.replica.GetPinnedPosition(minPosition))
-	}
-	return pinned
+	diskPosition, _ := n.findPinnedPositions()
+	return diskPosition
+}
+
+// findPinnedPositions returns from where the followers need the WAL on disk, and from where in memory.
+// A live follower with a slow disk has its unacknowledged entries in its own memory.
+func (n *Node) findPinnedPositions() (diskPosition, cachePosition uint64) {
+	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
+	now, minPosition := n.loop.Now(), max(n.store.WAL.GetEndPosition(), maxPinnedBytes)-maxPinnedBytes
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+		position := g.replica.GetPinnedPosition(follower, minPosition)
+		diskPosition = min(diskPosition, position)
+		if isBuffering := follower.IsLive() && p.status.Slow && p.isHeard(now, maxStatusAge); !isBuffering {
+			cachePosition = min(cachePosition, position)
+		}
+	})
+	return diskPosition, cachePosition
 }
 
 func (n *Node) tickPersistence() {
-	n.store.WAL.PinCache(n.GetPinnedPosition())
+	_, cachePosition := n.findPinnedPositions()
+	n.store.WAL.PinCache(cachePosition)
 	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
 		if changes := n.marks.TakeChanges(); changes != nil {
 			n.appendRecord(nil, changes, recordMarks)

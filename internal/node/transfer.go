@@ -53,7 +53,7 @@ func (l *leadership) listSuccessors() []*replica.Follower {
 	desired := n.metadata.GetGroup(l.group.id).GetDesiredReplicas()
 	return slices.DeleteFunc(slices.Clone(r.GetFollowers()), func(follower *replica.Follower) bool {
 		p := n.getPeer(metadata.GetNodeID(follower.ID))
-		isHealthy := p.isHeard(now, 5*tickPeriod) && !p.status.Slow && !p.status.Stopping && p.getSpaceLevel() != storage.SpaceFull &&
+		isHealthy := p.isHeard(now, maxStatusAge) && !p.status.Slow && !p.status.Stopping && p.getSpaceLevel() != storage.SpaceFull &&
 			(p.lastSlowAt == 0 || now-p.lastSlowAt > minHealthyTime || n.self.status.Stopping)
 		return !isHealthy || !r.IsCurrent(follower.ID) || !slices.Contains(r.GetConfiguration().Voters, follower.ID) ||
 			!slices.Contains(desired, follower.ID) || l.credits.GetLag(now, follower.GetDurableIndex()) > transferTimeout/4

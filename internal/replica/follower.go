@@ -100,24 +100,22 @@ func (r *Replica) CountBytesAfter(index uint64) int {
 	return r.log.countBytes(index, r.log.getLastIndex())
 }
 
-// GetPinnedPosition returns the lowest WAL position, not below minPosition, that a follower still
+// GetPinnedPosition returns the lowest WAL position, not below minPosition, that follower still
 // needs, or math.MaxUint64.
-func (r *Replica) GetPinnedPosition(minPosition uint64) uint64 {
+func (r *Replica) GetPinnedPosition(follower *Follower, minPosition uint64) uint64 {
 	pinned := uint64(math.MaxUint64)
-	for _, follower := range r.followers {
-		index := follower.matchIndex + 1
-		if follower.snapshot != nil {
-			index = follower.snapshot.Index + 1
-			if position := follower.snapshot.PinnedPosition; position >= max(minPosition, 1) {
-				pinned = min(pinned, position)
-			}
-		} else if follower.matchIndex == 0 {
-			index = min(follower.nextIndex, r.termStartIndex)
+	index := follower.matchIndex + 1
+	if follower.snapshot != nil {
+		index = follower.snapshot.Index + 1
+		if position := follower.snapshot.PinnedPosition; position >= max(minPosition, 1) {
+			pinned = position
 		}
-		if follower.silentTicks < pinTicks && index > r.log.baseIndex && index <= r.log.getLastIndex() {
-			if position := r.log.getInfo(index).position; position >= minPosition {
-				pinned = min(pinned, position)
-			}
+	} else if follower.matchIndex == 0 {
+		index = min(follower.nextIndex, r.termStartIndex)
+	}
+	if follower.silentTicks < pinTicks && index > r.log.baseIndex && index <= r.log.getLastIndex() {
+		if position := r.log.getInfo(index).position; position >= minPosition {
+			pinned = min(pinned, position)
 		}
 	}
 	return pinned

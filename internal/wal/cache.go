@@ -16,6 +16,8 @@ const (
 	pinnedCacheFactor = 10
 	// poolTrimInterval is how long a pooled buffer stays unused before it is released.
 	poolTrimInterval = 2 * time.Second
+	// poolReserveCount is the number of buffers that the pool keeps ready for a growing cache.
+	poolReserveCount = 6
 )
 
 // buffer is the image of consecutive frames of one segment.
@@ -53,6 +55,7 @@ type cache struct {
 	pool         [][]byte
 	unusedCount  int // Minimum of len(pool) since the last trim.
 	hasTrimTimer bool
+	isRefilling  bool
 }
 
 func newCache(loop eventloop.Loop, segmentBytes uint64) cache {
@@ -82,7 +85,27 @@ func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
 	added := &buffer{data: data, position: position, limit: min(position+uint64(len(data)), segmentLimit)}
 	c.buffers = append(c.buffers, added)
 	c.sizeBytes += len(data)
+	c.refillPool()
 	return added
+}
+
+// refillPool allocates the reserve in a job. When a disk turns slow, the cache grows at the write rate,
+// and the page faults of new buffers would take a quarter of the loop's time. See journal/batching.md.
+func (c *cache) refillPool() {
+	if c.isRefilling || len(c.pool) >= poolReserveCount {
+		return
+	}
+	c.isRefilling = true
+	var data []byte
+	c.loop.Go(func() {
+		data = vfs.AllocateAligned(int(c.bufferBytes))
+		for offset := 0; offset < len(data); offset += vfs.BlockBytes {
+			data[offset] = 0
+		}
+	}, func() {
+		c.pool, c.isRefilling = append(c.pool, data), false
+		c.refillPool()
+	})
 }
 
 // evictBuffers drops the oldest synced buffers until the cache is within its target.
@@ -103,13 +126,13 @@ func (c *cache) evictBuffers(durablePosition uint64) {
 }
 
 func (c *cache) scheduleTrim() {
-	if c.hasTrimTimer || len(c.pool) <= 1 {
+	if c.hasTrimTimer || len(c.pool) <= poolReserveCount {
 		return
 	}
 	c.hasTrimTimer, c.unusedCount = true, len(c.pool)
 	c.loop.After(poolTrimInterval, func() {
 		c.hasTrimTimer = false
-		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-1, 0))
+		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-poolReserveCount, 0))
 		c.scheduleTrim()
 	})
 }
