@@ -105,9 +105,9 @@ func (n *Node) tickBalance(now time.Duration) {
 			isUseful := !status.Slow || status.Stopping || l.group.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
 				p := n.getPeer(metadata.GetNodeID(replicaID))
 				follower := l.group.replica.GetFollower(replicaID)
-				// A stalled disk cannot prepare a snapshot, so a follower that needs one is better off with another leader.
+				// A stalled disk cannot supply a snapshot or old entries, so a follower that needs them is better off with another leader.
 				return !p.status.Slow && p.getSpaceLevel() != storage.SpaceFull && follower != nil &&
-					(l.group.replica.IsCurrent(replicaID) || follower.IsReachable() && follower.IsAwaitingSnapshot())
+					(l.group.replica.IsCurrent(replicaID) || follower.IsReachable() && (follower.IsAwaitingSnapshot() || follower.IsFedFromDisk()))
 			})
 			if (isUnfit || isLeaving) && isUseful && l.transferToBest(nil) && !status.Stopping {
 				n.logger.Info("handing off leadership", "group", l.group.id, "slow_disk", status.Slow, "leaving", isLeaving)

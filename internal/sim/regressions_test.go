@@ -176,3 +176,19 @@ func TestLeaderWhoseDiskStallsBeforeItsFirstCommitHandsOff(t *testing.T) {
 		s.appendRecords(1)
 	})
 }
+
+func TestLeaderWithAStalledDiskHandsOffWhenAFollowerNeedsEntriesFromThatDisk(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.storage.CheckpointInterval = time.Minute
+	runScriptWith(t, sizes, func(s *script) {
+		s.c.stopNode(false)
+		s.appendRecords(5)
+		s.dropMessages(s.b, raftpb.MsgPreVote)
+		s.a.process.crash(false) // After its restart it has the entries on disk only.
+		s.waitForLeader()
+		s.healNetwork()
+		s.a.disk.isSyncStalled, s.a.disk.isStalled = true, true
+		s.c.restartNode()
+		s.appendRecords(1)
+	})
+}
