@@ -14,16 +14,48 @@ import (
 // SubmitAppends implements nodeapi.Engine.
 func (n *Node) SubmitAppends(requests ...*nodeapi.Append) {
 	now := n.loop.Now()
+	var submissions [cpucache.BatchSize]submission
 	for batch := range slices.Chunk(requests, cpucache.BatchSize) {
-		n.prefetchSubmissions(batch)
-		for _, request := range batch {
-			n.submitAppend(request, now)
+		n.prepareSubmissions(batch, &submissions)
+		for index, request := range batch {
+			n.submitAppend(request, &submissions[index], now)
 		}
 	}
 }
 
-func (n *Node) submitAppend(request *nodeapi.Append, now time.Duration) {
-	op := &operation{node: n, request: request, arrivedAt: now, deadline: now + maxQueueTime}
+// submission is what the node derives from a request before it starts the operation.
+type submission struct {
+	tenant *tenant // Nil if the request must be routed.
+	key    keyindex.Key
+}
+
+// prepareSubmissions fills in the submission of each request, and prefetches what submitAppend will access.
+// It works in passes, so that the cache misses of different requests overlap.
+func (n *Node) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpucache.BatchSize]submission) {
+	for _, request := range requests {
+		cpucache.PrefetchValue(request)
+	}
+	for index, request := range requests {
+		cpucache.PrefetchSlice(request.Key)
+		submissions[index].tenant = n.tenants[request.TenantID]
+		cpucache.PrefetchValue(submissions[index].tenant)
+	}
+	keys := make([]keyindex.LogKey, 0, cpucache.BatchSize)
+	for index, request := range requests {
+		prepared := &submissions[index]
+		prepared.key = n.indexes.Hasher.MakeKey(request.TenantID, request.Key)
+		if t := prepared.tenant; t != nil {
+			cpucache.PrefetchValue(t.record)
+			cpucache.PrefetchValue(t.applied)
+			cpucache.PrefetchValue(t.share)
+			keys = append(keys, keyindex.LogKey{LogID: t.logID, Key: prepared.key})
+		}
+	}
+	n.store.Keys.PrefetchGets(keys)
+}
+
+func (n *Node) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
+	op := &operation{node: n, request: request, key: prepared.key, arrivedAt: now, deadline: now + maxQueueTime}
 	// The body has a length prefix of at least one byte for each record.
 	op.item.Owner, op.item.Cost = op, fairlogv1.ComputeCost(int(request.BodyBytes-request.RecordCount)+len(request.Headers), int(request.RecordCount))
 	if request.Records == nil {
@@ -31,8 +63,8 @@ func (n *Node) submitAppend(request *nodeapi.Append, now time.Duration) {
 		n.uploads.byRequest[request] = op
 	}
 	op.limitDeadline()
-	if t := n.tenants[request.TenantID]; t != nil {
-		op.start(t, nil)
+	if prepared.tenant != nil {
+		op.start(prepared.tenant, nil)
 	} else {
 		n.routeRequest(request.TenantID, op.start)
 	}

@@ -29,6 +29,7 @@ func (n *Node) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse
 	if query.Resolve {
 		now := n.loop.Now()
 		op := &operation{node: n, resolve: &resolution{query: query, done: done}, arrivedAt: now, deadline: now + commitTimeout}
+		op.key = n.indexes.Hasher.MakeKey(query.TenantID, query.Key)
 		n.routeRequest(query.TenantID, op.start)
 		return
 	}

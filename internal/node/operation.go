@@ -81,11 +81,6 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 	t.lastPending = op
 	t.pendingBytes += op.getPendingBytes()
 	t.node.queuedBytes += op.getPendingBytes()
-	if op.request != nil {
-		op.key = t.node.indexes.Hasher.MakeKey(t.record.Id, op.request.Key)
-	} else {
-		op.key = t.node.indexes.Hasher.MakeKey(t.record.Id, op.resolve.query.Key)
-	}
 	op.lockKey()
 }
 
