@@ -134,6 +134,8 @@ type moveStep struct {
 	target *tenant
 	add    func(groupstate.Batch) groupstate.Batch
 	done   func(*fairlogv1.Failure) // Set in the last step of a proposal.
+	// publishedUploadID is set in the step that publishes an upload.
+	publishedUploadID uint64
 }
 
 // addToBatch implements admittable.
@@ -141,6 +143,9 @@ func (s *moveStep) addToBatch() bool {
 	t, l := s.target, s.target.leadership
 	if t.closed != nil {
 		delete(l.moves, t.logID)
+		if s.publishedUploadID != 0 { // Its staged chunks would pin the WAL until the term ends.
+			l.batch = l.batch.AbortUpload(s.publishedUploadID)
+		}
 		return false
 	}
 	l.batch = s.add(l.batch)
@@ -199,10 +204,10 @@ func (m *move) storeAppends(_ []byte, appends []record.Append, done func(bool)) 
 		for data := range slices.Chunk(stored.Body, fairlogv1.MaxChunkBytes) {
 			addStep(len(data), func(batch groupstate.Batch) groupstate.Batch { return batch.StageChunk(uploadID, data) })
 		}
-		addStep(0, func(batch groupstate.Batch) groupstate.Batch {
+		steps = append(steps, &moveStep{publishedUploadID: uploadID, add: func(batch groupstate.Batch) groupstate.Batch {
 			t.advanceEnd(stored)
 			return batch.Publish(t.logID, uploadID, stored)
-		})
+		}})
 	}
 	m.propose(steps, done)
 }

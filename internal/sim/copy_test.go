@@ -31,3 +31,22 @@ func TestLargeAppendsAreCopiedInStepsAcrossCheckpoints(t *testing.T) {
 		s.assertTrue(s.counts["quarantine"] == 0, "quarantine count = %d, expected 0", s.counts["quarantine"])
 	})
 }
+
+// A staged chunk keeps its WAL segment, and every later one, from being reclaimed.
+func TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks(t *testing.T) {
+	const targetGroupID = 2
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.diskBandwidth = 2, 5e6
+	runScriptWith(t, sizes, func(s *script) {
+		s.submit(route{machine: s.a, timeout: stepTimeout}, s.newWrite(s.tenant, 200, 60000), attemptOptions{}).expectSuccess()
+		s.moveTenant(s.tenant, targetGroupID)
+		leader := s.findLeader(targetGroupID)
+		state := leader.process.engine.GetGroupState(targetGroupID)
+		s.waitFor("a staged chunk", state.HasStagedChunks)
+		s.deleteTenant(s.tenant)
+		s.waitFor("the removal of the target log", func() bool { return len(state.Logs) == 0 })
+		s.advance(time.Second)
+		s.assertTrue(s.findLeader(targetGroupID) == leader, "the leader changed, which discards staged chunks")
+		s.assertTrue(!state.HasStagedChunks(), "%d chunks are staged after the deletion, expected 0", len(state.ListStagedChunks()))
+	})
+}
