@@ -62,9 +62,14 @@ At the default period it verifies 1.7 MB/s for each TB, and reads more than that
 - The first run of the measurement above never ended. Its three flips, 4,000 records apart, fell into one bulk append on all three
   nodes. The unit of repair is the append, so that one had no valid copy: each node logged the error, and the tail waited. Merging
   the copies bytewise would have recovered it, and was not built.
+- An unreadable sector (`EIO`) was at first only refused and logged. The leader then refused that range for good although two
+  replicas had it, the compaction of its segment failed at each retry, and no metric showed it. A failed read is now repeated block
+  by block, and the appends of a block that fails again are repaired. Two simpler rules were rejected without being built. Compaction
+  that copies the zeros, as it copies corrupt bytes, would destroy a copy that a temporary error only hides. Counting these appends
+  toward the quarantine would let a read outage on two nodes stop their groups. It was tested with injected errors, not on a failing disk.
 
 ## Not covered
 
-- An unreadable sector (`EIO`) is refused and logged, not repaired.
+- An unreadable sector (`EIO`) in an index is refused and logged, not repaired.
 - A damaged index still costs the whole directory, and the scrub now finds such damage on its own schedule.
 - An append that is damaged on every replica blocks snapshots and moves of its log until it is trimmed.

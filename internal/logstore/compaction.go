@@ -3,6 +3,7 @@ package logstore
 import (
 	"cmp"
 	"container/heap"
+	"errors"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/pacer"
@@ -21,6 +22,8 @@ const (
 	// dataFileOverheadBytes bounds the header and padding of a data file.
 	dataFileOverheadBytes = vfs.BlockBytes + uint64(len(dataFileHeader))
 )
+
+var errUnreadable = errors.New("a block of the source is unreadable, and its appends are not repaired yet")
 
 // compactionLog is one log's input and output in a compaction.
 type compactionLog struct {
@@ -75,6 +78,8 @@ type window struct {
 	batches   []batch // Those not yet read.
 	buffer    []byte
 	unwritten []byte // The rest of buffer, once it is read and verified.
+	// hasUnreadable is set if buffer has zeros for a block that could not be read.
+	hasUnreadable bool
 }
 
 type windowEntry struct {
@@ -96,6 +101,7 @@ func (s *Store) startCompaction(sources []*table, inputs []tableInput, isOptiona
 	task.index.output.flushTime = getNewestFlushTime(sources)
 	s.runSteps(pacer.Maintenance, task, func(err error) {
 		task.releaseWALReader()
+		s.recordDamages(task.damages, task.window.hasUnreadable)
 		var replaced []*table
 		if len(task.logs) == 0 {
 			replaced = sources
@@ -105,7 +111,7 @@ func (s *Store) startCompaction(sources []*table, inputs []tableInput, isOptiona
 }
 
 func (c *compaction) prepareStep(s *Store) int {
-	s.recordDamages(c.damages)
+	s.recordDamages(c.damages, c.window.hasUnreadable)
 	c.damages = nil
 	if s.maintenance.isSpaceLow || c.isOptional && s.isDiskBusy() || len(s.tables.current) > maxTableCount {
 		c.isStopping = true
@@ -177,7 +183,7 @@ func (c *compaction) hasNextWindow() bool {
 // selectWindow takes the next entries in position order, and assigns their positions in the data file.
 func (c *compaction) selectWindow() error {
 	w := &c.window
-	w.entries, w.pieces, w.fragments = w.entries[:0], w.pieces[:0], w.fragments[:0]
+	w.entries, w.pieces, w.fragments, w.hasUnreadable = w.entries[:0], w.pieces[:0], w.fragments[:0], false
 	sizeBytes := 0
 	for len(c.logs) > 0 && sizeBytes < c.windowBytes && len(w.entries) < maxWindowEntryCount {
 		log := c.logs[0]
@@ -217,12 +223,15 @@ func (c *compaction) selectWindow() error {
 }
 
 // readBatch reads the next batch, and verifies the window after the last one. A damaged append without
-// a patch is copied as it is: it still fails verification, and so it does not block the others.
+// a patch is copied as it is: it still fails verification, and so it does not block the others. An unreadable
+// one fails the compaction until it has a patch, because its source may become readable again.
 func (c *compaction) readBatch() error {
 	w := &c.window
-	if err := readFragments(c.walReader, &c.files, w.batches[0].fragments, w.buffer); err != nil {
+	hasUnreadable, err := readAroundBadSectors(c.walReader, &c.files, w.batches[0].fragments, w.buffer)
+	if err != nil {
 		return err
 	}
+	w.hasUnreadable = w.hasUnreadable || hasUnreadable
 	if w.batches = w.batches[1:]; len(w.batches) > 0 {
 		return nil
 	}
@@ -231,6 +240,9 @@ func (c *compaction) readBatch() error {
 		sizeBytes := selected.end.Byte - selected.start.Byte
 		c.damages = c.files.directory.restoreAppend(c.damages, selected.log.id, selected.start, selected.end, rest[:sizeBytes])
 		rest = rest[sizeBytes:]
+	}
+	if w.hasUnreadable && len(c.damages) > 0 {
+		return errUnreadable
 	}
 	w.unwritten = w.buffer
 	return nil

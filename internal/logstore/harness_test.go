@@ -91,6 +91,7 @@ type harness struct {
 	t            *testing.T
 	random       *rand.Rand
 	fs           *vfs.Memory
+	unreadable   *unreadableFS // Wraps fs for the WAL and the store.
 	loop         *shuffledLoop
 	wal          *wal.WAL
 	store        *Store
@@ -127,17 +128,18 @@ func (h *harness) openStore() (err error) {
 		loop.timeOffset = h.loop.UnixNano() - loop.UnixNano()
 	}
 	diskPacer := pacer.New(loop)
+	h.unreadable = &unreadableFS{FS: h.fs, offsets: map[string]int64{}}
 	h.loop, h.logs, h.isCheckpointing, h.fatalError = loop, slices.Clone(h.durable.logs), false, nil
 	onFatal := func(err error) { h.fatalError = err }
 	h.wal, err = wal.Open(wal.Options{
-		Loop: loop, Pacer: diskPacer, FS: h.fs, Directory: "wal", SegmentBytes: h.segmentBytes, Salt: h.random.Uint64(),
+		Loop: loop, Pacer: diskPacer, FS: h.unreadable, Directory: "wal", SegmentBytes: h.segmentBytes, Salt: h.random.Uint64(),
 		Epochs: h.epochs, RetainPosition: h.durable.position, SyncedPosition: h.durable.position, OnFatal: onFatal,
 	})
 	if err != nil {
 		return err
 	}
 	h.epochs = h.wal.GetEpochs()
-	h.store, err = Open(loop, diskPacer, h.fs, indexDirectory, h.durable.manifest, Options{WAL: h.wal, Random: h.random, OnFatal: onFatal})
+	h.store, err = Open(loop, diskPacer, h.unreadable, indexDirectory, h.durable.manifest, Options{WAL: h.wal, Random: h.random, OnFatal: onFatal})
 	if err == nil {
 		h.store.Start()
 	}

@@ -44,6 +44,7 @@ type readRequest struct {
 	plan           readPlan
 	data           []byte
 	damages        []Damage
+	hasUnreadable  bool // data has zeros for a block that could not be read.
 	err            error
 }
 
@@ -144,7 +145,7 @@ func (r *readRequest) makePlan(entries *cursor, limitBytes, fragmentLimit int) (
 }
 
 func (s *Store) answerRead(request *readRequest) {
-	s.recordDamages(request.damages)
+	s.recordDamages(request.damages, request.hasUnreadable)
 	if request.err != nil {
 		request.data, request.err = nil, fmt.Errorf("read log %d at offset %d: %w", request.log.id, request.offset, request.err)
 		s.reportDamage(request.err)

@@ -180,15 +180,17 @@ func (s *Store) startReadJobs() {
 
 func (s *Store) readBatch(request *readRequest, uncached batch) {
 	walReader := s.options.WAL.NewReader()
+	var hasUnreadable bool
 	var err error
 	s.reads.diskQueueBytes += uncached.largestSpanBytes
 	s.pacer.Go(pacer.Read, uncached.costBytes, func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
-		err = readFragments(walReader, &files, uncached.fragments, request.data)
+		hasUnreadable, err = readAroundBadSectors(walReader, &files, uncached.fragments, request.data)
 	}, func() {
 		walReader.Release()
 		s.reads.diskQueueBytes -= uncached.largestSpanBytes
+		request.hasUnreadable = request.hasUnreadable || hasUnreadable
 		s.finishReadJob(request, err)
 	})
 }

@@ -46,20 +46,26 @@ type repairState struct {
 	repairedCount uint64
 }
 
-// recordDamages queues damages for TakeDamage.
-func (s *Store) recordDamages(damages []Damage) {
+// recordDamages queues damages for TakeDamage. A read error can be temporary and affect several nodes,
+// so damages from a read with hasUnreadable take at most half of maxDamagedAppendCount, and are never fatal.
+func (s *Store) recordDamages(damages []Damage, hasUnreadable bool) {
 	state := &s.repairs
 	for _, damage := range damages {
 		id := damage.getID()
 		if _, isKnown := state.damages[id]; isKnown || !s.isRetained(id) {
 			continue
 		}
-		if len(state.damages)+len(state.patches) >= maxDamagedAppendCount {
+		count := len(state.damages) + len(state.patches)
+		if hasUnreadable && count >= maxDamagedAppendCount/2 {
+			return
+		}
+		if count >= maxDamagedAppendCount {
 			s.reportDamage(fmt.Errorf("%w: more than %d stored appends fail verification", vfs.ErrCorrupt, maxDamagedAppendCount))
 			return
 		}
 		state.damages[id] = damage
-		s.options.Logger.Warn("a stored append fails verification", "log", damage.LogID, "offset", damage.Start.Offset, "end_offset", damage.End.Offset)
+		s.options.Logger.Warn("a stored append fails verification", "log", damage.LogID, "offset", damage.Start.Offset, "end_offset", damage.End.Offset,
+			"read_error", hasUnreadable)
 	}
 }
 
