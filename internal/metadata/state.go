@@ -227,13 +227,6 @@ func (s *State) GetTenantByLog(logID uint64) *metadatapb.Tenant {
 	return s.tenantsByLog[logID]
 }
 
-// GetTenantCount returns the number of tenants.
-func (s *State) GetTenantCount() int {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return len(s.tenantsByID)
-}
-
 // ListTenants returns, in name order, at most limit tenants whose names are above afterName.
 func (s *State) ListTenants(afterName string, limit int) []*metadatapb.Tenant {
 	s.mutex.RLock()

@@ -34,14 +34,11 @@ type Audit struct {
 // Audit walks the node's state. Its cost grows with the number of tenants.
 func (n *Node) Audit() Audit {
 	audit := Audit{
-		QueuedBytes:   n.queuedBytes,
+		QueuedBytes:   n.countQueuedBytes(),
 		UnsyncedBytes: int(n.store.WAL.GetEndPosition() - n.store.WAL.GetDurablePosition()),
 		RequestCount:  len(n.uploads.byRequest) + len(n.uploads.active),
 	}
 	audit.StaleCreditGroupCount, audit.UncommittedCreditBytes = n.scheduler.Audit()
-	for _, op := range n.uploads.active {
-		audit.QueuedBytes += int(op.upload.receivedBytes - op.upload.stagedBytes)
-	}
 	for _, g := range n.groups {
 		g.addToAudit(&audit)
 	}

@@ -35,14 +35,11 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			DamagedAppendCount: logs.DamagedAppendCount, RepairedAppendCount: logs.RepairedAppendCount, ScrubbedBytes: n.store.GetScrubbedBytes(),
 		},
 		Tenants:     n.rankTenants(now),
-		QueuedBytes: uint64(n.queuedBytes), StoredAppendCount: n.statistics.storedCount,
+		QueuedBytes: uint64(n.countQueuedBytes()), StoredAppendCount: n.statistics.storedCount,
 		PointBytes: n.statistics.pointBytes, BulkBytes: n.statistics.bulkBytes,
 		RefusalCounts: n.statistics.refusals.describe(), ElectionCount: n.statistics.electionCount,
 		InShareP50Ms: n.statistics.inShareLatency.getQuantileMilliseconds(now, 0.5),
 		InShareP99Ms: n.statistics.inShareLatency.getQuantileMilliseconds(now, 0.99),
-	}
-	for _, op := range n.uploads.active {
-		report.QueuedBytes += uint64(op.upload.receivedBytes - op.upload.stagedBytes)
 	}
 	outstandingByNode := map[uint32]uint64{}
 	for _, g := range n.groups {
@@ -65,6 +62,15 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 		}
 	}
 	return report
+}
+
+// countQueuedBytes returns the size of the requests and chunks that wait for admission.
+func (n *Node) countQueuedBytes() int {
+	sizeBytes := n.queuedBytes
+	for _, op := range n.uploads.active {
+		sizeBytes += int(op.upload.receivedBytes - op.upload.stagedBytes)
+	}
+	return sizeBytes
 }
 
 func (g *group) describeReplica() *fairlogv1.ReplicaReport {
