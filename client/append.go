@@ -31,7 +31,7 @@ func (c *Client) AppendRecord(ctx context.Context, tenant string, record []byte)
 // AppendAsync returns if the append is refused locally. It must not block, because it delays other
 // results. A canceled ctx is noticed within 100 ms.
 func (c *Client) AppendAsync(ctx context.Context, request AppendRequest, done func(AppendResult, error)) {
-	call := callPool.Get().(*call)
+	call := callPool.Get()
 	call.ctx, call.request, call.done, call.isPooled = ctx, request, done, true
 	c.submitAppend(call, call.applyDefaults())
 }
@@ -53,7 +53,11 @@ func (c *Client) submitAppend(call *call, now time.Time) {
 	if failure == nil && c.chargeBudget(call) {
 		now = time.Now()
 	}
-	c.lockAt(now.Sub(c.startTime))
+	elapsed := now.Sub(c.startTime)
+	if failure == nil && call.chargedBytes > 0 && c.submitToInbox(call, elapsed) {
+		return
+	}
+	c.lockAt(elapsed)
 	if c.activateCall(call, failure) {
 		c.dispatchCall(call)
 	}

@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"math"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/batchpool"
 )
 
 // never is a time that is not reached. Adding a timeout to it does not overflow.
@@ -89,7 +89,19 @@ type call struct {
 	writerLink
 }
 
-var callPool = sync.Pool{New: func() any { return new(call) }}
+var callPool batchpool.Pool[call]
+
+// addTimeout returns the time that is timeout after now, and at most never.
+func addTimeout(now, timeout time.Duration) time.Duration {
+	return now + min(timeout, never-now)
+}
+
+// startTotalTimeout sets totalDeadline, unless it is set or the policy has none.
+func (c *call) startTotalTimeout(now time.Duration) {
+	if c.policy.TotalTimeout > 0 && c.totalDeadline == never {
+		c.totalDeadline = addTimeout(now, c.policy.TotalTimeout)
+	}
+}
 
 // getDeadline returns the time at which the current attempt ends.
 func (c *call) getDeadline() time.Duration {
@@ -167,7 +179,7 @@ func (c *call) detach() {
 		c.list.removeCall(c)
 	}
 	if c.state == stateInFlight {
-		delete(c.stream.inFlight, c.requestID)
+		c.stream.inFlight.removeCall(c)
 	}
 	c.state, c.stream = stateDetached, nil
 }

@@ -7,7 +7,7 @@
 //
 // Internally every request is a call, and one state machine (dispatch.go, retry.go, sweep.go) routes,
 // retries and expires all of them under Client.mutex. A point append has no goroutine, timer or
-// context of its own.
+// context of its own. Under load it does not take that mutex either (inbox.go).
 package client
 
 import (
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/cpu"
 )
 
 // maxLockSpinCount lets a goroutine outwait a batch's critical section. sync.Mutex parks it sooner,
@@ -32,7 +33,10 @@ type Client struct {
 	cancel       context.CancelFunc
 	pointBudget  *semaphore.Weighted
 	uploadBudget *semaphore.Weighted
-	undelivered  sync.WaitGroup // Calls whose results have not been delivered.
+	tenants      tenantCache
+
+	_           cpu.CacheLinePad // Every append reads the fields above, and every batch writes those below.
+	undelivered sync.WaitGroup   // Calls whose results have not been delivered.
 
 	// mutex protects the fields below and the state of every call, tenant, group, node, stream and
 	// writer. Code that can send or finish a call releases it with unlockAndDeliver.
@@ -40,7 +44,8 @@ type Client struct {
 	isClosed bool
 	now      time.Duration // Time since startTime, as of lock.
 
-	activeCalls   []*call
+	activeCalls   []*call // A finished call leaves nil until the next sweep.
+	activeCount   int
 	finishedCalls callList      // Delivered by unlockAndDeliver.
 	streamToWake  *appendStream // Woken by unlockAndDeliver, because waking a goroutine can take a system call.
 	streamCount   int           // Of open append streams.
@@ -49,7 +54,6 @@ type Client struct {
 	sweepTime     time.Duration // When sweepTimer fires, or never.
 	minSweepTime  time.Duration // Limits the share of time spent in sweeps.
 
-	tenants           map[string]*tenant
 	anyTenant         tenant // The tenant of calls that any node can serve.
 	unresolvedTenants []*tenant
 	isResolving       bool
@@ -74,7 +78,6 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		pointBudget:  semaphore.NewWeighted(int64(config.MaxBufferedBytes)),
 		uploadBudget: semaphore.NewWeighted(int64(config.MaxUploadBytes)),
 		sweepTime:    never,
-		tenants:      map[string]*tenant{},
 		groups:       map[uint32]*group{},
 		nodesByID:    map[uint32]*node{},
 	}
@@ -101,6 +104,11 @@ func New(ctx context.Context, config Config) (*Client, error) {
 // and closes the connections. It must not be called from a callback.
 func (c *Client) Close() error {
 	c.lock()
+	for _, node := range c.nodes {
+		if node.stream != nil {
+			c.closeInbox(&node.stream.inbox)
+		}
+	}
 	c.isClosed = true
 	c.sweepTimer.Stop()
 	c.forEachActiveCall(c.expireCall)
@@ -137,11 +145,14 @@ func (c *Client) unlockAndDeliver() {
 	if stream != nil {
 		stream.wakeSender()
 	}
-	// One release for all point appends keeps the budget's own mutex uncontended.
-	pointBytes := 0
+	// One update for all point appends keeps the budget and undelivered uncontended.
+	pointBytes, pointCount := 0, 0
 	for finished := next; finished != nil; finished = finished.next {
 		if finished.class == classPoint && finished.writer == nil {
 			pointBytes, finished.chargedBytes = pointBytes+finished.chargedBytes, 0
+			if finished.isCounted {
+				pointCount, finished.isCounted = pointCount+1, false
+			}
 		}
 	}
 	if pointBytes > 0 {
@@ -155,6 +166,9 @@ func (c *Client) unlockAndDeliver() {
 		} else {
 			c.deliverResult(finished)
 		}
+	}
+	if pointCount > 0 {
+		c.undelivered.Add(-pointCount)
 	}
 }
 

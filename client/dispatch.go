@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -37,7 +36,8 @@ func (c *Client) prepareCall(call *call) *fairlogv1.Failure {
 func (c *Client) activateCall(call *call, failure *fairlogv1.Failure) bool {
 	call.activeIndex = len(c.activeCalls)
 	c.activeCalls = append(c.activeCalls, call)
-	if !c.isClosed {
+	c.activeCount++
+	if !c.isClosed && !call.isCounted {
 		call.isCounted = true
 		c.undelivered.Add(1)
 	}
@@ -51,25 +51,14 @@ func (c *Client) activateCall(call *call, failure *fairlogv1.Failure) bool {
 	}
 	if call.isAnyNode {
 		call.tenant = &c.anyTenant
-	} else {
-		call.tenant = c.getTenant(call.request.Tenant)
+	} else if call.tenant == nil {
+		call.tenant = c.tenants.getTenant(call.request.Tenant)
 	}
 	if call.predecessor == nil {
-		c.startTotalTimeout(call)
+		call.startTotalTimeout(c.now)
 	}
 	c.scheduleSweep(min(call.getDeadline(), c.now+c.getSweepInterval()))
 	return true
-}
-
-func (c *Client) startTotalTimeout(call *call) {
-	if call.policy.TotalTimeout > 0 {
-		call.totalDeadline = c.addTimeout(call.policy.TotalTimeout)
-	}
-}
-
-// addTimeout returns the time after timeout, and at most never.
-func (c *Client) addTimeout(timeout time.Duration) time.Duration {
-	return c.now + min(timeout, never-c.now)
 }
 
 // submitCall starts a call that is not an append.
@@ -88,6 +77,7 @@ func (c *Client) awaitCall(call *call) (AppendResult, error) {
 	case <-call.finishedSignal:
 	case <-call.ctx.Done():
 		c.lock()
+		c.drainInboxes()
 		c.expireCall(call)
 		c.unlockAndDeliver()
 		<-call.finishedSignal
@@ -106,7 +96,7 @@ func (c *Client) dispatchCall(call *call) {
 	}
 	call.dispatchTime = c.now
 	if call.attemptDeadline == never {
-		call.attemptDeadline = c.addTimeout(call.policy.Timeout)
+		call.attemptDeadline = addTimeout(c.now, call.policy.Timeout)
 	}
 	c.scheduleSweep(call.getDeadline())
 	if hold := getHold(call); hold != nil {
@@ -213,11 +203,10 @@ func (c *Client) finishCall(call *call, failure *fairlogv1.Failure, cause error)
 	call.result.AttemptCount = call.attemptCount
 	call.state = stateFinished
 
-	lastIndex := len(c.activeCalls) - 1
-	moved := c.activeCalls[lastIndex]
-	c.activeCalls[call.activeIndex], moved.activeIndex = moved, call.activeIndex
-	c.activeCalls[lastIndex] = nil
-	c.activeCalls = c.activeCalls[:lastIndex]
+	c.activeCalls[call.activeIndex] = nil
+	if c.activeCount--; c.activeCount == 0 {
+		c.activeCalls = c.activeCalls[:0]
+	}
 
 	if call.writer != nil {
 		c.finishWriterCall(call)

@@ -32,12 +32,10 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) (grpccodec.
 	}
 	e.batch.Appends = e.batch.Appends[:0]
 	for _, call := range calls {
-		cpucache.PrefetchValue(call)
-	}
-	for _, call := range calls {
 		cpucache.PrefetchSlice(call.request.Records[:1])
 	}
 	for index, call := range calls {
+		cpucache.PrefetchSlice(call.request.Records[0])
 		request := e.messages[index].setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId = call.requestID
 		e.batch.Appends = append(e.batch.Appends, request)

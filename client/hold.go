@@ -41,6 +41,7 @@ func (c *Client) startHold(call *call, failure *fairlogv1.Failure) {
 	if delay <= 0 {
 		delay = defaultRetryDelay
 	}
+	call.tenant.lastStream.Store(nil)
 	slot := &call.tenant.holds[call.class]
 	if *slot == nil {
 		*slot = &hold{timer: time.AfterFunc(delay, func() { c.releaseHold(slot) })}

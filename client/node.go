@@ -147,6 +147,7 @@ func (c *Client) markNodeDown(node *node, failure *fairlogv1.Failure) {
 	}
 	if node.stream != nil {
 		node.stream.queue.drainCalls(c.dispatchCall)
+		c.closeInbox(&node.stream.inbox)
 	}
 }
 

@@ -86,7 +86,7 @@ func (c *Client) retryCall(call *call, failure *fairlogv1.Failure) {
 		return
 	}
 	call.attemptCount++
-	call.attemptDeadline = c.addTimeout(startTime - c.now + min(call.policy.Timeout, never-startTime))
+	call.attemptDeadline = addTimeout(startTime, call.policy.Timeout)
 	c.dispatchCall(call)
 }
 

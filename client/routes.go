@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -11,8 +12,6 @@ import (
 
 const (
 	maxRouteBatchSize = 10000
-	// maxCachedTenants bounds the route cache, which is emptied when it is full.
-	maxCachedTenants = 1 << 20
 	// minResolveInterval paces the lookups of one tenant while nodes disagree about its group.
 	minResolveInterval = 10 * time.Millisecond
 	// maxHintCount is the number of hints that a call follows unverified. After that it waits for a
@@ -22,6 +21,9 @@ const (
 
 // tenant is a cached route.
 type tenant struct {
+	// lastStream took the tenant's latest point append, and is nil after a hold starts. It does not need Client.mutex.
+	lastStream atomic.Pointer[appendStream]
+
 	name         string
 	id           uint64
 	group        *group // Nil while the route is unknown.
@@ -29,18 +31,6 @@ type tenant struct {
 	isUnresolved bool     // In Client.unresolvedTenants.
 	waitingCalls callList // For the route.
 	holds        [classCount]*hold
-}
-
-func (c *Client) getTenant(name string) *tenant {
-	cached := c.tenants[name]
-	if cached == nil {
-		if len(c.tenants) >= maxCachedTenants {
-			clear(c.tenants)
-		}
-		cached = &tenant{name: strings.Clone(name), resolveTime: -minResolveInterval}
-		c.tenants[cached.name] = cached
-	}
-	return cached
 }
 
 // routeCall returns the node for a detached call, or makes the call wait and returns nil.
@@ -165,8 +155,8 @@ func (c *Client) applyResolution(tenants []*tenant, startTime time.Duration, res
 		} else if !isTransient(failure.Reason) {
 			refusal = withOutcome(failure, fairlogv1.Outcome_NOT_STORED)
 		}
-		if tenant.group == nil && c.tenants[tenant.name] == tenant {
-			delete(c.tenants, tenant.name)
+		if tenant.group == nil {
+			c.tenants.removeTenant(tenant)
 		}
 		tenant.waitingCalls.drainCalls(func(call *call) {
 			// The tenant of a later call may have been created after the lookup.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,12 +33,12 @@ type appendStream struct {
 	client *Client
 	node   *node
 	wake   chan struct{} // Signaled when an idle sender has work, or queue reaches fullBatchBytes.
+	inbox  inbox
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
 	queue    callList
-	inFlight map[uint64]*call
+	inFlight inFlightTable
 	isIdle   bool // The sender waits for wake, with no timer.
-	lastID   uint64
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
@@ -51,7 +49,7 @@ type appendStream struct {
 // openStream returns the node's stream, which it starts if there is none.
 func (c *Client) openStream(node *node) *appendStream {
 	if node.stream == nil {
-		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), inFlight: map[uint64]*call{}}
+		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1)}
 		c.streamCount++
 		go node.stream.runStream()
 	}
@@ -60,6 +58,9 @@ func (c *Client) openStream(node *node) *appendStream {
 
 func (c *Client) enqueueAppend(node *node, call *call) {
 	stream := c.openStream(node)
+	if call.tenant.lastStream.Load() != stream {
+		call.tenant.lastStream.Store(stream)
+	}
 	previousBytes := stream.queue.costBytes
 	call.state = stateQueued
 	stream.queue.pushCall(call)
@@ -121,6 +122,7 @@ func (s *appendStream) startRPC(ctx context.Context) (grpc.ClientStream, error) 
 // sendBatches sends the queue until the stream ends.
 func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 	var (
+		c        = s.client
 		encoder  batchEncoder
 		batch    []*call
 		sendTime = -never
@@ -128,8 +130,14 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 	)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		s.client.lock()
-		now := s.client.now
+		batch = s.inbox.prefetchCalls(batch)
+		c.lock()
+		s.isIdle = false
+		if c.drainInbox(&s.inbox); c.finishedCalls.first != nil || c.streamToWake != nil {
+			c.unlockAndDeliver() // Before takeBatch, whose calls cannot expire until they are encoded.
+			c.lock()
+		}
+		now := c.now
 		delay := s.getBatchDelay(now - sendTime)
 		if batch = batch[:0]; delay <= 0 {
 			if batch = s.takeBatch(batch); len(batch) > 0 {
@@ -137,9 +145,8 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 			}
 		}
 		// Under load the timer alone drives the sender, so that no append pays for waking it.
-		isIdle, lastID := delay <= 0 && s.queue.first == nil, s.lastID
-		s.isIdle = isIdle
-		s.client.mutex.Unlock()
+		isIdle, lastID := s.updateIdleState(delay <= 0 && s.queue.first == nil), s.inFlight.lastID
+		c.mutex.Unlock()
 
 		if len(batch) > 0 {
 			message, err := encoder.encodeBatch(batch, now)
@@ -169,11 +176,23 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 	}
 }
 
+// updateIdleState closes the inbox if the sender has no other work, and opens it otherwise. It returns isIdle.
+func (s *appendStream) updateIdleState(hasNoWork bool) bool {
+	c := s.client
+	if hasNoWork {
+		s.isIdle = s.inbox.setOpen(false)
+	} else if !s.inbox.isOpen && !c.isClosed && !s.node.isDown {
+		s.inbox.setOpen(true)
+		c.scheduleSweep(c.now + c.getSweepInterval())
+	}
+	return s.isIdle
+}
+
 // getBatchDelay returns how long the queue should wait for more appends. A stream with few appends
 // in flight, such as that of a sequential caller, never waits.
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
 	c := s.client
-	isLoaded := len(s.inFlight) >= minBatchingInFlight || len(s.inFlight) > 0 && len(c.activeCalls) >= minBatchingCallCount
+	isLoaded := s.inFlight.callCount >= minBatchingInFlight || s.inFlight.callCount > 0 && c.activeCount >= minBatchingCallCount
 	if !isLoaded || s.queue.costBytes >= fullBatchBytes {
 		return 0
 	}
@@ -186,10 +205,9 @@ func (s *appendStream) takeBatch(batch []*call) []*call {
 	for batchBytes := 0; s.queue.first != nil && batchBytes < fullBatchBytes; {
 		call := s.queue.first
 		s.queue.removeCall(call)
-		s.lastID++
-		call.state, call.stream, call.requestID = stateInFlight, s, s.lastID
+		call.state, call.stream = stateInFlight, s
 		call.sendDeadline = call.getDeadline()
-		s.inFlight[s.lastID] = call
+		s.inFlight.addCall(call)
 		batch = append(batch, call)
 		batchBytes += call.costBytes + len(call.request.Tenant) + len(call.request.Key) + len(call.request.AfterKey)
 	}
@@ -198,10 +216,8 @@ func (s *appendStream) takeBatch(batch []*call) []*call {
 
 func (s *appendStream) receiveResults(rpc grpc.ClientStream) error {
 	c := s.client
-	var batch fairlogv1.AppendResultBatch
+	var batch resultBatch
 	for {
-		clear(batch.Results)
-		batch.Results = batch.Results[:0]
 		if err := rpc.RecvMsg(&batch); err != nil {
 			return err
 		}
@@ -210,11 +226,11 @@ func (s *appendStream) receiveResults(rpc grpc.ClientStream) error {
 		for index, result := range batch.Results {
 			if index%cpucache.BatchSize == 0 {
 				for _, next := range batch.Results[index:min(index+cpucache.BatchSize, len(batch.Results))] {
-					cpucache.PrefetchValue(s.inFlight[next.RequestId])
+					cpucache.PrefetchValue(s.inFlight.peekCall(next.RequestId))
 				}
 			}
 			// The result of an attempt that has timed out has no call.
-			if call := s.inFlight[result.RequestId]; call != nil && !call.isEncoding() {
+			if call := s.inFlight.findCall(result.RequestId); call != nil && !call.isEncoding() {
 				call.detach()
 				if failure := call.applyResult(result); failure != nil {
 					c.handleFailure(call, failure)
@@ -244,6 +260,7 @@ func (s *appendStream) closeStream(failure *fairlogv1.Failure) {
 	c := s.client
 	c.lock()
 	defer c.unlockAndDeliver()
+	c.closeInbox(&s.inbox)
 	s.node.stream = nil
 	c.streamCount--
 	if failure.Reason == fairlogv1.Reason_TIMEOUT { // The stream has no deadline, so its connection was closed.
@@ -253,10 +270,9 @@ func (s *appendStream) closeStream(failure *fairlogv1.Failure) {
 		c.markNodeDown(s.node, failure)
 	}
 	unsentFailure := newUnsentFailure(failure)
-	for _, requestID := range slices.Sorted(maps.Keys(s.inFlight)) {
-		call := s.inFlight[requestID]
+	for _, call := range s.inFlight.getCalls() {
 		call.detach()
-		if requestID <= s.writtenID {
+		if call.requestID <= s.writtenID {
 			c.handleFailure(call, failure)
 		} else {
 			c.handleFailure(call, unsentFailure)

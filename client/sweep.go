@@ -31,6 +31,8 @@ func (c *Client) scheduleSweep(sweepTime time.Duration) {
 func (c *Client) sweepCalls() {
 	c.lock()
 	defer c.unlockAndDeliver()
+	hasOpenInbox := c.drainInboxes()
+	c.compactActiveCalls()
 	nextTime := c.now + c.getSweepInterval()
 	probeTime := c.now - c.config.SilenceTimeout/2
 	var expiredCalls []*call
@@ -50,13 +52,22 @@ func (c *Client) sweepCalls() {
 	for _, call := range expiredCalls {
 		c.expireCall(call)
 	}
-	if len(c.activeCalls) > 0 {
+	if c.activeCount > 0 || hasOpenInbox {
 		c.scheduleSweep(nextTime)
+	}
+}
+
+// compactActiveCalls removes the nil elements that finished calls have left in activeCalls.
+func (c *Client) compactActiveCalls() {
+	c.activeCalls = slices.DeleteFunc(c.activeCalls, isNilCall)
+	for index, call := range c.activeCalls {
+		call.activeIndex = index
 	}
 }
 
 // forEachActiveCall visits a snapshot of the active calls, so visit may see one that has finished.
 func (c *Client) forEachActiveCall(visit func(*call)) {
+	c.compactActiveCalls()
 	for _, call := range slices.Clone(c.activeCalls) {
 		visit(call)
 	}

@@ -187,7 +187,7 @@ func (c *Client) finishWriterCall(call *call) {
 		w.tenantID = call.tenantID
 		if successor := call.successor; successor != nil && successor.state != stateFinished {
 			successor.predecessor = nil
-			c.startTotalTimeout(successor)
+			successor.startTotalTimeout(c.now)
 			c.unblockSuccessor(call)
 		}
 		return

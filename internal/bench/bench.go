@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -134,6 +135,7 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	r.monitor.sampleNodes(ctx, sampleTimeout)
+	runtime.GC() // So that the garbage of the setup does not cause a collection under load.
 	r.clock.start = time.Now()
 	r.measurement.StartTime = r.clock.start
 	if startTime := r.options.StartTime; !startTime.IsZero() {

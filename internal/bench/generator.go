@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxSenderRate is the open-loop rate above which a client gets another sender.
-	maxSenderRate = 125_000
+	maxSenderRate = 250_000
 	// maxDrainDuration bounds the wait for operations in flight after the load ends. Those that remain are canceled.
 	maxDrainDuration = 2 * time.Minute
 )
@@ -152,6 +152,7 @@ func (g *generator) generateLoad(ctx context.Context) {
 	defer context.AfterFunc(readContext, g.closeClients)()
 	drainTimer := time.AfterFunc(g.workload.Duration+maxDrainDuration-g.clock.getElapsed(), cancelReads)
 	defer drainTimer.Stop()
+	defer g.startCollectors()()
 	var senders sync.WaitGroup
 	for _, s := range g.senders {
 		senders.Go(func() { s.run(readContext) })
@@ -165,10 +166,9 @@ func (g *generator) finishMeasurement() {
 	m := g.measurement
 	for _, s := range g.senders {
 		m.GeneratorLag.Merge(&s.lag)
-		s.population.measurement.Outcomes.Acknowledged += s.totals.acknowledgedCount.Load()
-		s.population.measurement.Goodput.Add(s.totals.goodput)
 	}
 	for _, p := range g.populations {
+		p.measurement.Outcomes.Acknowledged = p.acknowledgedCount.Load()
 		for index := range p.members {
 			p.measurement.AddTenant(p.members[index].latencies)
 		}

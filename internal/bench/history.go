@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -33,6 +34,10 @@ const (
 	maxOffset   = 1<<(64-tenantBits-outcomeBits) - 1
 
 	chunkEntryCount = 8192
+
+	randomKeyBytes = 32
+	// keyChunkBytes is the size of an allocation that holds the text of consecutive random keys.
+	keyChunkBytes = 64 * randomKeyBytes
 )
 
 // historyEntry is all that is kept of an append: its first offset, tenant index and outcome, from the high bits down.
@@ -48,7 +53,7 @@ func (e *historyEntry) setOutcome(o outcome, offset uint64) {
 
 // history records the appends of one sender by sequence number, without pointers for the garbage
 // collector to scan: 8 bytes for each, and 16 more for an ordered key. A random key is a function of
-// the sequence number. Only the sender calls addEntry; an append's callback owns its entry until it returns.
+// the sequence number. Only the sender calls addEntry; an append's operation owns its entry until it is recorded.
 type history struct {
 	keySeeds       [2]uint64
 	hasOrderedKeys bool
@@ -57,6 +62,7 @@ type history struct {
 	orderedKeys    []*[chunkEntryCount]uuid.UUID
 	// firstSequences has, for each second of the run, the first sequence number sent in or after it.
 	firstSequences []uint64
+	keyChunk       strings.Builder
 }
 
 // addEntry records an append that is about to be sent, and returns its entry and key.
@@ -75,7 +81,7 @@ func (h *history) addEntry(tenantIndex uint32, now time.Duration) (*historyEntry
 	entry := h.getEntry(sequence)
 	*entry = historyEntry(tenantIndex) << outcomeBits
 	if !h.hasOrderedKeys {
-		return entry, h.getKey(sequence)
+		return entry, h.allocateRandomKey(sequence)
 	}
 	key := client.NewKey()
 	h.orderedKeys[sequence/chunkEntryCount][sequence%chunkEntryCount] = uuid.MustParse(key)
@@ -90,12 +96,27 @@ func (h *history) getKey(sequence uint64) string {
 	if h.hasOrderedKeys {
 		return h.orderedKeys[sequence/chunkEntryCount][sequence%chunkEntryCount].String()
 	}
-	var random [16]byte
-	var text [32]byte
+	text := h.formatRandomKey(sequence)
+	return string(text[:])
+}
+
+// allocateRandomKey returns the same string as getKey, as a part of keyChunk.
+func (h *history) allocateRandomKey(sequence uint64) string {
+	if h.keyChunk.Cap()-h.keyChunk.Len() < randomKeyBytes {
+		h.keyChunk.Reset()
+		h.keyChunk.Grow(keyChunkBytes)
+	}
+	text := h.formatRandomKey(sequence)
+	h.keyChunk.Write(text[:])
+	return h.keyChunk.String()[h.keyChunk.Len()-randomKeyBytes:]
+}
+
+func (h *history) formatRandomKey(sequence uint64) (text [randomKeyBytes]byte) {
+	var random [randomKeyBytes / 2]byte
 	binary.LittleEndian.PutUint64(random[:], generateSplitMix(h.keySeeds[0], sequence))
 	binary.LittleEndian.PutUint64(random[8:], generateSplitMix(h.keySeeds[1], sequence))
 	hex.Encode(text[:], random[:])
-	return string(text[:])
+	return text
 }
 
 // isSentAfter reports whether the append was certainly sent after instant.

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/bench/report"
 	"github.com/hollowmere/fairlog/internal/bench/workload"
@@ -65,10 +67,14 @@ type population struct {
 	members  []member
 	// cumulativeRates has, for each member, the sum of the open-loop rates up to and including its own.
 	cumulativeRates []float64
-	failedCount     atomic.Uint64 // The warmup included.
+	measurement     *report.PopulationMeasurement
+	// hasCollector says that completions are queued for runCollector, not recorded by their callbacks.
+	hasCollector bool
 
-	measurement *report.PopulationMeasurement
-	reasonMutex sync.Mutex // Protects the maps of measurement.Outcomes.
+	_                 cpu.CacheLinePad // Senders read the fields above, and the collector writes those below.
+	acknowledgedCount atomic.Uint64    // Without the warmup.
+	failedCount       atomic.Uint64    // The warmup included.
+	reasonMutex       sync.Mutex       // Protects the maps of measurement.Outcomes.
 }
 
 // getRate returns this generator's part of the open-loop rate.
@@ -82,17 +88,10 @@ func (p *population) drawMember(random *rand.Rand) *member {
 	return &p.members[index]
 }
 
-// senderTotals holds the counters that every acknowledgment changes. Each sender has its own, because
-// shared ones move one cache line between all cores. finishMeasurement adds them up.
-type senderTotals struct {
-	acknowledgedCount atomic.Uint64
-	goodput           report.Throughput
-}
-
-func (p *population) recordSuccess(totals *senderTotals, m *member, scheduled, end time.Duration, payloadBytes int) {
+func (p *population) recordSuccess(m *member, scheduled, end time.Duration, payloadBytes int) {
 	p.recordLatency(m, scheduled, end, end-scheduled)
 	if scheduled >= p.workload.Warmup {
-		totals.acknowledgedCount.Add(1)
+		p.acknowledgedCount.Add(1)
 	}
 	if end >= p.workload.Duration {
 		return
@@ -100,7 +99,7 @@ func (p *population) recordSuccess(totals *senderTotals, m *member, scheduled, e
 	goodput := report.Throughput{Count: 1, Bytes: uint64(payloadBytes)}
 	p.measurement.Seconds[end/time.Second].Goodput.Add(goodput)
 	if end >= p.workload.Warmup {
-		totals.goodput.Add(goodput)
+		p.measurement.Goodput.Add(goodput)
 	}
 	if recovery := p.workload.Expect.Recovery; recovery != nil && recovery.Population == p.Name {
 		if recovery.Before.Contains(end) {

@@ -32,7 +32,7 @@ func (s *sender) startRead(ctx context.Context, o *operation) {
 		for index := range page.Records {
 			o.payloadBytes += len(page.Records[index].Data)
 		}
-		if o.finish(client.GetFailure(err)); err != nil {
+		if o.finish(s.generator.clock.getElapsed(), client.GetFailure(err)); err != nil {
 			return
 		}
 		if err := checkPage(s.generator.pool, page, offset); err != nil {

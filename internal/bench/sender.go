@@ -3,15 +3,16 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/batchpool"
 	"github.com/hollowmere/fairlog/internal/bench/report"
 	"github.com/hollowmere/fairlog/internal/bench/workload"
+	"github.com/hollowmere/fairlog/internal/cpucache"
 )
 
 const (
@@ -35,11 +36,11 @@ type sender struct {
 	history            history
 	lag                report.Histogram // From the scheduled time to the call of the SDK.
 
-	totals         senderTotals
+	completions    completionQueue
 	inFlight       sync.WaitGroup
-	freeOperations sync.Pool       // Open loop.
-	readSlots      chan struct{}   // Open loop.
-	ready          chan *operation // Closed loop. Has room for all operations of the sender.
+	freeOperations batchpool.Pool[operation] // Open loop.
+	readSlots      chan struct{}             // Open loop.
+	ready          chan *operation           // Closed loop. Has room for all operations of the sender.
 }
 
 // operation is one append or read in flight. It is reused, with its callback and its records slice.
@@ -48,7 +49,9 @@ type operation struct {
 	member       *member
 	scheduled    time.Duration
 	entry        *historyEntry
+	key          string
 	records      [][]byte
+	firstRecord  [1][]byte // Backs records, unless an append has more.
 	payloadBytes int
 	onAppendDone func(client.AppendResult, error)
 	delayTimer   *time.Timer
@@ -66,13 +69,19 @@ func newSender(g *generator, p *population, c logClient, index, senderCount int,
 	}
 	s.randomSource.Seed(seeds.Uint64(), seeds.Uint64())
 	s.random = rand.New(&s.randomSource)
-	s.freeOperations.New = func() any { return s.newOperation() }
 	return s
 }
 
-func (s *sender) newOperation() *operation {
-	o := &operation{sender: s}
-	o.onAppendDone = o.finishAppend
+// getOperation returns a free operation on m.
+func (s *sender) getOperation(m *member) *operation {
+	o := s.freeOperations.Get()
+	if o.sender == nil {
+		o.sender, o.records = s, o.firstRecord[:0]
+		o.onAppendDone = func(result client.AppendResult, err error) {
+			s.completeAppend(completion{o, s.generator.clock.getElapsed(), result.FirstOffset, result.RecordCount, err})
+		}
+	}
+	o.member = m
 	return o
 }
 
@@ -93,7 +102,7 @@ func (s *sender) runOpenLoop(ctx context.Context) {
 		s.readSlots = make(chan struct{}, maxOpenLoopReadCount)
 	}
 	process := newArrivals(p.Population, p.getRate()/float64(s.senderCount), s.random)
-	wakeTime := -g.sendInterval
+	wakeTime, nextMember := -g.sendInterval, p.drawMember(s.random)
 	for scheduled := process.drawNext(); scheduled != never; scheduled = process.drawNext() {
 		if scheduled > wakeTime {
 			if !g.clock.sleepUntil(ctx, max(scheduled, wakeTime+g.sendInterval)) {
@@ -101,7 +110,9 @@ func (s *sender) runOpenLoop(ctx context.Context) {
 			}
 			wakeTime = g.clock.getElapsed()
 		}
-		m := p.drawMember(s.random)
+		m := nextMember
+		nextMember = p.drawMember(s.random)
+		cpucache.PrefetchValue(nextMember.tenant)
 		now := g.clock.getElapsed()
 		if scheduled >= g.workload.Warmup {
 			s.lag.Record(now - scheduled)
@@ -110,8 +121,8 @@ func (s *sender) runOpenLoop(ctx context.Context) {
 			p.recordFailure(m, scheduled, now, nil)
 			continue
 		}
-		o := s.freeOperations.Get().(*operation)
-		o.member, o.scheduled = m, scheduled
+		o := s.getOperation(m)
+		o.scheduled = scheduled
 		s.send(ctx, o, now)
 	}
 }
@@ -124,9 +135,7 @@ func (s *sender) runClosedLoop(ctx context.Context) {
 	for round := range p.Concurrency {
 		for index := range p.members {
 			if (index*p.Concurrency+round)%s.senderCount == s.index {
-				o := s.newOperation()
-				o.member = &p.members[index]
-				s.ready <- o
+				s.ready <- s.getOperation(&p.members[index])
 			}
 		}
 	}
@@ -155,45 +164,25 @@ func (s *sender) send(ctx context.Context, o *operation, now time.Duration) {
 		s.startRead(ctx, o)
 		return
 	}
-	var key string
-	o.entry, key = s.history.addEntry(o.member.index, now)
-	o.records, o.payloadBytes = p.records.makeRecords(o.records, key)
+	o.entry, o.key = s.history.addEntry(o.member.index, now)
+	o.records, o.payloadBytes = p.records.makeRecords(o.records, o.key)
 	s.client.AppendAsync(context.Background(), client.AppendRequest{
 		Tenant:  o.member.name,
-		Key:     key,
+		Key:     o.key,
 		Records: o.records,
 		Bulk:    p.Class == workload.ClassBulk,
 		Retry:   &s.retry,
 	}, o.onAppendDone)
 }
 
-func (o *operation) finishAppend(result client.AppendResult, err error) {
-	failures, m := &o.sender.generator.failures, o.member
-	switch {
-	case err == nil && (int(result.RecordCount) != len(o.records) || result.FirstOffset > maxOffset):
-		failures.addf("tenant %s: append %s of %d records was acknowledged with %d records at offset %d",
-			m.name, result.Key, len(o.records), result.RecordCount, result.FirstOffset)
-	case err == nil:
-		o.entry.setOutcome(outcomeAcknowledged, result.FirstOffset)
-		if m.hasLastAckReader {
-			m.updateLastAck(acknowledgedAppend{key: result.Key, offset: result.FirstOffset, recordCount: result.RecordCount})
-		}
-	case errors.Is(err, client.ErrNotStored):
-		o.entry.setOutcome(outcomeRefused, 0)
-	case errors.Is(err, client.ErrKeyConflict):
-		failures.addf("tenant %s: append %s, whose key is unique, ended with: %v", m.name, result.Key, err)
-	}
-	o.finish(client.GetFailure(err))
-}
-
-// finish records the operation, which succeeded if failure is nil, and releases it.
-func (o *operation) finish(failure *fairlogv1.Failure) {
+// finish records the operation, which ended at end and succeeded if failure is nil, and releases it.
+func (o *operation) finish(end time.Duration, failure *fairlogv1.Failure) {
 	s := o.sender
 	defer s.inFlight.Done()
-	if now := s.generator.clock.getElapsed(); failure == nil {
-		s.population.recordSuccess(&s.totals, o.member, o.scheduled, now, o.payloadBytes)
+	if failure == nil {
+		s.population.recordSuccess(o.member, o.scheduled, end, o.payloadBytes)
 	} else {
-		s.population.recordFailure(o.member, o.scheduled, now, failure)
+		s.population.recordFailure(o.member, o.scheduled, end, failure)
 	}
 	switch {
 	case s.ready == nil:

@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/cpucache"
 )
 
 const (
@@ -45,6 +47,11 @@ func getUpperBound(bucket int) Milliseconds {
 // Record counts one latency.
 func (h *Histogram) Record(latency time.Duration) {
 	atomic.AddUint32(&h.counts[getBucket(latency)], 1)
+}
+
+// PrefetchBucket starts loading the counter that Record(latency) changes.
+func (h *Histogram) PrefetchBucket(latency time.Duration) {
+	cpucache.PrefetchValue(&h.counts[getBucket(latency)])
 }
 
 // Merge adds the counts of other. Neither histogram may be in concurrent use.
