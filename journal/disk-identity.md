@@ -24,12 +24,22 @@ None of the rejected options was built; they fail on a schedule, not on a number
 - A wiped node remembers nothing, so its confirmation is worthless. A confirmation counts only from the disk that the metadata registers for that replica.
 - A node that restarts with older metadata could recreate a replica that it had deleted, with the old ID and no votes. Each create and delete records the metadata version, and nothing older is acted on.
 
-## Wrong guess
+## Wrong guesses
 
 Quarantining the directory for *any* damage seemed the simple, safe rule. It is safe but not available: two nodes with one flipped bit each, in different
 records, cost a group its quorum. Stored appends are now repaired one by one ([repair.md](repair.md)).
 
+An empty directory was taken to mean a lost disk. It can also be a volume that is not mounted. In a script with 6 nodes, two nodes of one group started that way, both registered,
+and their intact directories were quarantined on their return: the group never had a quorum again. The metadata leader now refuses the second registration.
+
+| Option | Result |
+|---|---|
+| Refuse it if any group of the node would lose its quorum | Not built. After a real double loss, the node's other groups could never refill it, so it would need an override |
+| Refuse it when the command is applied | Not built. Nodes of different versions would apply it differently |
+| **The leader refuses it if every group of the node is refilling another node** | The script passes. No group could refill that node anyway. The rule held a registration back 10 times in 4,000 seeds |
+
 ## What remains
 
 A block-level restore keeps the inode. If the only witness of the lost writes is down, a majority confirms the old copy. Damage to an index on one node, together with
-the loss of another node's disk, leaves one replica, and no command recovers a group from it. Both are listed in the guarantees.
+the loss of another node's disk, leaves one replica, and no command recovers a group from it. A node with one group that is not refilling another node, which can be the metadata group, registers an
+empty directory whatever that costs its other groups. All three are listed in the guarantees.

@@ -160,7 +160,7 @@ func (s *State) checkReservationsAfterDrain(drained *metadatapb.Node, groups []*
 // checkQuorumsAfterRemoval refuses to remove a second node of a group whose first is not yet replaced.
 func (s *State) checkQuorumsAfterRemoval(nodeID uint32) *fairlogv1.Failure {
 	for _, group := range s.groups {
-		if !slices.ContainsFunc(group.MemberReplicas, func(replicaID uint64) bool { return GetNodeID(replicaID) == nodeID }) {
+		if !hasReplicaOn(group.MemberReplicas, nodeID) {
 			continue
 		}
 		for _, replicaID := range group.MemberReplicas {
@@ -171,6 +171,45 @@ func (s *State) checkQuorumsAfterRemoval(nodeID uint32) *fairlogv1.Failure {
 		}
 	}
 	return nil
+}
+
+// CheckDiskRegistration refuses a new disk for nodeID while each of its groups is replacing the disk of
+// another node. No group could refill the new disk then, and the registration would end the use of the
+// previous one, which may only be unmounted. It is no part of Apply, whose results must not change.
+func (s *State) CheckDiskRegistration(nodeID uint32) *fairlogv1.Failure {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var failure *fairlogv1.Failure
+	for _, group := range s.groups {
+		if !hasReplicaOn(group.MemberReplicas, nodeID) {
+			continue
+		}
+		otherNodeID := s.findOtherReplacedDisk(group, nodeID)
+		if otherNodeID == 0 {
+			return nil
+		}
+		failure = newPreconditionFailure("group %d needs the previous data directory of node %d, because it has not yet refilled node %d",
+			group.Id, nodeID, otherNodeID)
+	}
+	return failure
+}
+
+// findOtherReplacedDisk returns a node whose lost replica group is replacing, or 0. It also returns 0 if the
+// group has a change that can wait for a replica on nodeID: a change of nodes, or of that node's own disk.
+func (s *State) findOtherReplacedDisk(group *metadatapb.Group, nodeID uint32) (otherNodeID uint32) {
+	for _, replicaID := range group.MemberReplicas {
+		switch memberNodeID, isLost := GetNodeID(replicaID), !s.isOnCurrentDisk(replicaID); {
+		case !hasReplicaOn(group.DesiredReplicas, memberNodeID), isLost && memberNodeID == nodeID:
+			return 0
+		case isLost:
+			otherNodeID = memberNodeID
+		}
+	}
+	return otherNodeID
+}
+
+func hasReplicaOn(replicaIDs []uint64, nodeID uint32) bool {
+	return slices.ContainsFunc(replicaIDs, func(replicaID uint64) bool { return GetNodeID(replicaID) == nodeID })
 }
 
 func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failure {

@@ -23,6 +23,7 @@ type membership struct {
 	changedVersion  uint64 // The metadata version that had topologyVersion first.
 	reconciled      bool   // The replicas match topologyVersion.
 	registering     bool
+	isRefusalLogged bool // Of a registration.
 	cleanedUp       bool
 }
 
@@ -68,6 +69,9 @@ func (n *Node) registerDisk(record *metadatapb.Node) {
 		n.membership.registering = false
 		if failure == nil {
 			n.logger.Info("registered an empty data directory; its replicas refill as learners")
+		} else if failure.Reason == fairlogv1.Reason_FAILED_PRECONDITION && !n.membership.isRefusalLogged {
+			n.membership.isRefusalLogged = true
+			n.logger.Warn("the empty data directory is not registered yet; if the node's previous directory exists, restart the node on it", "cause", failure.Message)
 		}
 	})
 }

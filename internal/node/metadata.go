@@ -185,11 +185,16 @@ func (l *leadership) serveGetMetadataVersion(respond responder) {
 
 func (l *leadership) serveChangeMetadata(request *peerpb.Request, respond responder) {
 	n := l.node
-	if err := (&metadatapb.Command{}).UnmarshalVT(request.Data); err != nil || l.group.id != metadata.GroupID {
+	command := &metadatapb.Command{}
+	if err := command.UnmarshalVT(request.Data); err != nil || l.group.id != metadata.GroupID {
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "malformed metadata command for group %d", l.group.id))
 		return
 	}
-	if failure := l.checkCommitting(); failure != nil {
+	failure := l.checkCommitting()
+	if registration := command.GetRegisterDisk(); failure == nil && registration != nil {
+		failure = l.checkRegistration(registration.NodeId)
+	}
+	if failure != nil {
 		respond(nil, failure)
 		return
 	}
@@ -202,4 +207,12 @@ func (l *leadership) serveChangeMetadata(request *peerpb.Request, respond respon
 		respond(&peerpb.Response{Version: n.metadata.GetVersion()}, failure)
 	})
 	l.proposeBatch()
+}
+
+// checkRegistration decides on a new disk from the applied metadata, so it waits for the proposed commands.
+func (l *leadership) checkRegistration(nodeID uint32) *fairlogv1.Failure {
+	if len(l.proposals) > 0 {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "another metadata command is in progress").WithRetryAfter(tickPeriod)
+	}
+	return l.node.metadata.CheckDiskRegistration(nodeID)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 	"github.com/hollowmere/fairlog/internal/transport"
@@ -165,5 +166,32 @@ func TestSnapshotCopyResumesSoonAfterItsSourceRestarts(t *testing.T) {
 		restartTime := s.now
 		s.waitFor("the refill", func() bool { return s.c.getReplicaReport().Role == "follower" })
 		s.assertTrue(s.now-restartTime < 5*time.Second, "the refill took %v after the restart of its source, expected under 5s", s.now-restartTime)
+	})
+}
+
+// Two nodes of one group start without their volumes, and then with them.
+func TestGroupRecoversWhenTwoNodesStartOnEmptyDirectoriesByMistake(t *testing.T) {
+	const groupID = 2 // It has no node of the metadata group.
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	runScriptWith(t, sizes, func(s *script) {
+		s.createTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID})
+		s.waitFor("the tenant", func() bool { return len(s.model.tenants) == 2 })
+		s.tenant = s.model.tenants[1]
+		s.appendRecords(3)
+		var mountVolumes []func()
+		for _, replicaID := range s.metadata.GetGroup(groupID).DesiredReplicas[:2] {
+			m := s.machines[metadata.GetNodeID(replicaID)-1]
+			m.stopNode(false)
+			volume := m.takeBackup(true)
+			m.eraseDisk()
+			m.restartNode()
+			mountVolumes = append(mountVolumes, func() { m.rollBackDisk(volume); m.restartNode() })
+		}
+		for _, mountVolume := range mountVolumes {
+			s.advance(5 * time.Second)
+			mountVolume()
+		}
+		s.appendRecords(1)
 	})
 }
