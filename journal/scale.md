@@ -250,7 +250,7 @@ On the final code, 96 machines with 32 replicas each and 30,000 tenants used 2.0
 
 ## Rates, second series
 The hosts were busier than in the first series: a loaded machine lost 0.25 cores to steal time on average, and the worst 1 to 3. 65f19e3, which has the first series' code apart from small fixes, gave 33.5 ms at 300,000/s on 4 vCPUs, and 7ac471f gave 27 ms on 8.
-Six vCPUs were chosen to fit the 128 machines into the budget. No machine was replaced for being slow. The two series are therefore not comparable, and only alternating runs on the same machines compare code. At 200,000/s on 12 nodes:
+The 128 machines had six vCPUs each, to limit their cost. No machine was replaced for being slow. The two series are therefore not comparable, and only alternating runs on the same machines compare code. At 200,000/s on 12 nodes:
 
 | Code | p99 ms | CPU per write, µs | Packets/s from a generator |
 |---|---|---|---|

@@ -17,7 +17,7 @@ which real processes rarely produce and never repeat. [docs/testing.md](../docs/
 
 ## Bugs
 
-Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10 and 12 to 15; each failed without its fix.
+Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10, 12 to 15 and 18; each failed without its fix.
 
 | # | Found by | Symptom | Cause | Fix |
 |---|---|---|---|---|
@@ -37,6 +37,8 @@ Seed numbers belong to the code of their time. `regressions_test.go` has scripts
 | 14 | Reading, as a wrong guess at 13 | **A retry is stored twice** | The key horizon of an idle, fully trimmed log was 10 minutes above its last commit time. A leader whose clock was over a day behind stored keys below it | The horizon is at most the next possible commit time |
 | 15 | Seed 22900 | As 12, if the disk stalls before the leader's first commit | The handoff belongs to a leadership, which starts after that commit | After 1 s the leader tells a follower that has its whole log to campaign |
 | 16 | Seed 102412 | **A replica loses entries that it has acknowledged,** or quarantines itself | A power loss cut short a checkpoint's rewrite of unapplied entries, so the first lay after the second in the WAL. The next checkpoint replayed from the first | A replica that has replayed a rewrite repeats it. The test is in `internal/replica` |
+| 17 | Reading | After the deletion of a moving tenant, the target's nodes reclaim no WAL until the next election | The move dropped its remaining steps, and left the chunks of a large append staged | The dropped publish step aborts the upload. The test is in `copy_test.go` |
+| 18 | Seed 300269 | As 12, if reads stall too and the follower needs entries that are only on that disk | The handoff counted a follower that waits for a snapshot, but not one that waits for a disk read | Both count toward the quorum |
 
 Bug 10 appeared once in about 25,000 runs, so more of that rarity are likely. Rollbacks now often isolate a replica first.
 Other fixes for 10 were considered. Waiting for a peer to persist the leader's mark adds a round trip and an fsync to each commit.
