@@ -207,7 +207,7 @@ func withReceiveTimeout(writer http.ResponseWriter, receive func()) {
 // which are named after its fields. The path takes precedence.
 func decodeRequest(request *http.Request, body []byte, message proto.Message) *fairlogv1.Failure {
 	if len(body) > 0 {
-		if err := protojson.Unmarshal(body, message); err != nil {
+		if err := unmarshalJSON(body, message); err != nil {
 			return newInvalidArgument("invalid JSON body: %s", formatError(err))
 		}
 	}
@@ -238,6 +238,13 @@ func decodeRequest(request *http.Request, body []byte, message proto.Message) *f
 		}
 	}
 	return nil
+}
+
+func unmarshalJSON(body []byte, message proto.Message) error {
+	if request, ok := message.(*fairlogv1.AppendRequest); ok {
+		return unmarshalAppendJSON(body, request)
+	}
+	return protojson.Unmarshal(body, message)
 }
 
 func setField(message protoreflect.Message, field protoreflect.FieldDescriptor, text string) *fairlogv1.Failure {

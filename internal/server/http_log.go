@@ -83,7 +83,7 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *
 		return failure
 	}
 	defer result.release()
-	body := encodeJSON(result.ReadResponse)
+	body := encodeReadJSON(result.ReadResponse)
 	result.Records = nil
 	defer result.watchForEviction(getCaller(request.Context()).connection, len(body))()
 	writeJSON(writer, http.StatusOK, body)

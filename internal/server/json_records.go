@@ -1,0 +1,137 @@
+package server
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// protojson examines base64 text one rune at a time and copies it twice, which was most of the time of
+// a large HTTP request. This file converts the records directly. See journal/request-paths.md.
+
+const (
+	jsonWhitespace = " \t\r\n"
+	// recordJSONBytes is the usual size of a Record in JSON without its data, key and headers.
+	recordJSONBytes = 224
+)
+
+// unmarshalAppendJSON has the same results as protojson.Unmarshal.
+func unmarshalAppendJSON(body []byte, message *fairlogv1.AppendRequest) error {
+	if elements := findRecordsArray(body); elements != nil {
+		records, rest, ok := decodeBase64Elements(elements)
+		if ok && protojson.Unmarshal(slices.Concat(body[:len(body)-len(elements)], rest), message) == nil {
+			message.Records = records
+			return nil
+		}
+	}
+	return protojson.Unmarshal(body, message)
+}
+
+// findRecordsArray returns what follows the opening bracket of the top-level member "records", or nil.
+// It does not validate body.
+func findRecordsArray(body []byte) []byte {
+	depth := 0
+	for index := 0; index < len(body); index++ {
+		switch body[index] {
+		case '{', '[':
+			depth++
+		case '}', ']':
+			depth--
+		case '"':
+			if rest, ok := bytes.CutPrefix(body[index:], []byte(`"records"`)); ok && depth == 1 {
+				if rest, ok = cutToken(rest, ':'); ok {
+					if rest, ok = cutToken(rest, '['); ok {
+						return rest
+					}
+				}
+			}
+			for index++; index < len(body) && body[index] != '"'; index++ {
+				if body[index] == '\\' {
+					index++
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// decodeBase64Elements decodes the elements of an array, and returns the text from its closing bracket
+// on. ok is false unless there are some, and all are strings of padded standard base64 without escapes.
+func decodeBase64Elements(text []byte) (records [][]byte, rest []byte, ok bool) {
+	buffer := make([]byte, 0, base64.StdEncoding.DecodedLen(len(text)))
+	for hasNext := true; hasNext; text, hasNext = cutToken(text, ',') {
+		if text, ok = cutToken(text, '"'); !ok {
+			return nil, nil, false
+		}
+		var encoded []byte
+		if encoded, text, ok = bytes.Cut(text, []byte{'"'}); !ok {
+			return nil, nil, false
+		}
+		start := len(buffer)
+		var err error
+		buffer, err = base64.StdEncoding.AppendDecode(buffer, encoded)
+		// The decoder skips line breaks, which JSON does not permit in a string.
+		if err != nil || base64.StdEncoding.EncodedLen(len(buffer)-start) != len(encoded) {
+			return nil, nil, false
+		}
+		records = append(records, slices.Clip(buffer[start:]))
+	}
+	_, ok = cutToken(text, ']')
+	return records, text, ok
+}
+
+// cutToken skips whitespace, and then token if it is next.
+func cutToken(text []byte, token byte) (rest []byte, ok bool) {
+	return bytes.CutPrefix(bytes.TrimLeft(text, jsonWhitespace), []byte{token})
+}
+
+// encodeReadJSON returns the same JSON value as encodeJSON.
+func encodeReadJSON(response *fairlogv1.ReadResponse) []byte {
+	sizeBytes := recordJSONBytes
+	for _, record := range response.Records {
+		sizeBytes += recordJSONBytes + len(record.IdempotencyKey) + base64.StdEncoding.EncodedLen(len(record.Data))
+	}
+	body := append(make([]byte, 0, sizeBytes), `{"records":[`...)
+	var (
+		previous     *fairlogv1.Record
+		appendFields []byte
+	)
+	for _, record := range response.Records {
+		if previous != nil {
+			body = append(body, ',')
+		}
+		if previous == nil || record.AppendFirstOffset != previous.AppendFirstOffset || !maps.Equal(record.Headers, previous.Headers) {
+			if appendFields = encodeAppendFields(appendFields[:0], record); appendFields == nil {
+				return nil
+			}
+		}
+		body = strconv.AppendUint(append(body, `{"offset":"`...), record.Offset, 10)
+		body = base64.StdEncoding.AppendEncode(append(body, `","data":"`...), record.Data)
+		body, previous = append(append(body, `",`...), appendFields...), record
+	}
+	return fmt.Appendf(body, `],"nextOffset":"%d","endOffset":"%d","startOffset":"%d"}`+"\n", response.NextOffset, response.EndOffset, response.StartOffset)
+}
+
+// encodeAppendFields appends the members that the records of one append share, and the closing brace.
+// It returns nil if the commit time is out of range.
+func encodeAppendFields(buffer []byte, record *fairlogv1.Record) []byte {
+	commitTime, err := protojson.Marshal(record.CommitTime)
+	if err != nil {
+		return nil
+	}
+	key, _ := json.Marshal(record.IdempotencyKey) // Strings and maps of them always have an encoding.
+	headers := []byte("{}")
+	if len(record.Headers) > 0 {
+		headers, _ = json.Marshal(record.Headers)
+	}
+	return fmt.Appendf(buffer, `"idempotencyKey":%s,"commitTime":%s,"appendFirstOffset":"%d","appendRecordCount":%d,"headers":%s,"binaryIdempotencyKey":"%s"}`,
+		key, commitTime, record.AppendFirstOffset, record.AppendRecordCount, headers, base64.StdEncoding.EncodeToString(record.BinaryIdempotencyKey))
+}
