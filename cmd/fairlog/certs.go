@@ -24,7 +24,7 @@ func newCertsCreateCommand() *cobra.Command {
 authority in --ca-dir signs them, and is created if it does not exist. Run the command again to
 renew a certificate: a running node loads the new files within seconds.`,
 		Example: `  fairlog certs create tls
-  fairlog certs create node1-tls --ca-dir authority --hosts node1.example.com,10.0.0.1`,
+  fairlog certs create node1-tls --ca-dir /secure/authority --hosts node1.example.com,10.0.0.1`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory = arguments[0]
@@ -37,7 +37,7 @@ renew a certificate: a running node loads the new files within seconds.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.CADirectory, "ca-dir", "", "directory of the authority's ca.crt and ca.key (default DIRECTORY)")
+	flags.StringVar(&options.CADirectory, "ca-dir", "authority", "directory of the authority's ca.crt and ca.key; keep it off the nodes")
 	flags.StringSliceVar(&options.Hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "DNS names and IP addresses at which the node is reached")
 	flags.Var((*longDurationValue)(&options.Lifetime), "lifetime", "validity of the node's certificate")
 	return command

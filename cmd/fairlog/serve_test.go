@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -50,7 +53,10 @@ func TestServeWithTLSKeepsRecordsAcrossGracefulRestart(t *testing.T) {
 	runner.checkCommand("key create cluster.key", "", 0, "Wrote cluster.key")
 	runner.checkCommand("key create cluster.key", "", exitFailure, "file exists")
 	runner.checkCommand("key create other.key", "", 0, "")
-	runner.checkCommand("certs create tls", "", 0, "tls/ca.crt")
+	runner.checkCommand("certs create tls", "", 0, "authority/ca.crt")
+	if _, err := os.Stat(filepath.Join(runner.directory, "tls", "ca.key")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("stat of ca.key in the node's directory: error = %v, expected os.ErrNotExist", err)
+	}
 	const initialize = "init --spec spec.yaml --data-dir data --cluster-key-file cluster.key --node-id "
 	runner.checkCommand(initialize+"2", "", exitFailure, "no node with id 2")
 	runner.checkCommand(initialize+"1", "", 0, "Initialized node 1")
