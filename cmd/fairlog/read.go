@@ -20,6 +20,9 @@ const (
 	pageTimeout = 30 * time.Second
 	// readGarbageBytes covers a few decoded pages. With the default, each page causes several collections.
 	readGarbageBytes = 128 << 20
+	// With a small --limit, the first page has expectedRecordBytes for each record instead of defaultPageBytes.
+	expectedRecordBytes = 4 << 10
+	defaultPageBytes    = 1 << 20
 )
 
 func newReadCommand() *cobra.Command {
@@ -36,6 +39,9 @@ func newReadCommand() *cobra.Command {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
 		ctx := command.Context()
 		request := client.ReadRequest{Tenant: arguments[0], Offset: *offset}
+		if printer.limit > 0 && printer.limit < defaultPageBytes/expectedRecordBytes {
+			request.MaxBytes = int(printer.limit) * expectedRecordBytes
+		}
 		var page client.ReadResult
 		var err error
 		if command.Flags().Changed("offset") {
