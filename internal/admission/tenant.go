@@ -131,7 +131,6 @@ func (t *Tenant) EnqueueChunk(item *Item) {
 		t.group.pushInShare(item)
 		return
 	}
-	knob.Chunk.Add(0)
 	t.group.elastic[Bulk].enqueue(&t.chunks, item, Bulk)
 }
 

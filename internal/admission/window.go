@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"github.com/hollowmere/fairlog/internal/knob"
 	"time"
 )
 
@@ -12,9 +13,7 @@ const (
 	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
 	increaseBytes = 24 << 10
 	// targetQueueDelay is the delay above the baseline that elastic work may cause. See journal/credits.md.
-	targetQueueDelay = 2500 * time.Microsecond
 	// maxJitterAllowance bounds how far jitter raises the target. Other leaders' queues look like jitter too.
-	maxJitterAllowance = 3 * time.Millisecond
 	// Bulk work is paced at pacingGain windows per round trip, with a burst of pacingBurstTime. A whole
 	// window at once would be a queue in front of the next payments.
 	pacingGain      = 1.1
@@ -22,6 +21,10 @@ const (
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
 )
+
+var targetQueueDelay, maxJitterAllowance = knob.GetMicroseconds("K_TARGET", 2500), knob.GetMicroseconds("K_JITTER", 3000)
+
+var kScale = float64(knob.GetInt("K_SCALE", 100)) / 100
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
 // the delay from proposal to durable acknowledgment, which covers the network, CPU and disk queues.
@@ -75,6 +78,10 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 	w.updateBaseline(now, delay)
 	w.roundDelaySum += delay
 	w.roundSamples++
+	if !w.Slow {
+		knob.Wake.Add(delay - w.baseline)
+		knob.Chunk.Add(time.Duration(w.sizeBytes))
+	}
 	if proposedAt < w.roundStart {
 		return
 	}
@@ -84,6 +91,7 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 		w.jitter += (min(w.delay-w.baseline, 2*w.baseline) - w.jitter) / 32
 	}
 	allowance := max(targetQueueDelay, w.baseline/4, min(2*w.jitter, maxJitterAllowance))
+	allowance = time.Duration(float64(allowance) * kScale * kScale)
 	switch excess := w.delay - w.baseline - allowance; {
 	case excess > 0:
 		w.sizeBytes *= max(0.5, 1-0.8*float64(excess)/float64(w.delay))
@@ -126,7 +134,7 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 		size = minWindowBytes
 	}
 	overShare, bulk := w.outstanding[OverShare], w.outstanding[Bulk]
-	if class != overSharePoint && w.pacingCredit <= 0 && bulk > 0 {
+	if class != overSharePoint && w.pacingCredit <= 0 && (bulk > 0 || kScale < 1) {
 		w.limited = w.limited || !atFloor
 		return false
 	}
@@ -135,7 +143,7 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 	case bulkFloor:
 		return bulk < size/4
 	case overSharePoint:
-		hasRoom = overShare < max(size-min(bulk, size/4), overShareFloor)
+		hasRoom = overShare < int(kScale*float64(max(size-min(bulk, size/4), overShareFloor)))
 	case bulkRemainder:
 		hasRoom = overShare+bulk < size
 	}
@@ -145,7 +153,7 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 
 // refillPacing adds the credit for the time since the last call.
 func (w *Window) refillPacing(now time.Duration) {
-	rate := pacingGain * w.sizeBytes / max(w.delay, time.Microsecond).Seconds()
+	rate := kScale * kScale * pacingGain * w.sizeBytes / max(w.delay, time.Microsecond).Seconds()
 	w.pacingCredit = min(max(w.pacingCredit, -minWindowBytes)+rate*(now-w.pacedAt).Seconds(), rate*pacingBurstTime.Seconds())
 	w.pacedAt = now
 }

@@ -101,9 +101,6 @@ func (r *Runner) Run(ctx context.Context) {
 		case isStopped:
 			return
 		case !isIdle:
-			if hasExpiredTimer {
-				knob.Wake.Add(now - deadline)
-			}
 			batch = r.timers.popExpired(now, batch)
 			runBatch(batch, &r.batchHook)
 			knob.Batch.Add(r.Now() - now)

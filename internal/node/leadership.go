@@ -223,7 +223,7 @@ func (l *leadership) completeProposal(index uint64) {
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
-			if op.upload == nil {
+			if op.upload == nil && op.item.GetBand() == admission.InShare {
 				knob.Queue.Add(applied.proposedAt - op.arrivedAt)
 				knob.Total.Add(now - op.arrivedAt)
 			}

@@ -2,6 +2,7 @@ package pacer
 
 import (
 	"errors"
+	"github.com/hollowmere/fairlog/internal/knob"
 	"io/fs"
 	"path/filepath"
 
@@ -10,9 +11,10 @@ import (
 
 const (
 	// On a filesystem with online discard, freeing blocks stalls every write for about 0.5 ms per MiB.
-	removalStepBytes     = 2 << 20
-	removalStepCostBytes = 128 << 10
+	removalStepBytes = 2 << 20
 )
+
+var removalStepCostBytes = knob.GetInt("K_REMOVE", 128) << 10
 
 // removal frees the blocks of a file. Its methods run in jobs.
 type removal struct {
