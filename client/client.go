@@ -22,7 +22,7 @@ import (
 )
 
 // maxLockSpinCount lets a goroutine outwait a batch's critical section. sync.Mutex parks it sooner,
-// which costs a third of a client's throughput. See journal/sdk-batching.md.
+// which slows the appends that bypass the inboxes, such as a Writer's. See journal/sdk-batching.md.
 const maxLockSpinCount = 20000
 
 // Client is a connection to a cluster. It is safe for concurrent use.

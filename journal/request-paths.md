@@ -3,7 +3,7 @@
 The workloads measure many concurrent SDK appends. This entry times every other path that a user calls, and records what carrying out
 the runbook found.
 
-## Method
+## On a saturated host
 
 Three `fairlog dev` nodes with 8 groups on tmpfs, without TLS, and one client that makes one call at a time. Small calls carry
 1,000 bytes, and large ones 1,024 records of 8 KiB. A p99 is given from 200 calls. Other work kept the 32-core host at a load average
@@ -63,12 +63,78 @@ Prefetching cannot help by itself, because the next offset is known only once a 
 already overlaps the two sides. The first page still comes from `Read`, which fixes the end offset linearizably. The command's
 peak RSS is 214 MiB. What remains is 0.4 µs of decoding per record: each repeats its append's key and time.
 
+## On an idle machine
+
+Three `fairlog dev` nodes with 8 groups, without TLS, and one caller, on an otherwise idle 8-core AMD EPYC virtual machine. The disk is its virtual root disk.
+Small calls carry 1,000 bytes, and large ones 1,024 records of 8 KiB. Three runs of 97e86a9, alternating with 5081058 ("before"). A p99 is given from 200 calls.
+
+| Path | Calls | tmpfs: p50, ms | Disk: p50, ms | Disk: p99, ms | Disk before: p50, ms |
+|---|---|---|---|---|---|
+| SDK append 1 KB | 2000 | 0.35, 0.33, 0.27 | 0.56, 0.51, 0.55 | 0.79, 0.72, 0.75 | 0.63, 0.52, 0.52 |
+| SDK append 100 KB | 200 | 0.95, 0.79, 0.75 | 1.20, 1.06, 1.04 | 1.68, 1.45, 1.33 | 1.17, 0.96, 1.08 |
+| SDK append 8 MiB | 20 | 13.9, 12.0, 11.7 | 17.6, 17.1, 16.8 |  | 15.8, 14.9, 15.3 |
+| SDK Writer 20,000 x 1 KB | 5 | 154, 131, 123 | 228, 213, 198 |  | 203, 199, 198 |
+| SDK read 1 KB | 2000 | 0.50, 0.36, 0.37 | 0.58, 0.49, 0.44 | 0.83, 0.73, 0.61 | 0.44, 0.44, 0.49 |
+| SDK read 1 MiB of 1 KB appends | 50 | 2.06, 1.47, 1.42 | 3.1, 2.25, 2.02 |  | 2.04, 2.11, 3.3 |
+| SDK read 8 MiB append | 20 | 12.0, 8.4, 7.8 | 14.3, 10.3, 9.7 |  | 9.8, 9.8, 12.5 |
+| SDK resolve, stored | 2000 | 0.23, 0.15, 0.18 | 0.36, 0.24, 0.21 | 0.54, 0.38, 0.36 | 0.24, 0.23, 0.30 |
+| SDK resolve, fence | 1000 | 0.44, 0.34, 0.34 | 0.77, 0.58, 0.61 | 1.00, 0.74, 0.83 | 0.62, 0.57, 0.80 |
+| SDK append to tail 1 KB | 2000 | 0.36, 0.30, 0.29 | 0.63, 0.53, 0.58 | 0.83, 0.71, 0.78 | 0.58, 0.53, 0.80 |
+| SDK append to tail 8 MiB | 10 | 20.9, 17.5, 17.0 | 24.2, 20.2, 24.6 |  | 18.7, 21.6, 26.0 |
+| HTTP append 1 KB, direct | 2000 | 0.39, 0.35, 0.36 | 0.62, 0.61, 0.61 | 0.80, 0.81, 0.91 | 0.62, 0.57, 0.76 |
+| HTTP append 8 MiB, direct | 20 | 19.6, 16.2, 14.9 | 22.7, 20.9, 23.4 |  | 34.7, 33.9, 45.5 |
+| HTTP read 1 KB, direct | 1000 | 0.45, 0.35, 0.35 | 0.40, 0.40, 0.45 | 0.55, 0.59, 0.66 | 0.45, 0.42, 0.62 |
+| HTTP read 8 MiB, direct | 20 | 11.3, 8.6, 8.7 | 10.7, 10.8, 11.1 |  | 27.3, 25.1, 39.0 |
+| HTTP resolve, direct | 1000 | 0.23, 0.16, 0.15 | 0.24, 0.27, 0.24 | 0.40, 0.39, 0.38 | 0.29, 0.22, 0.36 |
+| HTTP append 1 KB, forwarded | 2000 | 0.67, 0.50, 0.46 | 0.76, 0.75, 0.79 | 0.97, 0.97, 1.02 | 0.83, 0.73, 1.07 |
+| HTTP append 8 MiB, forwarded | 20 | 48.7, 20.9, 20.6 | 25.6, 26.6, 29.4 |  | 43.4, 37.6, 48.7 |
+| HTTP read 1 KB, forwarded | 1000 | 0.73, 0.58, 0.55 | 0.61, 0.62, 0.65 | 0.77, 0.80, 0.85 | 0.69, 0.65, 0.77 |
+| HTTP read 8 MiB, forwarded | 20 | 21.1, 22.5, 18.4 | 16.7, 16.9, 17.7 |  | 35.0, 31.9, 36.5 |
+| HTTP resolve, forwarded | 1000 | 0.46, 0.37, 0.37 | 0.41, 0.40, 0.41 | 0.58, 0.56, 0.59 | 0.46, 0.44, 0.55 |
+| CLI --version | 30 | 5.6, 4.6, 4.4 | 4.4, 4.3, 4.5 |  | 4.7, 5.0, 4.9 |
+| CLI append, one line | 30 | 10.5, 8.7, 8.9 | 9.2, 8.7, 9.3 |  | 9.8, 9.2, 10.5 |
+| CLI read --limit 1 | 30 | 9.5, 8.5, 8.3 | 8.8, 8.4, 8.5 |  | 12.7, 11.6, 14.9 |
+| CLI resolve | 30 | 8.9, 7.9, 7.9 | 8.5, 7.7, 8.4 |  | 8.7, 7.7, 10.7 |
+| CLI import 200 MB from a pipe, 1000 B lines | 3 | 523, 422, 469 | 389, 398, 401 |  | 390, 369, 432 |
+| CLI read 200 MB, 1000 B lines | 3 | 318, 432, 342 | 245, 259, 258 |  | 258, 233, 316 |
+| CLI import 200 MB from a pipe, 32 B lines | 3 | 736, 691, 741 | 691, 670, 704 |  | 710, 697, 686 |
+| CLI read 200 MB, 32 B lines | 3 | 983, 936, 1,000 | 879, 902, 958 |  | 957, 879, 887 |
+
+A small append costs 0.3 ms on tmpfs, about twice a call that only the leader answers (a stored key), and the disk adds 0.2 ms.
+A linearizable read has the same round trip to a majority and then a read job, so it costs about as much as an append on tmpfs. Its profile is
+system calls and wake-ups, and nothing was changed. The machine's first run, which touched its memory for the first time, took three times as long for 8 MiB and is left out.
+An 8 MiB SDK append on the disk was 10% slower than before in all three runs. No change to its path is known, and the cause was not found.
+
+### Large HTTP requests
+
+`protojson` took 24 ms of CPU to decode 8 MiB of records and 28 ms to encode them, mostly in examining base64 text one rune at a time.
+The handlers now convert the records themselves. An append's other fields, and any body with unusual base64 or an error, still go through `protojson`,
+so the accepted inputs and the error messages are the same. A direct append went from 34 to 46 ms to 21 to 23, and a read from 25 to 39 ms to 11, the same as with the SDK.
+Another JSON library was not tried: it would need its own copy of the protobuf mapping.
+
+### `fairlog read --limit 1`
+
+It fetched a 1 MiB page. With 4 KiB for each requested record it went from 12 to 15 ms to 8 to 9 ms.
+
+### A lone `Writer`
+
+20,000 appends of 1 KB with 1,024 in flight, on the disk, three runs each:
+
+| Variant | MB/s |
+|---|---|
+| `Writer` | 85, 88, 89 |
+| `Writer`, `--admission none` | 192, 218, 225 |
+| `AppendAsync`, no order | 229, 252, 223 |
+| `Writer`, after half a second with 256 in flight | 278, 283, 250 |
+
+The SDK was the first suspect, but its old and new versions are equally slow. The loss needs both `after_key` and fair admission, and the slow state
+is stable. The credit windows were then 530 to 840 KB with 56 to 86 KB outstanding, so their size is not the limit.
+
 ## Gaps that remain
 
-- A large HTTP request takes two to five times as long as with the SDK. `protojson` was 81% of the append handler's CPU time and 95% of
-  the read handler's. A second JSON codec was not built: bulk clients have gRPC.
-- One import reaches 130 to 200 MB/s here, since a `Writer` has one bulk append in flight.
-- A CLI call takes 35 to 85 ms, of which 15 to 18 ms is the start of the process.
+- A lone `Writer` of small appends, above.
+- `fairlog read` of short lines takes 0.15 µs per record, a third longer than their import. Each record repeats its append's key and time on the wire.
+- A CLI call takes 8 to 9 ms, half of which is the start of the process.
 
 ## A 5 GB import
 
