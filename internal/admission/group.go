@@ -200,7 +200,7 @@ func (g *Group) hasFloorRoomOnMajority() bool {
 	for _, member := range g.members {
 		switch {
 		case !member.IsVoter:
-		case member.State == Current && member.Window.outstanding[OverShare] < int(kScale*float64(g.scheduler.getOverShareFloor(member.Window))):
+		case member.State == Current && member.Window.outstanding[OverShare] < g.scheduler.getOverShareFloor(member.Window):
 			margin++
 		default:
 			margin--

@@ -206,7 +206,7 @@ func (s *Scheduler) DequeueUpload(accept func(Source) bool) *Item {
 // of that band keep their throughput and drain again.
 func (s *Scheduler) getOverShareFloor(w *Window) int {
 	displacedBytes := int(s.usualPointRate*min(2*w.delay, maxFloorTime).Seconds()) - w.outstanding[InShare]
-	return max(minOverShareBytes, int(s.usualPointBytes), displacedBytes)
+	return max(int((1-w.Headroom)*minOverShareBytes), int(s.usualPointBytes), displacedBytes)
 }
 
 // Refresh updates the congestion signal. The caller calls it after each batch of commits.

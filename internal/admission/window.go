@@ -24,8 +24,6 @@ const (
 
 var targetQueueDelay, maxJitterAllowance = knob.GetMicroseconds("K_TARGET", 2500), knob.GetMicroseconds("K_JITTER", 3000)
 
-var kScale = float64(knob.GetInt("K_SCALE", 100)) / 100
-
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
 // the delay from proposal to durable acknowledgment, which covers the network, CPU and disk queues.
 type Window struct {
@@ -36,6 +34,8 @@ type Window struct {
 	// WeightShare is this node's fraction of the backlogged weight that feeds the disk. It scales the
 	// additive increase, so the leaders' windows converge to the ratio of their weights.
 	WeightShare float64
+	// Headroom is the fraction by which a disk that has been stalling lowers the delay target and the over-share floor.
+	Headroom float64
 
 	sizeBytes    float64
 	outstanding  [bandCount]int // Derived from log positions at each Dispatch.
@@ -80,7 +80,7 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 	w.roundSamples++
 	if !w.Slow {
 		knob.Wake.Add(delay - w.baseline)
-		knob.Chunk.Add(time.Duration(w.sizeBytes))
+		knob.Chunk.Add(time.Duration(w.Headroom * 1e6))
 	}
 	if proposedAt < w.roundStart {
 		return
@@ -91,7 +91,7 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 		w.jitter += (min(w.delay-w.baseline, 2*w.baseline) - w.jitter) / 32
 	}
 	allowance := max(targetQueueDelay, w.baseline/4, min(2*w.jitter, maxJitterAllowance))
-	allowance = time.Duration(float64(allowance) * kScale * kScale)
+	allowance = time.Duration(float64(allowance) * (1 - w.Headroom))
 	switch excess := w.delay - w.baseline - allowance; {
 	case excess > 0:
 		w.sizeBytes *= max(0.5, 1-0.8*float64(excess)/float64(w.delay))
@@ -134,7 +134,7 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 		size = minWindowBytes
 	}
 	overShare, bulk := w.outstanding[OverShare], w.outstanding[Bulk]
-	if class != overSharePoint && w.pacingCredit <= 0 && (bulk > 0 || kScale < 1) {
+	if class != overSharePoint && w.pacingCredit <= 0 && bulk > 0 {
 		w.limited = w.limited || !atFloor
 		return false
 	}
@@ -143,7 +143,7 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 	case bulkFloor:
 		return bulk < size/4
 	case overSharePoint:
-		hasRoom = overShare < int(kScale*float64(max(size-min(bulk, size/4), overShareFloor)))
+		hasRoom = overShare < max(size-min(bulk, size/4), overShareFloor)
 	case bulkRemainder:
 		hasRoom = overShare+bulk < size
 	}
@@ -153,7 +153,7 @@ func (w *Window) hasRoom(class elasticClass, atFloor bool, overShareFloor int) b
 
 // refillPacing adds the credit for the time since the last call.
 func (w *Window) refillPacing(now time.Duration) {
-	rate := kScale * kScale * pacingGain * w.sizeBytes / max(w.delay, time.Microsecond).Seconds()
+	rate := pacingGain * w.sizeBytes / max(w.delay, time.Microsecond).Seconds()
 	w.pacingCredit = min(max(w.pacingCredit, -minWindowBytes)+rate*(now-w.pacedAt).Seconds(), rate*pacingBurstTime.Seconds())
 	w.pacedAt = now
 }

@@ -72,6 +72,7 @@ func (p *peer) setStatus(now time.Duration, status *peerpb.Status) {
 		p.lastSlowAt = now
 	}
 	ownWeight := p.node.self.status.BackloggedWeight
+	p.window.Headroom = status.Headroom
 	p.window.Contended = status.FeedingWeight > 0
 	p.window.WeightShare = float64(ownWeight+1) / float64(max(ownWeight, status.FeedingWeight)+1)
 }
@@ -114,6 +115,7 @@ func (n *Node) broadcastStatus(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.status
 	status.SpaceLevel, status.FeedingWeight = uint32(n.store.GetSpace().Level), status.BackloggedWeight
+	status.Headroom = n.store.GetPacer().GetHeadroom()
 	feederCount := 0
 	for _, p := range n.peers {
 		if p != n.self && p.sharesGroup && p.isHeard(now, contactTimeout) {

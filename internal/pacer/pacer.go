@@ -83,7 +83,8 @@ type Pacer struct {
 	loop      eventloop.Loop
 	classes   [priorityCount]class
 	rate      float64
-	readLimit float64       // Upper bound of the rate of Read.
+	readLimit float64 // Upper bound of the rate of Read.
+	stalls    stallTracker
 	busyUntil time.Duration // The WAL is idle from this time on.
 
 	intervalStart      time.Duration
@@ -122,6 +123,7 @@ func (p *Pacer) RecordWrite(sizeBytes uint64) { p.intervalWriteBytes += sizeByte
 func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	p.busyUntil = now + idleTimeout + 2*flushTime
+	p.stalls.recordFlush(now, flushTime, baseline)
 	p.intervalDelay += flushTime - baseline
 	p.intervalMaxDelay = max(p.intervalMaxDelay, flushTime-baseline)
 	p.intervalFlushCount++
@@ -129,7 +131,7 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	if elapsed < adjustInterval {
 		return
 	}
-	if p.intervalDelay > time.Duration(p.intervalFlushCount)*max(delayTarget, baseline) {
+	if float64(p.intervalDelay) > (1-p.GetHeadroom())*float64(p.intervalFlushCount)*float64(max(delayTarget, baseline)) {
 		p.rate = max(p.rate*rateDecrease, minimumRate)
 	} else if usedRate := float64(p.intervalCostBytes) / elapsed.Seconds(); p.rate < max(2*usedRate, initialRate) {
 		p.rate = min(p.rate+rateIncrease, maximumRate) // A mostly unused budget does not grow.

@@ -14,7 +14,7 @@ const (
 	removalStepBytes = 2 << 20
 )
 
-var removalStepCostBytes = knob.GetInt("K_REMOVE", 128) << 10
+var removalStepCostBytes = knob.GetInt("K_REMOVE", 512) << 10
 
 // removal frees the blocks of a file. Its methods run in jobs.
 type removal struct {

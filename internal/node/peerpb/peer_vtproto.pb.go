@@ -5,12 +5,14 @@
 package peerpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	v1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -61,6 +63,7 @@ func (m *Status) CloneVT() *Status {
 	r.SendWindowBytes = m.SendWindowBytes
 	r.IsCopy = m.IsCopy
 	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
+	r.Headroom = m.Headroom
 	if rhs := m.Mark; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -277,6 +280,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Headroom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Headroom))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.CommitDelayMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitDelayMicroseconds))
@@ -752,6 +763,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.CommitDelayMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitDelayMicroseconds))
+	}
+	if m.Headroom != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1455,6 +1469,17 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headroom", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Headroom = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2761,6 +2786,17 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headroom", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Headroom = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,40 @@
+package pacer
+
+import "time"
+
+const (
+	// A stall begins with a flush that takes stallDelay, and twice its baseline, more than that baseline.
+	// It ends after stallGapTime without one, so a disk that stays slow has had a single stall.
+	stallDelay   = 10 * time.Millisecond
+	stallGapTime = 200 * time.Millisecond
+	// The headroom settles where a stall begins about every 10 s. See journal/credits.md.
+	headroomPerStall       = 0.1
+	headroomDecayPerSecond = 0.01
+	// maxHeadroom bounds the throughput that is lost on a disk whose stalls do not depend on its load.
+	maxHeadroom = 0.4
+)
+
+// stallTracker derives a disk's headroom from how often its flushes stall.
+type stallTracker struct {
+	headroom float64       // As of stallEnd.
+	stallEnd time.Duration // stallGapTime after the last delayed flush.
+}
+
+func (t *stallTracker) recordFlush(now, flushTime, baseline time.Duration) {
+	if flushTime-baseline < max(stallDelay, 2*baseline) {
+		return
+	}
+	t.headroom = t.getHeadroom(now)
+	if now-flushTime >= t.stallEnd {
+		t.headroom = min(t.headroom+headroomPerStall, maxHeadroom)
+	}
+	t.stallEnd = now + stallGapTime
+}
+
+func (t *stallTracker) getHeadroom(now time.Duration) float64 {
+	return max(0, t.headroom-headroomDecayPerSecond*max(0, now-t.stallEnd).Seconds())
+}
+
+// GetHeadroom returns the fraction by which work that can wait should stay below its usual limits. The
+// mean delay, which sets those limits, hides a device that slows down for moments and then queues all writes.
+func (p *Pacer) GetHeadroom() float64 { return p.stalls.getHeadroom(p.loop.Now()) }
