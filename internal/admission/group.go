@@ -170,37 +170,30 @@ func (g *Group) refreshMembers(now time.Duration) {
 // and on every healthy replica, since a group elsewhere may depend on that disk. A replica that is
 // behind holds the group at the floor, so that it can catch up.
 func (g *Group) checkRoom(class elasticClass) bool {
-	if class == overSharePoint && g.hasFloorRoomOnMajority() {
+	// The floor drains the tenants that a stall has backlogged, so like in-share work it does not wait for the slowest replica.
+	if class == overSharePoint && g.hasMajority(func(w *Window) bool { return w.outstanding[OverShare] < g.scheduler.getOverShareFloor(w) }) {
 		return true
 	}
 	atFloor := slices.ContainsFunc(g.members, func(member Member) bool {
 		return member.State == Behind && (class != overSharePoint || !member.Window.Slow)
 	})
-	voterCount, roomCount := 0, 0
+	hasRoom := func(w *Window) bool { return w.hasRoom(class, atFloor, g.scheduler.getOverShareFloor(w)) }
 	allHaveRoom := true
-	for _, member := range g.members {
-		hasRoom := member.State == Current && member.Window.hasRoom(class, atFloor, g.scheduler.getOverShareFloor(member.Window))
-		if member.State == Current && !member.Window.Slow && !hasRoom {
+	for _, member := range g.members { // Every window is asked, because each records that it was the limit.
+		if member.State == Current && !hasRoom(member.Window) && !member.Window.Slow {
 			allHaveRoom = false
 		}
-		if member.IsVoter {
-			voterCount++
-			if hasRoom {
-				roomCount++
-			}
-		}
 	}
-	return allHaveRoom && 2*roomCount > voterCount
+	return allHaveRoom && g.hasMajority(hasRoom)
 }
 
-// hasFloorRoomOnMajority reports whether the over-share band is below its floor on a majority. The floor
-// drains the tenants that a stall has backlogged, so like in-share work it must not wait for the slowest replica.
-func (g *Group) hasFloorRoomOnMajority() bool {
+// hasMajority reports whether a majority of the voters is current and has a window that satisfies condition.
+func (g *Group) hasMajority(condition func(*Window) bool) bool {
 	margin := 0
 	for _, member := range g.members {
 		switch {
 		case !member.IsVoter:
-		case member.State == Current && member.Window.outstanding[OverShare] < g.scheduler.getOverShareFloor(member.Window):
+		case member.State == Current && condition(member.Window):
 			margin++
 		default:
 			margin--
@@ -244,6 +237,10 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 		if member.State != Current || member.Window.Slow || g.scheduler.hasBacklog && member.Window.sizeBytes == minWindowBytes {
 			g.allowanceUntil = now + allowanceTime
 		}
+	}
+	// A delay that rises at the usual load comes from the path.
+	if g.queueSince > 0 && now-g.queueSince > standingInterval/2 && g.scheduler.isLoadUsual {
+		g.allowanceUntil = now + allowanceTime
 	}
 	if slices.Sort(baselines); len(baselines) > 0 {
 		g.baseline = baselines[len(baselines)/2]

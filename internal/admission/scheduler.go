@@ -81,6 +81,7 @@ type Scheduler struct {
 	usualPointBytes        float64
 
 	admittedInShareBytes int     // Since the last Tick.
+	isLoadUsual          bool    // The in-share rate before the last Tick was at most rateHeadroom times usualPointRate.
 	usualPointRate       float64 // Of in-share admissions. It rises within usualRateRiseTime and falls within usualRateFallTime.
 }
 
@@ -127,10 +128,12 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 		g.refreshMembers(now)
 	}
 	s.serveInShare()
-	for _, class := range []elasticClass{bulkFloor, overSharePoint, bulkRemainder} {
-		s.serveElastic(now, class)
+	// An admitted item can queue its successor in any band, so an ordered chain alternates between them.
+	for hasServed := true; hasServed; hasServed = s.serveInShare() {
+		for _, class := range []elasticClass{bulkFloor, overSharePoint, bulkRemainder} {
+			s.serveElastic(now, class)
+		}
 	}
-	s.serveInShare()
 	s.hasBacklog = slices.ContainsFunc(s.groups, func(g *Group) bool {
 		return g.elastic[OverShare].peekFlow() != nil && !g.blocked && !g.isDelayed(now)
 	})
@@ -139,15 +142,18 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 	}
 }
 
-func (s *Scheduler) serveInShare() {
+// serveInShare serves the in-share band, and reports whether it had any item.
+func (s *Scheduler) serveInShare() (hasServed bool) {
 	for _, g := range s.groups {
 		for count := 0; !g.blocked && !g.inShare.isEmpty(); count++ {
 			if count%cpucache.BatchSize == 0 {
 				g.source.PrefetchItems(g.inShare.peekItems(cpucache.BatchSize))
 			}
 			g.admit(g.inShare.pop())
+			hasServed = true
 		}
 	}
+	return hasServed
 }
 
 // serveElastic serves the band of class in tag order, and skips the groups without credit.
@@ -251,6 +257,7 @@ func (s *Scheduler) updateUsualRate(period time.Duration) {
 	if rate < s.usualPointRate {
 		averagingTime = usualRateFallTime
 	}
+	s.isLoadUsual = rate <= rateHeadroom*s.usualPointRate
 	s.usualPointRate += (rate - s.usualPointRate) * float64(period) / float64(averagingTime)
 	s.admittedInShareBytes = 0
 }

@@ -44,6 +44,7 @@ type modelGroup struct {
 	entries     [][]*modelRequest // Entry i has index i+1.
 	batch       []*modelRequest
 	commitIndex int
+	onAdmit     func() // May be nil.
 }
 
 func newModelGroup(policy Policy, latency time.Duration, bandwidth float64) *modelGroup {
@@ -74,6 +75,9 @@ func (m *modelGroup) PrefetchItems([]*Item) {}
 
 func (m *modelGroup) Admit(item *Item) bool {
 	m.batch = append(m.batch, item.Owner.(*modelRequest))
+	if m.onAdmit != nil {
+		m.onAdmit()
+	}
 	return true
 }
 
@@ -284,9 +288,70 @@ func TestDelayWithAReplicaOutThrottlesNobody(t *testing.T) {
 	}
 }
 
-// Two flushes of these disks exceed 20 ms, so the tenants are throttled. Their queues must stay below the 750 ms that is refused.
+// A write waits for up to two flushes, so any more is a wait for admission.
+func TestDelayAtTheUsualLoadThrottlesNobody(t *testing.T) {
+	for _, latency := range []time.Duration{9500 * time.Microsecond, 10 * time.Millisecond} {
+		if actual, expected := measureLatencyAfterStep(latency, Current), 2*latency+time.Millisecond; actual > expected {
+			t.Errorf("disk latency %v: payer's maximum latency = %v, expected at most %v", latency, actual, expected)
+		}
+	}
+}
+
+// These disks exceed the standing allowance, so the tenants are throttled. Their queues must stay below the 750 ms that is refused.
 func TestDelayThatThrottlingDoesNotCureKeepsThroughput(t *testing.T) {
-	if actual := measureLatencyAfterStep(10*time.Millisecond, Current); actual > 500*time.Millisecond {
+	if actual := measureLatencyAfterStep(12*time.Millisecond, Current); actual > 500*time.Millisecond {
 		t.Fatalf("payer's maximum latency = %v, expected at most 500ms", actual)
+	}
+}
+
+func TestOverShareFloorDoesNotWaitForTheSlowestReplica(t *testing.T) {
+	m := newModelGroup(Fair, time.Millisecond, 1e9)
+	m.disks[2].latency = 15 * time.Millisecond
+	flooder := m.addTenant(1, modelTenant{concurrency: 20000})
+	m.runFor(300 * time.Millisecond)
+	m.disks[2].syncEnd = m.now + stallDelay/2
+	m.runFor(stallDelay / 2)
+	// The fast disks take a floor in at most two flushes.
+	if expected := minOverShareBytes * 40; flooder.committedBytes < expected {
+		t.Fatalf("%d bytes committed while one replica acknowledged nothing, expected at least %d", flooder.committedBytes, expected)
+	}
+}
+
+func TestHeadroomLowersElasticLoadAndLatency(t *testing.T) {
+	for _, elastic := range []modelTenant{{isBulk: true, concurrency: 256}, {concurrency: 20000}} {
+		var committedBytes []int
+		var maxLatencies []time.Duration
+		for _, headroom := range []float64{0, 0.4} {
+			m := newModelGroup(Fair, time.Millisecond, 400e6)
+			for _, disk := range m.disks {
+				disk.window.Headroom = headroom
+			}
+			payer, other := m.addTenant(1, modelTenant{period: time.Millisecond}), m.addTenant(1, elastic)
+			m.runFor(2 * time.Second)
+			m.runFor(2 * time.Second)
+			committedBytes, maxLatencies = append(committedBytes, other.committedBytes), append(maxLatencies, payer.maxLatency)
+		}
+		if maxLatencies[1] >= maxLatencies[0] || committedBytes[1] >= committedBytes[0] || committedBytes[1] < committedBytes[0]/2 {
+			t.Errorf("isBulk=%t: committed bytes = %v and payer's maximum latency = %v without and with headroom, expected both to fall, the bytes by under half",
+				elastic.isBulk, committedBytes, maxLatencies)
+		}
+	}
+}
+
+func TestOrderedChainIsNotLimitedToOneBandChangePerDispatch(t *testing.T) {
+	m := newModelGroup(Fair, time.Millisecond, 1e9)
+	writer := m.addTenant(1, modelTenant{})
+	const chainLength = 20
+	m.onAdmit = func() {
+		if writer.outstandingCount < chainLength {
+			m.scheduler.pointBytes = writer.outstandingCount % 2 * 2 * m.scheduler.pointLimit // Every other write finds the node overloaded.
+			m.submit(writer)
+		}
+	}
+	writer.shareBucket.spent = 1 << 30
+	m.submit(writer)
+	m.scheduler.Dispatch(0)
+	if len(m.batch) != chainLength || m.group.cumulative[OverShare] != m.group.cumulative[InShare] {
+		t.Fatalf("%d writes admitted with the costs %v by band, expected %d, half of them over the share", len(m.batch), m.group.cumulative, chainLength)
 	}
 }
