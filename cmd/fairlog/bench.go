@@ -21,8 +21,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/gctuner"
 )
 
-// generatorGarbageBytes is what the generator allocates between two collections.
-const generatorGarbageBytes = 1 << 30
+// The generator allocates generatorGarbageBytesPerCore, and at least minGeneratorGarbageBytes, between two
+// collections. Each one delays its sends and receipts by up to 60 ms, which would be measured as the cluster's latency.
+const generatorGarbageBytesPerCore, minGeneratorGarbageBytes = 128 << 20, 1 << 30
 
 func init() { rootCommand.AddCommand(newBenchCommand()) }
 
@@ -47,7 +48,8 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			if err != nil {
 				return newUsageError("%w", err)
 			}
-			gctuner.Start(generatorGarbageBytes, generatorGarbageBytes)
+			garbageBytes := max(minGeneratorGarbageBytes, generatorGarbageBytesPerCore*uint64(runtime.GOMAXPROCS(0)))
+			gctuner.Start(garbageBytes, garbageBytes)
 			if options.StartTime, err = parseStartTime(startAt); err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@
 package gctuner
 
 import (
-	"github.com/hollowmere/fairlog/internal/knob"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -29,9 +28,6 @@ type budget struct {
 func Start(minBytes, maxBytes uint64) {
 	if os.Getenv("GOGC") == "" {
 		adjustPercent(budget{minBytes: minBytes, maxBytes: maxBytes})
-		if kEarly > 100 {
-			go collectEarly()
-		}
 	}
 }
 
@@ -49,20 +45,6 @@ func adjustPercent(previous budget) {
 	metrics.Read(samples)
 	// The runtime's minimum heap goal is 4 MiB times the percentage, so a smaller size would overshoot.
 	liveBytes := max(samples[0].Value.Uint64(), 8<<20)
-	debug.SetGCPercent(int(max(minPercent, uint64(kEarly)*next.sizeBytes/liveBytes)))
+	debug.SetGCPercent(int(max(minPercent, 100*next.sizeBytes/liveBytes)))
 	runtime.AddCleanup(new([64]byte), adjustPercent, next)
-}
-
-var kEarly = knob.GetInt("K_GCEARLY", 150)
-
-func collectEarly() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for {
-		metrics.Read(samples)
-		live, goal, used := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		if used > live+(goal-live)*100/uint64(kEarly) {
-			runtime.GC()
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
 }
