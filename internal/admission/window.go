@@ -34,7 +34,8 @@ type Window struct {
 	// WeightShare is this node's fraction of the backlogged weight that feeds the disk. It scales the
 	// additive increase, so the leaders' windows converge to the ratio of their weights.
 	WeightShare float64
-	// Headroom is the fraction by which a disk that has been stalling lowers the delay target and the over-share floor.
+	// Headroom is the fraction by which a disk that has been stalling lowers the over-share floor. While that band
+	// has work, it lowers the delay target too. Bulk work alone is left to its pacing.
 	Headroom float64
 
 	sizeBytes    float64
@@ -91,7 +92,9 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 		w.jitter += (min(w.delay-w.baseline, 2*w.baseline) - w.jitter) / 32
 	}
 	allowance := max(targetQueueDelay, w.baseline/4, min(2*w.jitter, maxJitterAllowance))
-	allowance = time.Duration(float64(allowance) * (1 - w.Headroom))
+	if w.outstanding[OverShare] > 0 {
+		allowance = time.Duration(float64(allowance) * (1 - w.Headroom) * (1 - w.Headroom))
+	}
 	switch excess := w.delay - w.baseline - allowance; {
 	case excess > 0:
 		w.sizeBytes *= max(0.5, 1-0.8*float64(excess)/float64(w.delay))

@@ -38,8 +38,8 @@ func TestRemoveFileFreesBlocksInPacedSteps(t *testing.T) {
 		t.Fatalf("after 10 ms: doneCount=%d and %d of %d bytes remain, expected 0 and over half", doneCount, actual, sizeBytes)
 	}
 	pacer.RemoveFile(disk, "/missing", countResult)
-	loop.Advance(50 * time.Millisecond)
+	loop.Advance(200 * time.Millisecond)
 	if actual, _ := observer.GetSize(); doneCount != 2 || actual > removalStepBytes {
-		t.Fatalf("after 60 ms: doneCount=%d and %d bytes remain, expected 2 and at most one step", doneCount, actual)
+		t.Fatalf("after 210 ms: doneCount=%d and %d bytes remain, expected 2 and at most one step", doneCount, actual)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	pinnedCacheFactor = 10
 	// poolTrimInterval is how long a pooled buffer stays unused before it is released.
 	poolTrimInterval = 2 * time.Second
-	// poolReserveCount is the number of buffers that the pool keeps ready for a growing cache.
+	// poolReserveCount is the number of buffers that the pool keeps ready while the WAL is written.
 	poolReserveCount = 6
 )
 
@@ -126,13 +126,13 @@ func (c *cache) evictBuffers(durablePosition uint64) {
 }
 
 func (c *cache) scheduleTrim() {
-	if c.hasTrimTimer || len(c.pool) <= poolReserveCount {
+	if c.hasTrimTimer || len(c.pool) <= 1 {
 		return
 	}
 	c.hasTrimTimer, c.unusedCount = true, len(c.pool)
 	c.loop.After(poolTrimInterval, func() {
 		c.hasTrimTimer = false
-		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-poolReserveCount, 0))
+		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-1, 0))
 		c.scheduleTrim()
 	})
 }
@@ -148,12 +148,6 @@ func (w *WAL) GetCached(location Location) ([]byte, bool) {
 		return nil, false
 	}
 	return w.cache.buffers.findBytes(location)
-}
-
-// IsCached reports whether ReadCached would succeed.
-func (w *WAL) IsCached(location Location) bool {
-	_, isCached := w.GetCached(location)
-	return isCached
 }
 
 // ReadCached copies location to destination if it is in memory.

@@ -22,7 +22,6 @@ const (
 // Health describes the service time of the WAL's disk.
 type Health struct {
 	OldestFlushAge     time.Duration // Age of the running flush, or zero.
-	LastFlushTime      time.Duration // Duration of the last completed flush.
 	FlushCount         uint64
 	UnsyncedBytes      uint64
 	Slow               bool
@@ -40,7 +39,6 @@ type healthState struct {
 	slowStart, lastSlowEnd time.Duration
 	hasTimer               bool
 
-	lastFlushTime    time.Duration
 	flushCount       uint64
 	samples          [flushSampleCount]time.Duration
 	p50, p99         time.Duration
@@ -73,7 +71,6 @@ func (w *WAL) GetHealth() Health {
 		health.p50, health.p99, health.percentileExpiry = sorted[count/2], sorted[count*99/100], now+percentileLifetime
 	}
 	result := Health{
-		LastFlushTime: health.lastFlushTime,
 		FlushCount:    health.flushCount,
 		UnsyncedBytes: w.endPosition - w.durablePosition,
 		Slow:          w.IsSlow(),
@@ -110,7 +107,6 @@ func (w *WAL) recordFlushEnd() {
 		health.isSlow = false
 	}
 	w.scheduleHealthCheck()
-	health.lastFlushTime = flushTime
 	knob.Flush.Add(flushTime)
 	if health.isProbe {
 		return

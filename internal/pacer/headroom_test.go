@@ -1,0 +1,37 @@
+package pacer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/eventloop"
+)
+
+func TestHeadroomFollowsStallRate(t *testing.T) {
+	for name, test := range map[string]struct {
+		stallInterval    time.Duration
+		minimum, maximum float64
+	}{
+		"a stall each second": {time.Second, 0.39, maxHeadroom},
+		"a stall each 25 s":   {25 * time.Second, 0, headroomPerStall},
+		"always slow":         {20 * time.Millisecond, headroomPerStall, headroomPerStall},
+		"no stall":            {time.Hour, 0, 0},
+	} {
+		loop := eventloop.NewManual()
+		pacer := New(loop)
+		for loop.Now() < 2*time.Minute {
+			loop.Advance(20 * time.Millisecond)
+			flushTime := 2 * time.Millisecond
+			if loop.Now()%test.stallInterval == 0 {
+				flushTime = 15 * time.Millisecond
+			}
+			pacer.RecordFlush(flushTime, time.Millisecond)
+		}
+		if actual := pacer.GetHeadroom(); actual < test.minimum || actual > test.maximum {
+			t.Errorf("%s: headroom = %.3f, expected %.2f to %.2f", name, actual, test.minimum, test.maximum)
+		}
+		if loop.Advance(time.Minute); pacer.GetHeadroom() != 0 {
+			t.Errorf("%s: headroom after a minute without a stall = %.3f, expected 0", name, pacer.GetHeadroom())
+		}
+	}
+}
