@@ -26,7 +26,7 @@ Eight read jobs, each a series of system calls of about 100 µs, held all three 
 
 The price is two `go:linkname` declarations that the runtime supports, and a handoff for each read.
 
-## The pacer's delay target was the wrong knob
+## The pacer's delay target was the wrong setting
 
 The guess was that 3 ms of permitted flush delay explained the remaining p99. Two clusters ran at the same time, so they shared the noise:
 

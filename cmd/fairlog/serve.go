@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"io"
 	"log/slog"
 	"os"
@@ -50,9 +49,6 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			config.Logger = logger.With("node_id", config.NodeID)
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
-			}
-			if size := knob.GetInt("K_HUGE", 0); size > 0 {
-				gctuner.ReserveHugePages(size << 20)
 			}
 			gctuner.Start(minNodeGarbageBytes, maxNodeGarbageBytes)
 			err = daemon.Run(command.Context(), config)

@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"github.com/hollowmere/fairlog/internal/knob"
-	"time"
-)
+import "time"
 
 const (
 	// burstBytes and burstTime size the burst that a tenant may send within its share when the node is congested.
@@ -85,7 +82,6 @@ func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
 		g.pushInShare(item)
 		return
 	}
-	knob.Over.Add(0)
 	t.overShareUntil = now + overShareMemory
 	g.elastic[OverShare].enqueue(&t.overShare, item, OverShare)
 }

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/hollowmere/fairlog/internal/knob"
 	"time"
 )
 
@@ -13,7 +12,9 @@ const (
 	// increaseBytes is the additive increase of a disk per round trip, over all its leaders.
 	increaseBytes = 24 << 10
 	// targetQueueDelay is the delay above the baseline that elastic work may cause. See journal/credits.md.
+	targetQueueDelay = 2500 * time.Microsecond
 	// maxJitterAllowance bounds how far jitter raises the target. Other leaders' queues look like jitter too.
+	maxJitterAllowance = 3 * time.Millisecond
 	// Bulk work is paced at pacingGain windows per round trip, with a burst of pacingBurstTime. A whole
 	// window at once would be a queue in front of the next payments.
 	pacingGain      = 1.1
@@ -21,8 +22,6 @@ const (
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
 )
-
-var targetQueueDelay, maxJitterAllowance = knob.GetMicroseconds("K_TARGET", 2500), knob.GetMicroseconds("K_JITTER", 3000)
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
 // the delay from proposal to durable acknowledgment, which covers the network, CPU and disk queues.
@@ -79,10 +78,6 @@ func (w *Window) recordDelay(now, proposedAt time.Duration) {
 	w.updateBaseline(now, delay)
 	w.roundDelaySum += delay
 	w.roundSamples++
-	if !w.Slow {
-		knob.Wake.Add(delay - w.baseline)
-		knob.Chunk.Add(time.Duration(w.Headroom * 1e6))
-	}
 	if proposedAt < w.roundStart {
 		return
 	}

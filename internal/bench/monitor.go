@@ -25,12 +25,13 @@ type nodeUsage struct {
 // addSample accounts for a report whose request was sent at sendTime. CPU time that falls shows a restart.
 func (u *nodeUsage) addSample(process *fairlogv1.ProcessReport, sendTime time.Time) {
 	last := u.last
-	if last == nil {
+	hasLessCPU := process.GetCpuSeconds() < last.GetCpuSeconds()
+	switch {
+	case last == nil:
 		last = process
-	} else if process.GetCpuSeconds() < last.GetCpuSeconds() {
-		if sendTime.Before(u.lastReceiveTime) {
-			return // The two requests overlapped, so this may be the older report.
-		}
+	case sendTime.Before(u.lastReceiveTime) && (hasLessCPU || process.GetDiskWriteBytes() < last.GetDiskWriteBytes()):
+		return // The two requests overlapped, so this may be the older report.
+	case hasLessCPU:
 		last = nil
 		u.figures.RestartCount++
 	}

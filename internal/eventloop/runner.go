@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"context"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"sync"
 	"time"
 
@@ -103,7 +102,6 @@ func (r *Runner) Run(ctx context.Context) {
 		case !isIdle:
 			batch = r.timers.popExpired(now, batch)
 			runBatch(batch, &r.batchHook)
-			knob.Batch.Add(r.Now() - now)
 		default:
 			if hasTimer && deadline != alarmDeadline {
 				alarm.Reset(deadline - now)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"slices"
 	"time"
 
@@ -219,14 +218,9 @@ func (l *leadership) completeProposal(index uint64) {
 	applied := l.proposals[0]
 	l.proposals[0] = proposal{}
 	l.proposals = l.proposals[1:]
-	knob.Commit.Add(now - applied.proposedAt)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
-			if op.upload == nil && op.item.GetBand() == admission.InShare {
-				knob.Queue.Add(applied.proposedAt - op.arrivedAt)
-				knob.Total.Add(now - op.arrivedAt)
-			}
 			op.completeApplied(now)
 		}
 	}

@@ -7,7 +7,6 @@
 package node
 
 import (
-	"github.com/hollowmere/fairlog/internal/knob"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -122,7 +121,6 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.startedAt = n.loop.Now()
-	knob.StartTrace(n.id)
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
 	n.transport.SetHandler(n)

@@ -2,7 +2,6 @@ package pacer
 
 import (
 	"errors"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"io/fs"
 	"path/filepath"
 
@@ -11,10 +10,9 @@ import (
 
 const (
 	// On a filesystem with online discard, freeing blocks stalls every write for about 0.5 ms per MiB.
-	removalStepBytes = 2 << 20
+	removalStepBytes     = 2 << 20
+	removalStepCostBytes = 512 << 10
 )
-
-var removalStepCostBytes = knob.GetInt("K_REMOVE", 512) << 10
 
 // removal frees the blocks of a file. Its methods run in jobs.
 type removal struct {

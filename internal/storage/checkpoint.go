@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/pacer"
@@ -17,8 +16,6 @@ const (
 	// It bounds the time of Replay.
 	maxTailSegments = 12
 )
-
-var kTail = uint64(knob.GetInt("K_TAIL", 12))
 
 // Capture is the engine's part of a checkpoint. The store keeps its slices.
 type Capture struct {
@@ -43,7 +40,6 @@ type Source interface {
 type checkpointState struct {
 	source    Source
 	isRunning bool
-	startedAt time.Duration
 	dueTime   time.Duration // Of the next periodic checkpoint.
 	retryTime time.Duration // No checkpoint starts earlier.
 	// isUnsettled asks for another checkpoint without new writes, because the last one failed or
@@ -92,7 +88,7 @@ func (s *Store) startCheckpointIfDue() {
 	}
 	tailBytes := s.WAL.GetEndPosition() - s.durable.endPosition
 	switch {
-	case len(state.requests) > 0 || s.Logs.NeedsFlush() || s.Keys.NeedsFlush() || tailBytes > kTail*s.history.segmentBytes:
+	case len(state.requests) > 0 || s.Logs.NeedsFlush() || s.Keys.NeedsFlush() || tailBytes > maxTailSegments*s.history.segmentBytes:
 		s.startCheckpoint()
 	case now < state.dueTime:
 	case tailBytes > 0 || state.isUnsettled || s.Logs.HasChanges() || s.Keys.GetStats().MemtableKeyCount > 0:
@@ -108,7 +104,6 @@ func (s *Store) startCheckpoint() {
 	state := &s.checkpoints
 	state.isRunning = true
 	s.scheduleNextCheckpoint()
-	state.startedAt = s.loop.Now()
 	task := &checkpointTask{requests: state.requests, metadata: s.metadata, pendingCount: 3}
 	state.requests = nil
 	capture := state.source.CaptureState()
@@ -187,9 +182,6 @@ func (s *Store) commitCheckpoint(task *checkpointTask) {
 		(current.retainPosition != previous.retainPosition || current.endPosition != previous.endPosition)
 	state.unsavedMetadata = nil
 	state.count++
-	if knob.GetInt("K_CP", 0) == 1 {
-		s.options.Logger.Info("checkpoint", "took", s.loop.Now()-state.startedAt)
-	}
 	s.durable, s.metadata = current, task.metadata
 	s.Logs.CommitManifest()
 	s.Keys.CommitManifest()

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"github.com/hollowmere/fairlog/internal/knob"
 	"slices"
 	"time"
 )
@@ -107,7 +106,6 @@ func (w *WAL) recordFlushEnd() {
 		health.isSlow = false
 	}
 	w.scheduleHealthCheck()
-	knob.Flush.Add(flushTime)
 	if health.isProbe {
 		return
 	}

@@ -257,3 +257,15 @@ func TestBusyWALKeepsItsSpares(t *testing.T) {
 		t.Fatalf("used bytes after %v of writes = %d, expected %d", 3*spareLifetime, actual, expected)
 	}
 }
+
+func TestGrowingCacheTakesBuffersFromTheReserve(t *testing.T) {
+	f := newFixture(t, 1, 2<<20)
+	f.loop.SyncTime = time.Hour
+	for count := range 20 {
+		if count > 0 && len(f.cache.pool) != poolReserveCount {
+			t.Fatalf("the pool has %d buffers after %d records, expected %d", len(f.cache.pool), count, poolReserveCount)
+		}
+		f.Append(make([]byte, f.cache.bufferBytes*3/4))
+		f.loop.Advance(10 * time.Millisecond)
+	}
+}
