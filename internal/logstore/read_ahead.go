@@ -150,27 +150,30 @@ func (s *Store) advanceStream(stream *readStream) {
 			s.loop.Post(func() { read.done(appends, nil) })
 		}
 	}
+	aheadBytes, lastBytes := stream.measureAhead()
 	switch {
+	case stream.waiting == nil && aheadBytes-lastBytes > maxStreamWindowBytes: // The reader has gone back, and now reads less.
+		s.closeStream(stream)
 	case stream.isPlanning:
 	case !canExtend && stream.answeredOffset >= stream.endOffset:
 		s.closeStream(stream)
-	case canExtend && stream.hasRoom():
+	case canExtend && aheadBytes+prefetchBytes/2 < stream.windowBytes:
 		s.startPrefetch(stream)
 	}
 }
 
-// hasRoom reports whether the prefetches after the one at answeredOffset are smaller than the window.
-func (r *readStream) hasRoom() bool {
-	sizeBytes, isFirst := 0, true
+// measureAhead returns the size of the prefetches after the one at answeredOffset, and that of the last of them.
+func (r *readStream) measureAhead() (aheadBytes, lastBytes int) {
+	isFirst := true
 	for _, p := range r.prefetches {
 		if p.endOffset > r.answeredOffset {
 			if !isFirst {
-				sizeBytes += p.sizeBytes
+				aheadBytes, lastBytes = aheadBytes+p.sizeBytes, p.sizeBytes
 			}
 			isFirst = false
 		}
 	}
-	return sizeBytes+prefetchBytes/2 < r.windowBytes
+	return aheadBytes, lastBytes
 }
 
 // selectAppends returns the result of read, or nil if it should wait for a prefetch. It waits rather

@@ -143,6 +143,9 @@ func (s *Store) Replay(visit func(payload []byte, location wal.Location) error) 
 func (s *Store) Start(source Source) {
 	s.checkpoints.source = source
 	s.scheduleNextCheckpoint()
+	if s.space.Level != SpaceAvailable { // A crash can restore removed segments, and the next checkpoint may need their space.
+		s.reclaimSegments()
+	}
 	s.WAL.Start()
 	s.Logs.Start()
 	s.startScrubbers()
