@@ -59,9 +59,12 @@ const (
 	minPointLimit = 512 << 10
 
 	// maxFloorTime bounds the floor of the over-share band, in time at the usual in-share rate.
-	maxFloorTime      = 24 * time.Millisecond
+	maxFloorTime      = 30 * time.Millisecond
 	usualRateRiseTime = time.Second
 	usualRateFallTime = 5 * time.Second
+	settledRateTime   = 20 * time.Second
+	// lastingBacklogTime is how long point writes must have been backlogged before other nodes yield to them.
+	lastingBacklogTime = 300 * time.Millisecond
 )
 
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
@@ -74,6 +77,9 @@ type Scheduler struct {
 	hasBacklog     bool          // The last Dispatch left point writes waiting for a window.
 	contendedUntil time.Duration // Shortly after hasBacklog was last set.
 	fairRate       float64       // What the backlogged tenants were served at the last Tick, per unit of weight.
+	backlogSince   time.Duration // The last Tick at which the node was not contended.
+	// NeighborFairRate is the lowest GetFairRate above 0 among the nodes that share a disk with this one's groups, or 0.
+	NeighborFairRate float64
 
 	// pointBytes is the uncommitted in-share cost of the groups that commit on time. Above pointLimit,
 	// which is a multiple of its usual value, a burst is building a queue that no delay shows yet.
@@ -83,6 +89,7 @@ type Scheduler struct {
 	admittedInShareBytes int     // Since the last Tick.
 	isLoadUsual          bool    // The in-share rate before the last Tick was at most rateHeadroom times usualPointRate.
 	usualPointRate       float64 // Of in-share admissions. It rises within usualRateRiseTime and falls within usualRateFallTime.
+	settledPointRate     float64 // Follows usualPointRate within settledRateTime, while the node is not contended.
 }
 
 // NewScheduler returns a scheduler without groups.
@@ -249,6 +256,10 @@ func (s *Scheduler) Tick(now, period time.Duration) (backloggedWeight uint64) {
 	s.usualPointBytes += (sample - s.usualPointBytes) / 10
 	s.pointLimit = max(minPointLimit, int(4*s.usualPointBytes))
 	s.updateUsualRate(period)
+	if now >= s.contendedUntil {
+		s.backlogSince = now
+		s.settledPointRate += (s.usualPointRate - s.settledPointRate) * float64(period) / float64(settledRateTime)
+	}
 	return uint64(weight)
 }
 
@@ -260,4 +271,14 @@ func (s *Scheduler) updateUsualRate(period time.Duration) {
 	s.isLoadUsual = rate <= rateHeadroom*s.usualPointRate
 	s.usualPointRate += (rate - s.usualPointRate) * float64(period) / float64(averagingTime)
 	s.admittedInShareBytes = 0
+}
+
+func (s *Scheduler) hasLoadSurged() bool { return s.usualPointRate > 2*s.settledPointRate }
+
+// GetFairRate returns what the tenants with a lasting backlog of point writes are served per unit of weight, or 0.
+func (s *Scheduler) GetFairRate(now time.Duration) float64 {
+	if now-s.backlogSince < lastingBacklogTime {
+		return 0
+	}
+	return s.fairRate
 }

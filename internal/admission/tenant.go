@@ -11,6 +11,8 @@ const (
 	// leadBytes is how far a tenant may be ahead of the backlogged tenants' service, per unit of its
 	// weight and in total, and still count as within its max-min share.
 	leadBytes = 32 << 10
+	// neighborRateFactor is how far a tenant's rate may exceed the fair rate of another node.
+	neighborRateFactor = 2
 	// overShareMemory is how long a tenant, or the node, counts as recently backlogged.
 	overShareMemory = 100 * time.Millisecond
 	// limitBurstTime sizes the burst of limit_rate.
@@ -90,14 +92,24 @@ func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
 // queue is empty, as that of a closed loop with few writes in flight often is.
 func (t *Tenant) isHeldOverShare(now time.Duration) bool {
 	s := t.group.scheduler
-	return now < t.overShareUntil && now < s.contendedUntil &&
-		t.drainRate.Get(now)+t.uncontendedRate.Get(now) > max(t.guaranteedRate, 0.7*s.fairRate*t.weight)
+	return now < t.overShareUntil && now < s.contendedUntil && t.exceedsFairRate(now, 0.7*s.fairRate)
+}
+
+// isAheadOfNeighbors reports whether the tenant gets far more than the backlogged tenants of another node. Its
+// writes would otherwise bypass the windows, and cause the delay that holds that node's windows at their floor.
+func (t *Tenant) isAheadOfNeighbors(now time.Duration) bool {
+	fairRate := t.group.scheduler.NeighborFairRate
+	return fairRate > 0 && t.exceedsFairRate(now, neighborRateFactor*fairRate)
+}
+
+func (t *Tenant) exceedsFairRate(now time.Duration, fairRate float64) bool {
+	return t.drainRate.Get(now)+t.uncontendedRate.Get(now) > max(t.guaranteedRate, fairRate*t.weight)
 }
 
 // claimShare reports whether a write of cost is within the tenant's share, and if so charges it.
 func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 	g, s := t.group, t.group.scheduler
-	if t.IsBacklogged() || t.isHeldOverShare(now) || g.countUncommittedPointBytes() > maxInShareBytes {
+	if t.IsBacklogged() || t.isHeldOverShare(now) || t.isAheadOfNeighbors(now) || g.countUncommittedPointBytes() > maxInShareBytes {
 		return false
 	}
 	// While others are backlogged, the virtual time is the service that they get per unit of weight.

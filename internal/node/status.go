@@ -115,7 +115,8 @@ func (n *Node) broadcastStatus(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.status
 	status.SpaceLevel, status.FeedingWeight = uint32(n.store.GetSpace().Level), status.BackloggedWeight
-	status.Headroom = n.store.GetPacer().GetHeadroom()
+	status.Headroom, status.FairRate = n.store.GetPacer().GetHeadroom(), n.scheduler.GetFairRate(now)
+	n.scheduler.NeighborFairRate = n.findNeighborFairRate(now)
 	feederCount := 0
 	for _, p := range n.peers {
 		if p != n.self && p.sharesGroup && p.isHeard(now, contactTimeout) {
@@ -166,4 +167,14 @@ func (n *Node) contactMetadataGroup(now time.Duration) {
 			n.sendStatus(p, true)
 		}
 	}
+}
+
+// findNeighborFairRate returns the value of admission.Scheduler.NeighborFairRate.
+func (n *Node) findNeighborFairRate(now time.Duration) (lowest float64) {
+	for _, p := range n.peers {
+		if rate := p.status.FairRate; p != n.self && p.sharesGroup && p.isHeard(now, maxStatusAge) && rate > 0 && (lowest == 0 || rate < lowest) {
+			lowest = rate
+		}
+	}
+	return lowest
 }

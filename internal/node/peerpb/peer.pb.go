@@ -187,7 +187,9 @@ type Status struct {
 	// The recent mean time from proposal to commit at the sender's leaders; 0 if they commit too little to tell.
 	CommitDelayMicroseconds uint64 `protobuf:"varint,19,opt,name=commit_delay_microseconds,json=commitDelayMicroseconds,proto3" json:"commit_delay_microseconds,omitempty"`
 	// The fraction by which elastic work should stay below its limits on the sender's disk, which has been stalling.
-	Headroom      float64 `protobuf:"fixed64,20,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	Headroom float64 `protobuf:"fixed64,20,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	// The cost per second and unit of weight at which the sender serves a lasting backlog of point writes; 0 without one.
+	FairRate      float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *Status) GetCommitDelayMicroseconds() uint64 {
 func (x *Status) GetHeadroom() float64 {
 	if x != nil {
 		return x.Headroom
+	}
+	return 0
+}
+
+func (x *Status) GetFairRate() float64 {
+	if x != nil {
+		return x.FairRate
 	}
 	return 0
 }
@@ -665,7 +674,7 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\bEnvelope\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.fairlog.peer.StatusR\x06status\x12/\n" +
 	"\arequest\x18\x02 \x01(\v2\x15.fairlog.peer.RequestR\arequest\x122\n" +
-	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\x9b\x05\n" +
+	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xb8\x05\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -689,7 +698,8 @@ const file_internal_node_peerpb_peer_proto_rawDesc = "" +
 	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12\x17\n" +
 	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12:\n" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x12\x1a\n" +
-	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\"\x80\x04\n" +
+	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
+	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
