@@ -18,8 +18,6 @@ const (
 	// allowance of 4 times the baseline, up to maxStandingAllowance. See journal/scale.md.
 	maxStandingAllowance = 16 * time.Millisecond
 	allowanceTime        = 5 * time.Second
-	// After a surge in load, which is the likelier cause of a delay, the allowance extends only to maxSurgeDelay.
-	maxSurgeDelay = 12 * time.Millisecond
 	// overdueDelay is the age above the baseline at which an uncommitted entry shows a stall.
 	overdueDelay = 30 * time.Millisecond
 	// stallDelay is the age of an unacknowledged entry at which its replica counts as slow, whatever its disk reports.
@@ -99,11 +97,7 @@ func (g *Group) RecordProposal(now time.Duration, index uint64) {
 func (g *Group) RecordCommit(now time.Duration, index uint64) {
 	threshold := g.baseline*3/2 + standingDelay
 	if now < g.allowanceUntil {
-		allowance := min(4*g.baseline, maxStandingAllowance)
-		if g.scheduler.hasLoadSurged() {
-			allowance = min(allowance, max(0, maxSurgeDelay-threshold))
-		}
-		threshold += allowance
+		threshold += min(4*g.baseline, maxStandingAllowance)
 	}
 	for g.committedCount < len(g.ledger) && g.ledger[g.committedCount].index <= index {
 		if now-g.ledger[g.committedCount].proposedAt < threshold {

@@ -44,17 +44,3 @@ func TestTenantsFarAheadOfANeighborsBacklogLeaveTheInShareBand(t *testing.T) {
 		}
 	}
 }
-
-func TestSurgeOfClosedLoopsDoesNotHideBehindTheStandingAllowance(t *testing.T) {
-	m := newModelGroup(Fair, 3*time.Millisecond, 50e6)
-	m.disks[2].state = Unreachable
-	payer := m.addTenant(4, modelTenant{period: 5 * time.Millisecond})
-	m.runFor(5 * time.Second)
-	for range 120 {
-		m.addTenant(1, modelTenant{concurrency: 4})
-	}
-	m.runFor(3 * time.Second)
-	if m.runFor(5 * time.Second); payer.maxLatency > 20*time.Millisecond {
-		t.Fatalf("payer's maximum latency = %v, expected at most 20ms", payer.maxLatency)
-	}
-}

@@ -59,10 +59,9 @@ const (
 	minPointLimit = 512 << 10
 
 	// maxFloorTime bounds the floor of the over-share band, in time at the usual in-share rate.
-	maxFloorTime      = 30 * time.Millisecond
+	maxFloorTime      = 24 * time.Millisecond
 	usualRateRiseTime = time.Second
 	usualRateFallTime = 5 * time.Second
-	settledRateTime   = 20 * time.Second
 	// lastingBacklogTime is how long point writes must have been backlogged before other nodes yield to them.
 	lastingBacklogTime = 300 * time.Millisecond
 )
@@ -89,7 +88,6 @@ type Scheduler struct {
 	admittedInShareBytes int     // Since the last Tick.
 	isLoadUsual          bool    // The in-share rate before the last Tick was at most rateHeadroom times usualPointRate.
 	usualPointRate       float64 // Of in-share admissions. It rises within usualRateRiseTime and falls within usualRateFallTime.
-	settledPointRate     float64 // Follows usualPointRate within settledRateTime, while the node is not contended.
 }
 
 // NewScheduler returns a scheduler without groups.
@@ -258,7 +256,6 @@ func (s *Scheduler) Tick(now, period time.Duration) (backloggedWeight uint64) {
 	s.updateUsualRate(period)
 	if now >= s.contendedUntil {
 		s.backlogSince = now
-		s.settledPointRate += (s.usualPointRate - s.settledPointRate) * float64(period) / float64(settledRateTime)
 	}
 	return uint64(weight)
 }
@@ -272,8 +269,6 @@ func (s *Scheduler) updateUsualRate(period time.Duration) {
 	s.usualPointRate += (rate - s.usualPointRate) * float64(period) / float64(averagingTime)
 	s.admittedInShareBytes = 0
 }
-
-func (s *Scheduler) hasLoadSurged() bool { return s.usualPointRate > 2*s.settledPointRate }
 
 // GetFairRate returns what the tenants with a lasting backlog of point writes are served per unit of weight, or 0.
 func (s *Scheduler) GetFairRate(now time.Duration) float64 {

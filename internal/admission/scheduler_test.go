@@ -266,8 +266,8 @@ func TestBulkIsPacedWithinTheWindow(t *testing.T) {
 }
 
 // measureLatencyAfterStep returns the longest latency of 40 MB/s of payments, from 1 s after their disks'
-// latency has risen from 3 ms.
-func measureLatencyAfterStep(latency time.Duration, thirdReplica MemberState) time.Duration {
+// latency has risen from 3 ms. If isThrottled, the step comes with a stall that finds the tenants over their shares.
+func measureLatencyAfterStep(latency time.Duration, thirdReplica MemberState, isThrottled bool) time.Duration {
 	m := newModelGroup(Fair, 3*time.Millisecond, 2e9)
 	for range 4 {
 		m.addTenant(1, modelTenant{period: stepTime})
@@ -277,13 +277,21 @@ func measureLatencyAfterStep(latency time.Duration, thirdReplica MemberState) ti
 	for _, disk := range m.disks {
 		disk.latency = latency
 	}
+	if isThrottled {
+		for _, tenant := range m.tenants {
+			tenant.uncontendedRate = Rate{}
+		}
+		for _, disk := range m.disks {
+			disk.syncEnd += 100 * time.Millisecond
+		}
+	}
 	m.runFor(time.Second)
 	m.runFor(2 * time.Second)
 	return m.tenants[0].maxLatency
 }
 
 func TestDelayWithAReplicaOutThrottlesNobody(t *testing.T) {
-	if actual := measureLatencyAfterStep(9500*time.Microsecond, Unreachable); actual > 20*time.Millisecond {
+	if actual := measureLatencyAfterStep(9500*time.Microsecond, Unreachable, false); actual > 20*time.Millisecond {
 		t.Fatalf("payer's maximum latency = %v, expected at most 20ms", actual)
 	}
 }
@@ -291,15 +299,16 @@ func TestDelayWithAReplicaOutThrottlesNobody(t *testing.T) {
 // A write waits for up to two flushes, so any more is a wait for admission.
 func TestDelayAtTheUsualLoadThrottlesNobody(t *testing.T) {
 	for _, latency := range []time.Duration{9500 * time.Microsecond, 10 * time.Millisecond} {
-		if actual, expected := measureLatencyAfterStep(latency, Current), 2*latency+time.Millisecond; actual > expected {
+		if actual, expected := measureLatencyAfterStep(latency, Current, false), 2*latency+time.Millisecond; actual > expected {
 			t.Errorf("disk latency %v: payer's maximum latency = %v, expected at most %v", latency, actual, expected)
 		}
 	}
 }
 
-// These disks exceed the standing allowance, so the tenants are throttled. Their queues must stay below the 750 ms that is refused.
+// The stall moves the tenants to the over-share band, whose windows the new latency holds at their floor.
+// Their queues must stay below the 750 ms that is refused.
 func TestDelayThatThrottlingDoesNotCureKeepsThroughput(t *testing.T) {
-	if actual := measureLatencyAfterStep(12*time.Millisecond, Current); actual > 500*time.Millisecond {
+	if actual := measureLatencyAfterStep(10*time.Millisecond, Current, true); actual > 500*time.Millisecond {
 		t.Fatalf("payer's maximum latency = %v, expected at most 500ms", actual)
 	}
 }
