@@ -98,6 +98,48 @@ half as long as they ran. This guest kernel packs threads onto few virtual proce
 | 4, and each three nodes pinned to six cores | 31.4 | 7.9 | no |
 | 4, and an SDK mutex that never hands the lock to a parked goroutine (c8702ff) | 21.8, 22.3, 21.1 | 5.2, 5.1, 4.6 | no: less lag, the same p99 |
 
+[sdk-batching.md](sdk-batching.md) has the change that removed that contention.
+
+## Third pass: page faults and collections
+
+Commit 833f206 has the trace and most settings of this pass. The host alternated between two states, about 3 ms apart at p99, so only adjacent runs compare. Each row is one shortened run of `hollowmere-modelled.yaml` unless stated.
+
+### The second in which a zone turns slow
+
+It had a p99 of 68 to 98 ms, and was blamed on the handoffs. The trace showed that the delay came 100 to 400 ms after the fault, before any handoff, and that the *healthy* nodes' loops were 85 to 97% busy.
+A profile of those 300 ms had up to 38% of all loop time in page faults, nearly all from `WAL.Append`. Every node's WAL cache was growing at the write rate, 190 MB/s, into new memory: on the slow nodes because
+nothing became durable, and on the others because they pinned what the slow followers had not acknowledged. A fault costs 2.5 µs here, or 0.64 ms per MiB, and more if the host has to back the page too.
+
+Buffers are now allocated and touched in a job, and a live follower with a slow disk pins no cache, since it holds those entries itself. The two were measured together (e00edcc).
+
+| | p99 of the 5 s with the fault's start | Appends over 14 ms inside a node, in its worst 100 ms |
+|---|---|---|
+| Before | 27.4, 34.0, 31.4 | 11,474; 19,089; 14,044 |
+| After | 19.3 | 1,957, in the handoffs |
+
+### Collections
+
+With 1 GiB between collections, the generator collected every 30 s. Its mark phase took 58 to 64 ms under load, against 13 ms idle, and that second had a p99 of 31 to 49 ms while the nodes' own times were normal.
+The only two windows over 20 ms in a full run, at 20.5 and 20.1, were those that span 32 s and 62 s.
+
+| Option | Worst window | Generator's worst second | Nodes: 95th percentile of each 100 ms's longest append | RSS, MiB | Kept |
+|---|---|---|---|---|---|
+| The runtime's trigger | 18.7, 27.3 | 31, 49 | 15.8 in the second | 454, 452 | for nodes |
+| A collection forced at two thirds of a larger goal, to avoid assists (dc190a8) | 17.8, 17.2 | 29, 29 | 15.4, 15.1 | 516, 480 | no: a polling goroutine and more memory for half a millisecond |
+| The generator collects after 128 MiB per core, 4 GiB here | | none within 80 s | | | yes |
+
+The last row removes a client's collections from the measurement. A real client has its own.
+
+### Huge pages, a third time
+
+| Workload | Without: p99, worst tenant | With | Loop busy, without; with |
+|---|---|---|---|
+| `cpu-limit.yaml` | 15.5, 23.9 and 16.9, 20.7 | 13.6, 17.8 and 8.4, 11.9 | 68%, 70%; 65%, 61% |
+| `hollowmere-modelled.yaml` | 14.1, 16.3 and 13.0, 14.8 | 13.8, 25.1 and 12.5, 18.3 | 57%, 50%; 49%, 44% |
+
+The 8.4 looked like a breakthrough, and was the host changing state: the next run without huge pages had 10.2. They save 5 to 8% of the CPU on modelled disks, but the first three seconds under load had a p99 of 27 ms to over 1 s,
+against 12 to 19, and the worst tenant lost. Not kept.
+
 ### Not tried
 
-A second event loop per node, an index by dense IDs instead of Go maps, pooled frame buffers, and one SDK mutex per stream.
+A second event loop per node, an index by dense IDs instead of Go maps (10% of the loop), applying a follower's entries only when its loop is idle (about a fifth of the loop), and pooled frame buffers.

@@ -39,7 +39,7 @@ Raft's own cost, from a profile of 12 nodes at 300,000 writes/s with a 500 µs p
 
 ## Handoff
 
-Since a slow leader answers at full speed, the handoff is not urgent. It starts after 500 ms of slowness, one group per 50 ms, and only if both followers
+Since a slow leader answers at full speed, the handoff is not urgent. It starts after 500 ms of slowness, or at 48 MiB unsynced ([credits.md](credits.md#a-stalled-leader-under-fast-imports)), one group per 50 ms, and only if both followers
 are healthy: the successor's quorum cannot include the slow disk. It shows as one second with a p99 of 22 to 26 ms against 15 to 19 ms on modelled disks.
 
 ## Catch-up

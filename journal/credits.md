@@ -91,3 +91,51 @@ Beyond 24 ms the throughput still falls in proportion.
 
 In `bursts.yaml`, with 900 MB/s of imports, a stalled fsync gave one second with a p99 of 121 ms, or 1,004 refusals. The leader's WAL reached its backlog limit of 144 MiB within 0.3 s, which stops its proposals,
 and the handoff began only at 0.5 s. It now hands off, and holds bulk work at the floor, from 48 MiB. The worst window went from 270 and 56 ms to 15.4.
+
+## Headroom on a disk that stalls
+
+`flood.yaml` on the real disk had a p99 of 16 to 19 ms, but 22 to 25 for its worst tenant. The smallest tenants have 600 samples, so passing needs about 99.8% of all payments under 20 ms.
+The device slows down for 20 ms every 1.07 s ([wal.md](wal.md)), and the queue that this leaves depends on how full it runs. The mean delay does not see that.
+
+A lower target barely helped, because the windows were already at their floors: 12 leaders with 96 KiB of floods and a chunk each. One full run of each; 81af304 has the fixed scale.
+
+| Setting | p99 | Worst tenant | Floods per second | Imports, MB/s | Device, MB/s |
+|---|---|---|---|---|---|
+| Allowance 2.5 to 3 ms | 18.9 | 25.1 | 155,000 | 98 | 1,016 |
+| 1.5 to 1.75 ms | 17.7 | 23.6 | 141,000 | 101 | 972 |
+| Floor times 0.6; allowance and bulk pacing times 0.36 | 12.3 | 16.8 | 111,000 | 88 | 868 |
+| Headroom from the stall rate: floor and allowance times (1 - headroom), decay 0.02/s; mean headroom 0.23 | 20.7 | 32.5 | 134,000 | 98 | 965 |
+
+The last run had ten windows of 11 to 17 ms, and two in which the whole device stalled for 50 to 65 ms. A fixed scale would waste a quarter of a good disk, so each disk derives a headroom
+from how often its flushes stall, and sends it in its status. The kept version decays at 0.01/s and squares the factor for the allowance, to get near the third row.
+[performance.md](../docs/performance.md) has its runs.
+
+Headroom first applied to bulk work too. `imports.yaml` passed with it (p99 10.6, 169 MB/s, mean headroom 0.25), but on modelled disks a node's own pauses count as stalls, and one run imported only 242 MB/s with a headroom of 0.13.
+It now applies only while the over-share band has work. It also lowers the background budget's delay target; that was not measured alone.
+
+## A leader that starved beside its neighbors
+
+In `hostile-clients.yaml`, 400 closed loops of 4 sometimes gave the payments a p99 of 230 to 440 ms for seconds, in about half of the runs. It had been taken for noise, because the overall p99 still passed.
+With the closed loops running for 20 s, the payments' p99 reached 1 s, with refusals, in three runs of three.
+
+The explanation that the fix confirmed, without a trace: the three leaders share three disks. On one, the closed loops stay in-share, and cause a delay above the windows' target but below that of a standing queue.
+Another has a backlog, so that delay holds its windows at their floor. Its fair rate then falls below the rate of its busiest payer, while the first leader's tenants get several times as much.
+Weighted fairness held within each node, and among the windows, but not between one node's in-share band and another's backlog.
+
+A node with a backlog of 300 ms now publishes its fair rate, and its neighbors move tenants above twice that rate, and above their guaranteed rate, to the over-share band. A wrong signal costs little, since a healthy node serves that band at once.
+
+| Three alternating runs, closed loops from 10 s to 30 s | Payments' p99 | Closed loops per second | Their p99 |
+|---|---|---|---|
+| Before | refused, refused, refused | 73,000 to 75,000 | 133 to 136 |
+| After | 14.1, 13.8, 12.1 | 55,000 to 57,000 | 49 |
+
+The closed loops lose a quarter of their throughput, because all of them now obey the delay target.
+
+Some runs before the change instead had a steady 26 to 35 ms, apparently with no node throttling. A standing allowance limited to 12 ms after a surge in load was built for that (6f8f35b, and in the runs above).
+It changed neither the scheduler's model nor three further pairs of runs (12.7, 14.1, 13.0 with it; 12.2, 13.8, 12.7 without), in which that state never appeared. It was removed, so that state is not known to be cured.
+
+## Two smaller cases
+
+- **A delay that rises at the usual load** now gets the standing allowance before anything is throttled. In the model, a step from 3 to 9.5 ms per flush on three healthy replicas gave a longest latency of 220 ms, and now under 20.
+- **A lone `Writer`** had a third of the throughput that it had without admission. Only the head of an `after_key` chain is queued, and each change of band ended its turn until the next round.
+  A round now repeats while the in-share band has work. 20,000 appends of 1 KB on the real disk went from 66 and 67 MB/s to 119 and 133.

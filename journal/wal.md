@@ -75,3 +75,31 @@ Two causes were fairlog's own, and showed in `slow-disk.yaml`. Neither change wa
 
 - **Removing a file** discards its blocks, at about 0.5 ms per MiB in which the device does nothing else. Files are now unlinked and then truncated by 2 MiB at a time.
 - **A disk that recovers** wrote its backlog in four overlapping flushes of 4 MiB. Four such nodes gave the others flushes of 50 to 85 ms for 300 ms. Large flushes now overlap only after their time at 128 MiB/s.
+
+## The size of the files
+
+`hollowmere.yaml` retains 10 s, or 11 GB, but its files reach 21 GB. A segment is reused 17 to 19 s after its write: a trim comes each second, a whole 3 s index table must be dead, the next checkpoint
+must record that, and seven segments are prepared ahead. In a run with slow imports they reached 30 GB, presumably because an upload's first chunk lives until 10 s after its last.
+That matters, because the device is slower on new blocks and with more of them. `fio` on the otherwise idle machine, 12 jobs, each write synced, limited to 1.15 to 1.2 GB/s; one run each:
+
+| Files | Writes | First pass | Later passes | Sync p99 |
+|---|---|---|---|---|
+| 13 GB | 192 KiB | 0.74 to 0.77 GB/s | 1.19 to 1.35 GB/s for 90 s | 3.7 ms |
+| 31 GB | 384 KiB | 0.91 to 1.15 GB/s, then 0.37 to 0.42 for 8 s | 0.82 to 1.0 GB/s for 28 s, then 0.88 to 1.5 | 10.7 ms |
+
+So this device alone falls to a third of the workload's 1.1 GB/s for seconds, with no fairlog running. A fairlog run just before had the same pattern: 0.5 to 0.6 GB/s for 12 s, with flushes of 400 to 570 ms on all nodes.
+The first-pass rate is also what both commits reached on the second machine ([baseline.md](baseline.md)).
+
+| Tried | Result |
+|---|---|
+| A checkpoint after 4 segments instead of 12 (136ec12), to reuse segments sooner | The same peak of 54 segments on a node, and a p99 of 27.3 ms in a 44 s run. Not kept |
+| A removal step charged 512 KiB instead of 128 | `slow-disk.yaml`'s refill discarded at most 207 MB/s, against 618 before. Its worst window was still 24.1 ms. Kept |
+
+What remains of that refill is reading. A group's entries are 10 KB pieces among those of 15 other groups, so eight leaders make 35,000 reads a second, at the floor that catch-up needs in order to finish.
+One pass over the WAL for all lagging groups would need far fewer requests, and was not built.
+
+## Restarts on a full disk
+
+Allocating buffers in a job changed the random schedule of `TestFullDiskAllowsReadsRestartAndTrim`, and it failed. With 200 seeds, over half failed: the test had passed by luck.
+A crash restored removed segments, only a finished checkpoint reclaimed them, and the checkpoint lacked their space. A node that starts with low space now reclaims at once.
+About a tenth of the seeds still fail, as far as examined because three boots and their checkpoints use up a reserve that is 64 KiB at the test's sizes. That is the documented limit: writes then wait until space is freed.
