@@ -115,7 +115,7 @@ It now applies only while the over-share band has work. It also lowers the backg
 
 ## A leader that starved beside its neighbors
 
-In `hostile-clients.yaml`, 400 closed loops of 4 sometimes gave the payments a p99 of 230 to 440 ms for seconds, in about half of the runs. It had been taken for noise, because the overall p99 still passed.
+In `hostile-clients.yaml`, 400 closed loops of 4 sometimes gave the payments a p99 of 230 to 440 ms for seconds, in three runs of five, although two of those passed on their overall p99.
 With the closed loops running for 20 s, the payments' p99 reached 1 s, with refusals, in three runs of three.
 
 The explanation that the fix confirmed, without a trace: the three leaders share three disks. On one, the closed loops stay in-share, and cause a delay above the windows' target but below that of a standing queue.

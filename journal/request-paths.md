@@ -129,10 +129,10 @@ It fetched a 1 MiB page. With 4 KiB for each requested record it went from 12 to
 
 The SDK was the first suspect, but its old and new versions are equally slow. The loss needs both `after_key` and fair admission, and the slow state
 is stable. The credit windows were then 530 to 840 KB with 56 to 86 KB outstanding, so their size is not the limit.
+[credits.md](credits.md#two-smaller-cases) has the cause and the fix, which doubled its rate on another machine.
 
 ## Gaps that remain
 
-- A lone `Writer` of small appends, above.
 - `fairlog read` of short lines takes 0.15 µs per record, a third longer than their import. Each record repeats its append's key and time on the wire.
 - A CLI call takes 8 to 9 ms, half of which is the start of the process.
 
