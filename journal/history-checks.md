@@ -179,3 +179,66 @@ becomes a spare only after its readers have ended. A patch file has no reference
 | `TestDelayThatThrottlingDoesNotCureKeepsThroughput`: 20 ms became 500 ms (7ad0c9e) | **Weaker than its first form**, which this code does not meet | The latency is 288 ms, and 2.3 s without the floor that follows the usual rate. Three slow replicas are outside guarantee 8. It passes without the standing-queue allowance, so it does not test that |
 | The read-ahead model test has 150 reads instead of 300 (3ef9280) | The same comparison on half the reads | |
 | `simulateBalancing` applies a whole plan in each round | As strict | Its limits are unchanged |
+
+## Repeat after the third tuning pass
+
+All at 8a973ee, with authentication, on virtual machines. No run violated guarantees 1 to 7 or 9. [Guarantee 8 was missed](#latency-and-memory) in one case.
+The simulator's new seeds 500,001 to 510,000 passed, in 116 s on 8 cores.
+
+| `fairlog check` on one host, 80 or 90 s | Seed | Operations | Acknowledged appends |
+|---|---|---|---|
+| All faults, 3 nodes | 9101 | 586,743 | 72,739 |
+| | 180303599 | 246,890 | 28,612 |
+| All faults, 6 nodes, TLS | 9102 | 616,523 | 84,659 |
+| Full and stalled disks, kills, restarts, wipes, restores and moves | 9103 | 616,953 | 71,621 |
+| All faults, 128 clients | 9104 | 1,797,132 | 233,268 |
+
+Six 2-core machines in three zones then ran with TLS on every connection, under `fairlog check --endpoints` and a verifying bench of 3,500 appends/s.
+During the last three runs, a script made 291 tenant moves and 159 deletions.
+
+| Faults | Operations checked | Bench: acknowledged; unknown, all resolved | Longest outage |
+|---|---|---|---|
+| A rolling downgrade to 5081058 and an upgrade. An earlier upgrade, with only the bench of 5081058, also failed no append | 228,303 | 265,386; 0 | 108 ms |
+| Kills, a pause, partitions of one and all zones, three one-way partitions, packet loss, a disk of 20 IOPS. Power loss on one node, and twice on all, once with a zone's disks stalled | 402,223 | 661,583; 7,016 | 7.3 s |
+| Full filesystems in one zone and then two, with kills and a power loss. A wipe with a power loss during the refill, a restored copy, and both nodes of a zone on empty directories | 539,618 | 619,786; 2,230 | 4.1 s |
+| Twice, two nodes of the same groups on empty directories for 10 to 12 s, and then on their previous ones. A drain during a kill and a power loss | 388,190 | 541,584; 2,399 | 13.3 s |
+
+In the last run, the second registration of the first pair was refused, as intended. The second pair held the metadata group's quorum, so neither registered.
+
+The recorder can fail. A server that ignores `after_key` gave 856 `issue-order` violations, one without the read barrier 3 `log-linearizability`, and one whose
+JSON reads repeat the first append's fields 2,028 `atomicity`. In that last run, a restart also found its port in use, which lay in the machine's ephemeral range, and was reported as `recovery`.
+
+### The SDK's inboxes
+
+A program that is not in the repository called `AppendAsync` from four goroutines per client, with cancellations, short timeouts, small buffers and a `Close` under load, and then compared
+each outcome with the logs. Of its 13.1 million appends on 594 clients, 10.4 million ran beside the last three runs above, and 1.5 million of those with the race detector. Each had one callback and
+a true outcome, and no goroutine remained. When it was changed to count unknown outcomes as refusals, it reported 2,568 violations.
+
+A cancellation took up to 75 ms on the 8-core host, and up to 235 ms (362 ms with the race detector) on the 4-core machine that also ran the other generators. The SDK documents 100 ms.
+
+### Latency and memory
+
+Three nodes with modelled disks (1 ms, 100 MB/s), 2,000 payments/s, four imports, and one impaired disk, a leader's, for 15 of 30 s. Times are the payments' p99 in ms.
+
+| Other load | Disk fault | Overall | Worst tenant | Worst second |
+|---|---|---|---|---|
+| 8 floods | 150 ms fsyncs; a stall | 8.7; 9.7 | 9.3; 10.3 | |
+| 8 floods, 150 s | A stall of 120 s | 11.1 | 11.9 | 15, after the warmup |
+| 300 closed loops of 2 × 4 KiB, which start together before the fault | 150 ms fsyncs; 10 MB/s | **24.2; 24.4** | **33.0; 30.0** | 41; 40 |
+| The same, which start during the fault, three runs | 150 ms fsyncs | 13.2 to 13.8 | **20.1 to 24.4** | 34 to 45 |
+| The same on 5081058, alternately | 150 ms fsyncs | 13.8 to 16.6 | **21.4 to 23.6** | 32 to 44 |
+| 400 closed loops of 4 × 1 KiB, which start during the fault, two runs | 150 ms fsyncs | 15.6, 16.3 | **20.6**, 19.3 | 29, 30 |
+
+**Open: the second in which hundreds of closed loops start misses guarantee 8.** Every other second was at or under 17 ms. The probable cause, without a trace, is that each tenant's first writes fit its
+burst and bypass the windows: 2.5 MB take 25 ms on these disks. During the stall of 120 s, the nodes' memory stopped growing at 309 to 366 MiB, and peaked at 417 MiB in the catch-up.
+
+### Changed tests
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `TestDelayAtTheUsualLoadThrottlesNobody` | Restores the strict case | At 9.5 ms it requires 20 ms, and gets 19.4. At the first form's 10 ms it requires 21 ms, not 20, and gets 20.6, of which two flushes take 20. Without the new allowance it fails, with 220 and 288 ms. No admission test fails if the allowance ignores `isLoadUsual` |
+| `TestDelayThatThrottlingDoesNotCureKeepsThroughput` has a stall | As strict | The same limit under a harder fault: 429 ms, and 2.3 s without `displacedBytes` |
+| The new tests of the floor, the headroom, the neighbor's rate and the ordered chain | Can fail | Each fails with its mechanism disabled |
+| `TestRemoveFileFreesBlocksInPacedSteps` waits 210 ms instead of 60 | **Weaker** | Nothing is paced 100 ms after the last flush, so a step cost of 64 MiB passes. The old form failed at 2.5 times its cost. With a `RecordFlush` every 10 ms, it passes at 512 KiB and fails at 1 MiB |
+
+Not covered: guarantee 8 on separate machines, whose p99 was over 20 ms without a fault; real unreadable sectors; clock skew on real processes; and faults longer than two minutes.
