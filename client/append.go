@@ -29,7 +29,7 @@ func (c *Client) AppendRecord(ctx context.Context, tenant string, record []byte)
 //
 // done receives what Append would return. It runs exactly once, on any goroutine, and before
 // AppendAsync returns if the append is refused locally. It must not block, because it delays other
-// results. A canceled ctx is noticed within 100 ms.
+// results. A canceled ctx is noticed by a check that runs at least every 100 ms.
 func (c *Client) AppendAsync(ctx context.Context, request AppendRequest, done func(AppendResult, error)) {
 	call := callPool.Get()
 	call.ctx, call.request, call.done, call.isPooled = ctx, request, done, true

@@ -38,6 +38,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench WORKLOAD.yaml",
 		Short: "Run a workload with faults, verify every answer and report latency",
 		Long: `Bench starts the workload's cluster as local processes, or with --endpoints uses a running one.
+Only the flags select a running cluster, never $FAIRLOG_ENDPOINTS or $FAIRLOG_CLUSTER_FILE.
 It offers the load, injects the faults, verifies every answer and prints a table. It exits 0 only
 if the verification and every expect key hold. docs/benchmarking.md describes workload files.`,
 		Example: `  fairlog bench workloads/demo.yaml

@@ -3,10 +3,12 @@ package pacer
 import "time"
 
 const (
-	// A stall begins with a flush that takes stallDelay, and twice its baseline, more than that baseline.
-	// It ends after stallGapTime without one, so a disk that stays slow has had a single stall.
-	stallDelay   = 10 * time.Millisecond
-	stallGapTime = 200 * time.Millisecond
+	// A stall begins with a flush that takes stallDelay more than its baseline, and stallFactor times the recent
+	// mean. It ends after stallGapTime without one, so a disk that stays slow has had a single stall.
+	stallDelay     = 10 * time.Millisecond
+	stallFactor    = 8
+	meanFlushCount = 256
+	stallGapTime   = 200 * time.Millisecond
 	// The headroom settles where a stall begins about every 10 s. See journal/credits.md.
 	headroomPerStall       = 0.1
 	headroomDecayPerSecond = 0.01
@@ -16,12 +18,15 @@ const (
 
 // stallTracker derives a disk's headroom from how often its flushes stall.
 type stallTracker struct {
-	headroom float64       // As of stallEnd.
-	stallEnd time.Duration // stallGapTime after the last delayed flush.
+	headroom      float64       // As of stallEnd.
+	stallEnd      time.Duration // stallGapTime after the last delayed flush.
+	meanFlushTime time.Duration // Over about meanFlushCount flushes.
 }
 
 func (t *stallTracker) recordFlush(now, flushTime, baseline time.Duration) {
-	if flushTime-baseline < max(stallDelay, 2*baseline) {
+	threshold := max(baseline+stallDelay, stallFactor*max(t.meanFlushTime, baseline))
+	t.meanFlushTime += (min(flushTime, threshold) - t.meanFlushTime) / meanFlushCount
+	if flushTime < threshold {
 		return
 	}
 	t.headroom = t.getHeadroom(now)
@@ -35,6 +40,6 @@ func (t *stallTracker) getHeadroom(now time.Duration) float64 {
 	return max(0, t.headroom-headroomDecayPerSecond*max(0, now-t.stallEnd).Seconds())
 }
 
-// GetHeadroom returns the fraction by which work that can wait should stay below its usual limits. The
+// GetHeadroom returns the fraction by which floods should stay below their usual limits. The
 // mean delay, which sets those limits, hides a device that slows down for moments and then queues all writes.
 func (p *Pacer) GetHeadroom() float64 { return p.stalls.getHeadroom(p.loop.Now()) }

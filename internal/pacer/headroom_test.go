@@ -9,21 +9,22 @@ import (
 
 func TestHeadroomFollowsStallRate(t *testing.T) {
 	for name, test := range map[string]struct {
-		stallInterval    time.Duration
-		minimum, maximum float64
+		usualFlushTime, stallInterval time.Duration
+		minimum, maximum              float64
 	}{
-		"a stall each second": {time.Second, 0.39, maxHeadroom},
-		"a stall each 25 s":   {25 * time.Second, 0, headroomPerStall},
-		"always slow":         {20 * time.Millisecond, headroomPerStall, headroomPerStall},
-		"no stall":            {time.Hour, 0, 0},
+		"a stall each second":           {2 * time.Millisecond, time.Second, 0.39, maxHeadroom},
+		"a stall each 25 s":             {2 * time.Millisecond, 25 * time.Second, 0, headroomPerStall},
+		"always slow":                   {2 * time.Millisecond, 20 * time.Millisecond, 0, 0},
+		"no stall":                      {2 * time.Millisecond, time.Hour, 0, 0},
+		"flushes that are usually long": {5 * time.Millisecond, time.Second, 0, 0},
 	} {
 		loop := eventloop.NewManual()
 		pacer := New(loop)
 		for loop.Now() < 2*time.Minute {
 			loop.Advance(20 * time.Millisecond)
-			flushTime := 2 * time.Millisecond
+			flushTime := test.usualFlushTime
 			if loop.Now()%test.stallInterval == 0 {
-				flushTime = 15 * time.Millisecond
+				flushTime = 20 * time.Millisecond
 			}
 			pacer.RecordFlush(flushTime, time.Millisecond)
 		}

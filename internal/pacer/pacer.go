@@ -131,7 +131,7 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	if elapsed < adjustInterval {
 		return
 	}
-	if float64(p.intervalDelay) > (1-p.GetHeadroom())*float64(p.intervalFlushCount)*float64(max(delayTarget, baseline)) {
+	if p.intervalDelay > time.Duration(p.intervalFlushCount)*max(delayTarget, baseline) {
 		p.rate = max(p.rate*rateDecrease, minimumRate)
 	} else if usedRate := float64(p.intervalCostBytes) / elapsed.Seconds(); p.rate < max(2*usedRate, initialRate) {
 		p.rate = min(p.rate+rateIncrease, maximumRate) // A mostly unused budget does not grow.

@@ -38,7 +38,10 @@ func TestRemoveFileFreesBlocksInPacedSteps(t *testing.T) {
 		t.Fatalf("after 10 ms: doneCount=%d and %d of %d bytes remain, expected 0 and over half", doneCount, actual, sizeBytes)
 	}
 	pacer.RemoveFile(disk, "/missing", countResult)
-	loop.Advance(200 * time.Millisecond)
+	for range 20 { // Nothing is paced while the WAL is idle.
+		pacer.RecordFlush(time.Millisecond, time.Millisecond)
+		loop.Advance(10 * time.Millisecond)
+	}
 	if actual, _ := observer.GetSize(); doneCount != 2 || actual > removalStepBytes {
 		t.Fatalf("after 210 ms: doneCount=%d and %d bytes remain, expected 2 and at most one step", doneCount, actual)
 	}
