@@ -69,7 +69,7 @@ the host paying for fresh pages and blocks, which fairlog itself causes. This wa
 
 ## 04f4a92
 
-[docs/performance.md](../docs/performance.md) has its three runs of each workload, and the alternating runs against `baseline`. [batching.md](batching.md), [credits.md](credits.md) and [wal.md](wal.md) have the changes.
+[batching.md](batching.md), [credits.md](credits.md) and [wal.md](wal.md) have the changes.
 
 - Compilers used two cores of the first machine now and then during the first two of the three rounds.
 - `failover`'s second probe no longer gains on the first: the ratio is 0.96 to 0.99. Which change cured it was not established.
@@ -82,3 +82,31 @@ the host paying for fresh pages and blocks, which fairlog itself causes. This wa
 - Not explained: `hollowmere-modelled`'s second with a p99 of 68 to 98 ms, at the start of the fault on the first machine. It did not fail a window on the second.
 - `imports` with `--admission none` had a p99 of 86.5 ms, but with 9% of the CPU time stolen, against under 1% in the runs with admission. It is not used as the comparison.
 - `hollowmere` on commits just before 04f4a92: p99 31.5 ms at full length, and 38.9 ms in a 45 s run beside 26.8 ms for 2167cfb. One pair cannot tell a regression from the device's drift.
+
+Its figures, in ms, three runs each. "Second" is the second machine, alternating with `baseline`.
+
+| Workload | p99 | Worst tenant or window | Second: 04f4a92 | Second: `baseline` |
+|---|---|---|---|---|
+| `imports` | 17.4, 11.6, 10.3 | Tenant 23.4, 15.6, 13.1 | 97, 110, 305 | 87, 852, 107 |
+| `hollowmere` | 22% refused, 2.9% refused, 22.4 | | 38 to 39% refused | 34 to 48% refused |
+| `hollowmere-modelled` | 19.6, 17.4, 16.3 | Window 33.0, 28.8, 38.4 | 15.9, 15.5, 15.3 | 26.2, 21.2, 20.2 |
+| `flood` | 3,064, 16.4, 17.2 | Tenant refused, 22.4, 22.1 | 610, 96, 385 | 688, 598, 815 |
+| `slow-disk` | 16.4, 13.9, 16.8 | Window 28.5, 25.0, 30.8 | | |
+| `cpu-limit` | 25.6, 14.7, 14.3 | Tenant 31.7, 19.7, 20.2 | 14.5, 15.9, 16.5 | 35.6, 26.8, 25.9 |
+
+## 8a973ee
+
+A series of three rounds was stopped in the second, during `slow-disk`, to change what counts as a stall ([credits.md](credits.md#headroom-on-a-disk-that-stalls)). Its finished runs:
+
+| Workload | p99 | Worst tenant; worst window | Passed |
+|---|---|---|---|
+| `hollowmere-modelled` | 14.2, 16.4 | 15.7, 18.2; 17.0, 17.9 | 2 of 2 |
+| `cpu-limit` | 10.9, 11.7 | 15.9, 14.5 | 2 of 2 |
+| `imports` | 10.9, 12.1 | 18.3, 18.6 | 2 of 2 |
+| `flood` | 11.0, 13.0 | 15.7, 18.2 | 2 of 2 |
+| `hollowmere` | 27.1, 14% refused | | 0 of 2. The program that only replicates had 6.0 and 19.7 right after |
+| `single-log-import` | 8.2, 8.4 | 8.5, 8.7 | 2 of 2 |
+| `failover` | 12.5 in the first | | 1 of 2: recovery ratios of 0.949 and 0.958 |
+| `slow-disk` | 25.6, with refusals | | 0 of 1 |
+
+`cpu-limit` at 840,000/s, just before, had a p99 of 211 ms with 0.4% refused. The generator was then 48 ms late at p99, and 80% of the CPU time was in use.

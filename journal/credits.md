@@ -111,7 +111,19 @@ from how often its flushes stall, and sends it in its status. The kept version d
 [performance.md](../docs/performance.md) has its runs.
 
 Headroom first applied to bulk work too. `imports.yaml` passed with it (p99 10.6, 169 MB/s, mean headroom 0.25), but on modelled disks a node's own pauses count as stalls, and one run imported only 242 MB/s with a headroom of 0.13.
-It now applies only while the over-share band has work. It also lowers the background budget's delay target; that was not measured alone.
+It now applies only while the over-share band has work.
+
+What counts as a stall is a trade-off that no setting won outright. On the narrow modelled disks of `failover.yaml`, ordinary long flushes built headroom, which cost the closed loops a quarter of their rate and lowered their recovery ratio (0.95 is required).
+
+| A stall is 10 ms above the baseline, and | `failover`: closed loops per second before the faults; ratio after | `flood`: p99; worst tenant |
+|---|---|---|
+| No headroom (04f4a92) | 140,000 to 155,000; 0.962, 0.985, 0.975 | See the first row above |
+| 3 times the baseline (8a973ee) | 111,000; 0.949, 0.958 | 11.0, 13.0; 15.7, 18.2 |
+| 5 times the recent mean | 128,000; 0.930 | Not run |
+| **8 times the recent mean** (513680c) | 141,000; 1.013 in the first run | In [performance.md](../docs/performance.md) |
+
+8a973ee also lowered the background budget's delay target by the headroom. In its one finished run of `slow-disk.yaml`, on a noisy host, the refill had not ended when the next zone turned slow, and 30,442 payments were refused.
+The cause was not established, and that part was removed since it had no measured gain.
 
 ## A leader that starved beside its neighbors
 
