@@ -176,7 +176,7 @@ priority, so a noisy disk starves neither a rebuild nor compaction. Pairs of run
 Deleting 24 index files of 3 MiB at once, or one every 100 ms, made no difference to a synced write on these machines' ext4 with online discard: the longest took 2 to 4 ms in both cases.
 On a disk that twelve nodes share, freeing blocks did delay flushes, so `Pacer.RemoveFile` frees them in steps.
 
-## Runs of 3ef9280, just before the documented ones
+## Runs of 3ef9280
 
 | Workload | Result |
 |---|---|
@@ -187,3 +187,31 @@ On a disk that twelve nodes share, freeing blocks did delay flushes, so `Pacer.R
 | One log of 1 GB, at 04f4a92 alternating with 65f19e3 | 145, 143, 177 MB/s before; 271, 277, 279 after. This includes moving the generator's check |
 
 The 30-minute run needed no change. On a quiet machine 65f19e3 passed it, with a p99 of 7.1 ms and no window above 9.6 ms, so its earlier failure was the host's.
+
+## Runs of 04f4a92
+
+These were the documented figures until 8a973ee. Every run passed verification.
+
+| Workload | Result |
+|---|---|
+| `mixed-retention`, one run | p99 7.2 to 7.9 ms, worst window 10.8 ms, peak RSS 437 MiB. Node 1 used 1.79 to 2.04 GB of disk in minutes 5 to 10, and 2.42 to 2.83 GB in minutes 25 to 30 |
+| `deep-state` with `max_appends: 20000000` | p99 6.2, 6.9, 7.1 ms; worst window 7.8 ms; nine restarts of 0.11 to 0.26 s; key index 42 MB, 1.97 bytes for each key; RSS 84 to 118 MB after a restart and 526 MiB at the peak; 4.1 GB of disk |
+| `deep-state` on 32 cores, with a shorter fill that reached 197 million keys | p99 6.9 ms, worst window 7.1 ms, an outage of 1.05 s after SIGKILL |
+| `deep-state` on 32 cores and earlier commits, 203 million keys | p99 6.5 ms, worst window 6.6 ms; restarts of 1.3, 1.1, 1.0 s; key index 411 MB without memtables, 2.02 bytes for each key, and up to 59 MB of memtables; RSS 472 MB after a restart; 25.9 GB of disk |
+| `rebuild` | 18 to 25 s; p99 7.6, 7.7, 8.2 ms; worst windows 9.8, 9.9, 10.9 ms |
+| `relocation` | Drains of 34, 33, 29 s; moves of 30, 26, 25 s; p99 8.6, 8.0, 8.1 ms; worst windows 11.3, 9.9, 10.0 ms |
+| `rebuild-full-load` | 23, 28, 37 s; p99 22.5, 39.4, 119 ms; worst windows 34, 62, 315 ms |
+| `cold-replay` | One reader 220, 221, 227, 234 MB/s. 50 readers 587, 379, 507, 565 MB/s, with a payments' p99 of 11.1, 13.2, 12.0, 12.1 ms, a worst window of 16.6 ms and a peak RSS of 489 MiB |
+
+## Open questions from the runs of 8a973ee
+
+No failed run was repeated, and no run was paired with 04f4a92 on the same machine, so these runs do not separate the code from the machines.
+
+- **`cold-replay` fell** to 191, 223 and 194 MB/s for one reader. Each run began at 156 to 181 MB/s and ended at 201 to 236, with at most 3% steal time. 3a25b0b changed the read-ahead
+  between the two commits, and 3ef9280 had already ranged from 193 to 285 MB/s. The window of 20.4 ms holds the start of the 50 readers; the first second with them had a p99 of 21 to 26 ms in all three runs.
+- **`rebuild-full-load` took longer**, 31 to 50 s against 23 to 37 s. The window of 279 ms is the last one, after the kill of node 2, and comes from the last second of the load.
+- **The window of 23.0 ms in `deep-state`** began when steal time rose from 1% to between 9 and 16%. That node used 111 µs of CPU time for each write, and the other two 48 and 50 µs.
+- **The first restart under load was the slowest** on all three machines, by 1.1 to 2.0 s, although the logged `startup_time` was about the same as in the next two. The cause is not known.
+
+The 200 million keys took 1,188, 995 and 1,047 s to write. A swap file was enabled from about 100 s to 365 s of that fill, and the machines moved 2.5 to 2.9 GB to it although over 20 GB were free.
+It was off for the rest of the fill, the payments, the verification and the restarts. The verification's generator had an RSS of 9 GB.
