@@ -242,3 +242,31 @@ burst and bypass the windows: 2.5 MB take 25 ms on these disks. During the stall
 | `TestRemoveFileFreesBlocksInPacedSteps` waits 210 ms instead of 60 | **Weaker** | Nothing is paced 100 ms after the last flush, so a step cost of 64 MiB passes. The old form failed at 2.5 times its cost. With a `RecordFlush` every 10 ms, it passes at 512 KiB and fails at 1 MiB |
 
 Not covered: guarantee 8 on separate machines, whose p99 was over 20 ms without a fault; real unreadable sectors; clock skew on real processes; and faults longer than two minutes.
+
+## Repeat at 513680c
+
+With authentication, on 8-core virtual machines. No run violated guarantees 1 to 7 or 9. The simulator's new seeds 600,001 to 610,000 passed, in 219 s.
+
+| `fairlog check`, 80 or 85 s | Seed | Operations | Acknowledged appends |
+|---|---|---|---|
+| All faults, 3 nodes on one host | 9201 | 548,053 | 60,516 |
+| All faults, 6 nodes on one host, TLS | 9202 | 476,584 | 57,558 |
+| Three machines: a kill of each, partitions of one and of all, and two power losses on all, 0.5 s apart from node to node, each with one node back 6 to 8 s late | 9203 | 455,660 | 53,873 |
+
+**Guarantee 8 was missed on these machines.** Each workload ran once on each of three, with its three nodes and the generator on the same 8 cores, and `--data-dir /dev/shm`.
+All 12 verifications passed. Times are the payments' p99 in ms.
+
+| Workload | Overall | Worst tenant | Worst window | Generator's lag, p99 | Failed keys |
+|---|---|---|---|---|---|
+| `demo` | 4.9, 5.6, 4.2 | 6.7, 6.5, 6.1 | 5.7, 6.6, 5.4 | 1.9, 1.9, 1.8 | It has none |
+| `distant-zones` | **20.9, 21.4, 21.9** | **23.0, 25.0, 25.0** | **22.0, 23.4, 22.9** | 2.2, 2.1, 2.9 | `p99` in all; `min_goodput` of the imports in the first and third (27.2 and 22.8 MB/s), and of the flood in the third (40,880/s) |
+| `hostile-clients` | **230.4, 45.1, 209.9** | **368.6, 122.4, 411.6** | **354.3, 98.3, 411.6** | 229, 4.7, 232 | `p99` and `worst_window_p99` in all; `min_goodput` of the flood in the first and third (21,378 and 26,216/s) |
+| `record-sizes` | 14.8, 14.2, 14.3 | 17.8, **36.9, 99.3** | 17.3, **29.2, 112.6** | 2.7, 2.1, 2.0 | None |
+
+The causes were not established, and no earlier commit ran on these machines, so a regression is not excluded. The generator's lag points to a lack of CPU in two runs of `hostile-clients`, but not in the second,
+which had single seconds of 61 to 181 ms during the open-loop flood. `record-sizes` had three single seconds of 107 to 148 ms, two of them without a fault. The third run of `distant-zones` had 6% steal time.
+
+| Changed test | Verdict | Evidence |
+|---|---|---|
+| `TestRemoveFileFreesBlocksInPacedSteps` | As strict as at 5081058 for a cost that is too high | It fails at twice the step's cost; the old form passed at twice and failed at 2.5 times. Both pass at 128 KiB and fail at 64 KiB, so a return to the old cost passes |
+| `TestHeadroomFollowsStallRate` | Can fail, but **no longer tests that a long stall counts once** | It fails without the mean, the decay or the maximum, and with a `stallFactor` of 3 or 12. It passes with a `stallGapTime` of 0, because "always slow" now expects 0 after the decay. It also passes without `stallDelay`, and without the limit on a sample of the mean |
