@@ -36,3 +36,18 @@ func TestHeadroomFollowsStallRate(t *testing.T) {
 		}
 	}
 }
+
+func TestLongStallCountsOnceAndShortDelayNever(t *testing.T) {
+	for flushTime, expected := range map[time.Duration]float64{150 * time.Millisecond: headroomPerStall, 9 * time.Millisecond: 0} {
+		loop := eventloop.NewManual()
+		pacer := New(loop)
+		loop.Advance(time.Second)
+		for range 30 {
+			loop.Advance(flushTime)
+			pacer.RecordFlush(flushTime, 500*time.Microsecond)
+		}
+		if actual := pacer.GetHeadroom(); actual != expected {
+			t.Errorf("headroom after 30 flushes of %v = %.3f, expected %.2f", flushTime, actual, expected)
+		}
+	}
+}
