@@ -120,7 +120,9 @@ What counts as a stall is a trade-off that no setting won outright. On the narro
 | No headroom (04f4a92) | 140,000 to 155,000; 0.962, 0.985, 0.975 | See the first row above |
 | 3 times the baseline (8a973ee) | 111,000; 0.949, 0.958 | 11.0, 13.0; 15.7, 18.2 |
 | 5 times the recent mean | 128,000; 0.930 | Not run |
-| **8 times the recent mean** (513680c) | 141,000; 1.013 in the first run | In [performance.md](../docs/performance.md) |
+| **8 times the recent mean** (513680c) | 132,000 to 152,000; 1.013, 0.946, 0.946 | In [performance.md](../docs/performance.md) |
+
+The last row then failed `flood` three times and `failover` twice, so it is no better than the second, and a better signal is needed.
 
 8a973ee also lowered the background budget's delay target by the headroom. In its one finished run of `slow-disk.yaml`, on a noisy host, the refill had not ended when the next zone turned slow, and 30,442 payments were refused.
 The cause was not established, and that part was removed since it had no measured gain.

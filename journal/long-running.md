@@ -215,3 +215,8 @@ No failed run was repeated, and no run was paired with 04f4a92 on the same machi
 
 The 200 million keys took 1,188, 995 and 1,047 s to write. A swap file was enabled from about 100 s to 365 s of that fill, and the machines moved 2.5 to 2.9 GB to it although over 20 GB were free.
 It was off for the rest of the fill, the payments, the verification and the restarts. The verification's generator had an RSS of 9 GB.
+
+## Cold replay, in pairs
+
+Three 8-core machines each ran `cold-replay.yaml` on 513680c and on 5081058. The single reader had 278, 189 and 227 MB/s against 217, 250 and 238, so no change is evident, and one run missed 200.
+The 50 readers had 484, 317 and 554 MB/s against 713, 630 and 569: lower in all three pairs. That was not investigated. 3a25b0b, which closes the stream of a reader that goes back, is the first suspect.
