@@ -153,3 +153,8 @@ It changed neither the scheduler's model nor three further pairs of runs (12.7, 
 - **A delay that rises at the usual load** now gets the standing allowance before anything is throttled. In the model, a step from 3 to 9.5 ms per flush on three healthy replicas gave a longest latency of 220 ms, and now under 20.
 - **A lone `Writer`** had a third of the throughput that it had without admission. Only the head of an `after_key` chain is queued, and each change of band ended its turn until the next round.
   A round now repeats while the in-share band has work. 20,000 appends of 1 KB on the real disk went from 66 and 67 MB/s to 119 and 133.
+
+## After the change for neighbors
+
+Single runs on 32 cores. Just before it (3a25b0b), `hostile-clients.yaml` passed with a worst window of 18.0 ms, though with a worst tenant of 252, and `bursts.yaml` with 14.3.
+On 513680c both failed, with worst windows of 26.6 and 22.5. The code and the host were not separated.
