@@ -103,6 +103,14 @@ func New() *State {
 // ListLogIDs returns the sorted IDs of the logs.
 func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
 
+// CountRetainedBytes returns the stored size of all appends that are not trimmed.
+func (s *State) CountRetainedBytes() (totalBytes uint64) {
+	for _, log := range s.Logs {
+		totalBytes += log.EndByte - log.Start.Byte
+	}
+	return totalBytes
+}
+
 // ListStagedChunks returns the staged chunks, ordered by upload and then by position in the upload.
 func (s *State) ListStagedChunks() (chunks []*Chunk) {
 	for _, uploadID := range slices.Sorted(maps.Keys(s.staged)) {

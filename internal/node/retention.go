@@ -80,11 +80,7 @@ func (l *leadership) maintainLogs() {
 			l.dropLog(t.logID, t.record.Id)
 		}
 	}
-	var totalBytes uint64
-	for _, log := range state.Logs {
-		totalBytes += log.EndByte - log.Start.Byte
-	}
-	wallTime := l.getAgreedTime()
+	totalBytes, wallTime := state.CountRetainedBytes(), l.getAgreedTime()
 	for _, logID := range state.ListLogIDs() {
 		log, record := state.Logs[logID], n.metadata.GetTenantByLog(logID)
 		switch {

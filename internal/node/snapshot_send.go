@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -14,6 +15,20 @@ const fullDiskSnapshotPeriod = 3 * time.Second
 type outgoingSnapshot struct {
 	flushing  bool // The snapshot is captured, and waits for a checkpoint.
 	offeredAt time.Duration
+}
+
+var isAbandoning = knob.GetInt("K_ABANDON", 1) == 1
+
+// abandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries would
+// be mostly trimmed records, which the leader would have to keep and read, and the follower to write. See journal/catch-up.md.
+func (g *group) abandonLongReplays() {
+	// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
+	snapshotBytes := g.state.CountRetainedBytes() + g.node.store.WAL.GetSegmentBytes()/4
+	for _, follower := range g.replica.GetFollowers() {
+		if isAbandoning && !g.needsCatchUpForQuorum() {
+			g.replica.AbandonLongReplay(follower, int(snapshotBytes))
+		}
+	}
 }
 
 // advanceSnapshot prepares a snapshot if a follower needs one.

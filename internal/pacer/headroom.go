@@ -3,12 +3,12 @@ package pacer
 import "time"
 
 const (
-	// A stall begins with a flush that takes stallDelay more than its baseline, and stallFactor times the recent
-	// mean. It ends after stallGapTime without one, so a disk that stays slow has had a single stall.
-	stallDelay     = 10 * time.Millisecond
-	stallFactor    = 8
-	meanFlushCount = 256
-	stallGapTime   = 200 * time.Millisecond
+	// A stall begins with a flush that takes stallDelay more than its baseline, and stallFactor times as long, beyond the
+	// time that the disk needs for this node's bytes. It ends after stallGapTime without one, so a disk that stays slow
+	// has had a single stall.
+	stallDelay   = 8 * time.Millisecond
+	stallFactor  = 3
+	stallGapTime = 200 * time.Millisecond
 	// The headroom settles where a stall begins about every 10 s. See journal/credits.md.
 	headroomPerStall       = 0.1
 	headroomDecayPerSecond = 0.01
@@ -18,15 +18,19 @@ const (
 
 // stallTracker derives a disk's headroom from how often its flushes stall.
 type stallTracker struct {
-	headroom      float64       // As of stallEnd.
-	stallEnd      time.Duration // stallGapTime after the last delayed flush.
-	meanFlushTime time.Duration // Over about meanFlushCount flushes.
+	headroom     float64       // As of stallEnd.
+	stallEnd     time.Duration // stallGapTime after the last delayed flush.
+	lastFlushEnd time.Duration
+	// transferredBytes counts what the WAL and the background jobs have completed since lastFlushEnd.
+	transferredBytes int
 }
 
-func (t *stallTracker) recordFlush(now, flushTime, baseline time.Duration) {
-	threshold := max(baseline+stallDelay, stallFactor*max(t.meanFlushTime, baseline))
-	t.meanFlushTime += (min(flushTime, threshold) - t.meanFlushTime) / meanFlushCount
-	if flushTime < threshold {
+// recordFlush takes writeRate, which the disk has been achieving, as a lower bound of its bandwidth.
+func (t *stallTracker) recordFlush(now, flushTime, baseline time.Duration, writeRate float64) {
+	serviceTime := min(flushTime, now-t.lastFlushEnd) // Without the wait for an earlier flush.
+	excessTime, transferredBytes := serviceTime-max(baseline+stallDelay, stallFactor*baseline), t.transferredBytes
+	t.lastFlushEnd, t.transferredBytes = now, 0
+	if excessTime.Seconds()*writeRate <= float64(transferredBytes) {
 		return
 	}
 	t.headroom = t.getHeadroom(now)

@@ -116,14 +116,17 @@ func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
 func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.rate < initialRate }
 
 // RecordWrite counts bytes that the WAL has made durable.
-func (p *Pacer) RecordWrite(sizeBytes uint64) { p.intervalWriteBytes += sizeBytes }
+func (p *Pacer) RecordWrite(sizeBytes uint64) {
+	p.intervalWriteBytes += sizeBytes
+	p.stalls.transferredBytes += int(sizeBytes)
+}
 
 // RecordFlush adjusts the budget for a WAL flush that took flushTime on a disk whose unloaded
 // flushes take baseline.
 func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	p.busyUntil = now + idleTimeout + 2*flushTime
-	p.stalls.recordFlush(now, flushTime, baseline)
+	p.stalls.recordFlush(now, flushTime, baseline, p.writeRate)
 	p.intervalDelay += flushTime - baseline
 	p.intervalMaxDelay = max(p.intervalMaxDelay, flushTime-baseline)
 	p.intervalFlushCount++
@@ -182,6 +185,7 @@ func (p *Pacer) startJobs(priority Priority) {
 		class.runningCount++
 		p.loop.Go(next.work, func() {
 			class.runningCount--
+			p.stalls.transferredBytes += next.costBytes
 			next.done()
 			p.startJobs(priority)
 		})

@@ -35,6 +35,7 @@ type Follower struct {
 	silentTicks int  // Since its last message.
 	idleTicks   int  // Since its last progress, probe or snapshot message.
 	snapshot    *Snapshot
+	unsentBytes int // At the last AbandonLongReplay, or 0 if the state has changed since.
 
 	fedFromDisk bool    // Its last entries came from disk.
 	loading     bool    // A disk read is running.
@@ -44,6 +45,7 @@ type Follower struct {
 
 func (f *Follower) changeState(state followerState) {
 	f.state, f.idleTicks, f.snapshot, f.loaded, f.behind = state, 0, nil, nil, true
+	f.unsentBytes = 0
 }
 
 // IsReachable reports whether the follower has answered within an election timeout.

@@ -66,6 +66,19 @@ func (r *Replica) OfferSnapshot(snapshot *Snapshot) {
 // RequireSnapshot stops sending entries to follower, and sends it a new snapshot instead.
 func (r *Replica) RequireSnapshot(follower *Follower) { follower.changeState(awaitingSnapshot) }
 
+// AbandonLongReplay is RequireSnapshot if the payload that follower has yet to be sent exceeds maxBytes, and has
+// grown since the previous call. A replay that gains on the log is never abandoned, so snapshots cannot prevent its end.
+func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) {
+	if follower.state != streaming {
+		return
+	}
+	previousBytes := follower.unsentBytes
+	follower.unsentBytes = r.CountBytesAfter(follower.nextIndex - 1)
+	if previousBytes > 0 && follower.unsentBytes > max(previousBytes, maxBytes) {
+		r.RequireSnapshot(follower)
+	}
+}
+
 func (r *Replica) sendSnapshot(follower *Follower) {
 	follower.idleTicks = 0
 	r.host.SendMessage(&Message{

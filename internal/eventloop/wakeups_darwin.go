@@ -1,0 +1,6 @@
+package eventloop
+
+// wakeupTuner does nothing outside Linux.
+type wakeupTuner struct{}
+
+func (*wakeupTuner) recordBatch() {}
