@@ -19,11 +19,9 @@ const (
 	holdSleepTime  = 10 * time.Millisecond
 	// minSlotCount leaves enough slots for the jobs in system calls, whose slots a slow monitor takes back late.
 	minSlotCount = 8
-	// timerSlack replaces the kernel's 50 µs, which a thread adds to its 3 µs pause before it takes over a goroutine.
-	timerSlack = time.Microsecond
 )
 
-var isHolding, getSlack = knob.GetRotating("K_HOLD", 1), knob.GetRotating("K_SLACK", int(timerSlack))
+var isHolding = knob.GetRotating("K_HOLD", 1)
 
 // wakeupTuner lowers the cost of the Go runtime's own sleeps beside a busy loop. See journal/batching.md.
 type wakeupTuner struct {
@@ -33,9 +31,6 @@ type wakeupTuner struct {
 
 // recordBatch runs on the loop, which in time visits every thread.
 func (t *wakeupTuner) recordBatch() {
-	if t.batchCount%8 == 0 {
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(getSlack()), 0, 0, 0) // An error only costs latency.
-	}
 	if t.batchCount++; t.batchCount%batchesPerHold != 0 || isHolding() == 0 {
 		return
 	}

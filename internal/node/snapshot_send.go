@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
@@ -13,8 +15,8 @@ const fullDiskSnapshotPeriod = 3 * time.Second
 
 // outgoingSnapshot is a leader's progress in preparing a snapshot.
 type outgoingSnapshot struct {
-	flushing  bool // The snapshot is captured, and waits for a checkpoint.
-	offeredAt time.Duration
+	flushing              bool // The snapshot is captured, and waits for a checkpoint.
+	capturedAt, offeredAt time.Duration
 }
 
 var isAbandoning = knob.GetInt("K_ABANDON", 1) == 1
@@ -45,10 +47,11 @@ func (g *group) advanceSnapshot(now time.Duration) {
 			}
 		}
 	}
-	if !g.replica.NeedsSnapshot() {
+	if !g.replica.NeedsSnapshot() || g.shouldDeferSnapshot(now) {
 		return
 	}
 	snapshot := g.replica.CaptureSnapshot(g.state.Encode())
+	out.capturedAt = now
 	snapshot.PinnedPosition, out.flushing = g.state.LimitToStaged(n.store.WAL.GetEndPosition()), true
 	// Only checkpointed keys can be exported.
 	n.store.RequestCheckpoint(func() {
@@ -57,4 +60,30 @@ func (g *group) advanceSnapshot(now time.Duration) {
 			g.replica.OfferSnapshot(snapshot)
 		}
 	})
+}
+
+var offerSpacing = knob.GetMicroseconds("K_SPACING", 3000000)
+
+// shouldDeferSnapshot reports whether each node that needs the snapshot is busy with a recent one of another group.
+// A snapshot that waits there, or shares this disk, ages until the entries after it must be read from the disk too.
+func (g *group) shouldDeferSnapshot(now time.Duration) bool {
+	if g.id == metadata.GroupID || g.needsCatchUpForQuorum() {
+		return false
+	}
+	return !slices.ContainsFunc(g.replica.GetFollowers(), func(follower *replica.Follower) bool {
+		return follower.IsAwaitingSnapshot() && !g.node.getPeer(metadata.GetNodeID(follower.ID)).hasRecentSnapshot(now, g)
+	})
+}
+
+// hasRecentSnapshot reports whether p has yet to install a snapshot that a group other than excluded has just captured.
+func (p *peer) hasRecentSnapshot(now time.Duration, excluded *group) (isFound bool) {
+	spacing := offerSpacing
+	if p.lastSlowAt > 0 && now-p.lastSlowAt < offerSpacing {
+		spacing = 10 * offerSpacing
+	}
+	p.node.forEachFollower(func(g *group, follower *replica.Follower, receiver *peer) {
+		isRecent := g.outgoing.capturedAt > 0 && now-g.outgoing.capturedAt < spacing
+		isFound = isFound || receiver == p && g != excluded && isRecent && follower.IsAwaitingSnapshot() && (g.outgoing.flushing || follower.HasSnapshot())
+	})
+	return isFound && p.getSpaceLevel() != storage.SpaceFull
 }

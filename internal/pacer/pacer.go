@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/eventloop"
+	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // Priority is a class of jobs. Jobs of one priority start in FIFO order.
@@ -44,16 +45,18 @@ const (
 
 	adjustInterval = 50 * time.Millisecond
 	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
-	delayTarget = 3 * time.Millisecond
 	// tailDelayTarget bounds the longest flush of an interval in the same way, but limits only Read, whose
 	// CPU time delays a few flushes much more than their mean. A noisy disk leaves Read minimumReadLimit.
-	tailDelayTarget  = 4 * time.Millisecond
-	minimumReadLimit = 96e6
+	tailDelayTarget = 4 * time.Millisecond
 	// idleTimeout is the time without a flush after which the WAL counts as idle.
 	idleTimeout = 100 * time.Millisecond
 	// burstTime is how much unused budget a priority keeps. It absorbs late timers.
 	burstTime = 2 * time.Millisecond
 )
+
+var delayTarget, minimumReadLimit = knob.GetMicroseconds("K_TARGET", 3000), 1e6 * float64(knob.GetInt("K_READ", 96))
+
+var readLimitPerJob = 1e6 * float64(knob.GetInt("K_PERJOB", 48))
 
 var classLimits = [priorityCount]struct {
 	weight, floorRate float64
@@ -71,11 +74,16 @@ type job struct {
 	work, done func()
 }
 
+func (j job) getTransferTime(rate float64) time.Duration {
+	return time.Duration(float64(j.costBytes) / rate * float64(time.Second))
+}
+
 type class struct {
 	queue        []job
 	runningCount int
 	nextStart    time.Duration
-	hasTimer     bool
+	floorStart   time.Duration // What nextStart would be at the floor rate, without the advance of earlier jobs.
+	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
 }
 
 // Pacer schedules the background jobs of one disk. All methods run on the loop.
@@ -172,12 +180,16 @@ func (p *Pacer) startJobs(priority Priority) {
 	for len(class.queue) > 0 && class.runningCount < classLimits[priority].concurrency {
 		now, next := p.loop.Now(), class.queue[0]
 		if now < p.busyUntil {
-			if now < class.nextStart {
-				p.scheduleStart(priority, min(class.nextStart, p.busyUntil)-now)
+			start := class.nextStart
+			if priority == Read && float64(class.runningCount) >= p.readLimit/readLimitPerJob {
+				start = max(start, class.floorStart)
+			}
+			if now < start {
+				p.scheduleStart(priority, min(start, p.busyUntil))
 				return
 			}
-			transferTime := time.Duration(float64(next.costBytes) / p.getClassRate(priority) * float64(time.Second))
-			class.nextStart = max(class.nextStart, now-burstTime) + transferTime
+			class.nextStart = max(class.nextStart, now-burstTime) + next.getTransferTime(p.getClassRate(priority))
+			class.floorStart = now + next.getTransferTime(classLimits[priority].floorRate)
 			p.intervalCostBytes += next.costBytes
 		}
 		class.queue[0] = job{}
@@ -192,14 +204,10 @@ func (p *Pacer) startJobs(priority Priority) {
 	}
 }
 
-func (p *Pacer) scheduleStart(priority Priority, delay time.Duration) {
+func (p *Pacer) scheduleStart(priority Priority, start time.Duration) {
 	class := &p.classes[priority]
-	if class.hasTimer {
-		return
+	if now := p.loop.Now(); class.timerEnd <= now || start < class.timerEnd {
+		class.timerEnd = start
+		p.loop.After(start-now, func() { p.startJobs(priority) })
 	}
-	class.hasTimer = true
-	p.loop.After(delay, func() {
-		class.hasTimer = false
-		p.startJobs(priority)
-	})
 }

@@ -60,6 +60,9 @@ func (f *Follower) IsFedFromDisk() bool { return f.state == streaming && f.fedFr
 // IsAwaitingSnapshot reports whether the follower is sent a snapshot instead of entries.
 func (f *Follower) IsAwaitingSnapshot() bool { return f.state == awaitingSnapshot }
 
+// HasSnapshot reports whether the follower has been offered a snapshot that it has not installed.
+func (f *Follower) HasSnapshot() bool { return f.snapshot != nil }
+
 // GetDurableIndex returns the highest index that the follower has acknowledged in this term.
 func (f *Follower) GetDurableIndex() uint64 { return f.matchIndex }
 
@@ -112,6 +115,8 @@ func (r *Replica) GetPinnedPosition(follower *Follower, minPosition uint64) uint
 		if position := follower.snapshot.PinnedPosition; position >= max(minPosition, 1) {
 			pinned = position
 		}
+	} else if follower.state == awaitingSnapshot {
+		return pinned
 	} else if follower.matchIndex == 0 {
 		index = min(follower.nextIndex, r.termStartIndex)
 	}

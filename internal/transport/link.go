@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"net"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/precisetimer"
 )
 
@@ -15,8 +13,6 @@ const sliceOverheadBytes = 48
 
 // sendQueueBytes is the backlog from which a link drops new frames. It includes the frames being written.
 var sendQueueBytes = [ClassCount]int{Control: 16 << 20, Live: 64 << 20, Bulk: 32 << 20}
-
-var getDirectKiB = knob.GetRotating("K_DIRECT", 0)
 
 type queuedFrame struct {
 	size      int
@@ -78,12 +74,6 @@ func (l *link) sendFrame(parts [][]byte, size int, delay time.Duration) {
 		c.wasUsed.Store(true)
 	}
 	frame := queuedFrame{size: size, partCount: len(parts)}
-	if delay == 0 && l.connection != nil && l.queuedBytes == 0 && size < getDirectKiB()<<10 {
-		batch := writeBatch{frames: []queuedFrame{frame}, parts: parts}
-		vector := net.Buffers(batch.encode())
-		_, _ = vector.WriteTo(l.connection.socket) // For measurement only: it can block, and ignores TLS.
-		return
-	}
 	if delay > 0 {
 		frame.dueTime = time.Now().Add(delay)
 	}
