@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/knob"
-
 	"github.com/hollowmere/fairlog/internal/precisetimer"
 )
 
@@ -87,7 +85,6 @@ func (r *Runner) Run(ctx context.Context) {
 
 	runBatch(nil, &r.batchHook) // The calls before Run count as a batch.
 	var batch []func()
-	var tuner wakeupTuner
 	for {
 		now := r.Now()
 		deadline, hasTimer := r.timers.getNextDeadline()
@@ -105,8 +102,6 @@ func (r *Runner) Run(ctx context.Context) {
 		case !isIdle:
 			batch = r.timers.popExpired(now, batch)
 			runBatch(batch, &r.batchHook)
-			tuner.recordBatch()
-			knob.Batch.Add(r.Now() - now)
 		default:
 			if hasTimer && deadline != alarmDeadline {
 				alarm.Reset(deadline - now)

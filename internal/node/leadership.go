@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/knob"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/cpucache"
@@ -220,14 +218,9 @@ func (l *leadership) completeProposal(index uint64) {
 	applied := l.proposals[0]
 	l.proposals[0] = proposal{}
 	l.proposals = l.proposals[1:]
-	knob.Commit.Add(now - applied.proposedAt)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
-			if op.upload == nil {
-				knob.Queue.Add(applied.proposedAt - op.arrivedAt)
-				knob.Total.Add(now - op.arrivedAt)
-			}
 			op.completeApplied(now)
 		}
 	}

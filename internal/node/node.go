@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/knob"
-
 	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/groupstate"
@@ -31,9 +29,8 @@ const (
 	ticksPerSecond = int(time.Second / tickPeriod)
 	// proposalInterval is the least time between proposal rounds while an earlier round is
 	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
+	proposalInterval = 2 * time.Millisecond
 )
-
-var proposalInterval = knob.GetRotating("K_PROP", 2000)
 
 // Config holds what a node is built from. Every field but Observer is required.
 type Config struct {
@@ -124,7 +121,6 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.startedAt = n.loop.Now()
-	knob.StartTrace(n.id)
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
 	n.transport.SetHandler(n)
@@ -179,7 +175,7 @@ func (n *Node) runProposalRound(now time.Duration) {
 	n.startUploads(now)
 	if n.scheduler.HasQueuedItems() {
 		isBusy := slices.ContainsFunc(n.groups, func(g *group) bool { return g.leadership != nil && len(g.leadership.proposals) > 0 })
-		if wait := n.lastRoundAt + time.Duration(proposalInterval())*time.Microsecond - now; wait > 0 && isBusy {
+		if wait := n.lastRoundAt + proposalInterval - now; wait > 0 && isBusy {
 			if !n.roundTimerSet {
 				n.roundTimerSet = true
 				n.loop.After(wait, func() { n.roundTimerSet = false })

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/groupstate"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -21,8 +20,6 @@ const (
 	// queue behind the other groups, a rebuild would have to outrun the writes of all groups together.
 	repeatWindow = 30 * time.Second
 )
-
-var repeatFactor = knob.GetInt("K_REPEAT", 2)
 
 // incomingSnapshot is a snapshot whose records and keys are being copied. Only what this replica
 // lacks is copied, and what has been copied is kept if the snapshot is abandoned.
@@ -88,7 +85,7 @@ func (n *Node) tickSnapshotCopies() {
 		if g.id == metadata.GroupID { // It has no logs to copy.
 			limit = math.MaxInt
 		} else if n.loop.Now() < g.repeatUntil {
-			limit *= repeatFactor
+			limit *= 2
 		}
 		// The metadata group's snapshot names a metadata version, which arrives like any other.
 		if s == nil || s.started || runningCount >= limit || n.self.getSpaceLevel() == storage.SpaceFull ||

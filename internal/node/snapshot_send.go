@@ -4,31 +4,37 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-// fullDiskSnapshotPeriod is the time between snapshots for a full disk, which learns from them what it may free.
-const fullDiskSnapshotPeriod = 3 * time.Second
+const (
+	// fullDiskSnapshotPeriod is the time between snapshots for a full disk, which learns from them what it may free.
+	fullDiskSnapshotPeriod = 3 * time.Second
+	// A node is offered its next snapshot when it has installed the last one, or after these times, so that a
+	// copy which cannot end does not block other groups.
+	snapshotSpacing         = 3 * time.Second
+	slowDiskSnapshotSpacing = 30 * time.Second
+)
 
 // outgoingSnapshot is a leader's progress in preparing a snapshot.
 type outgoingSnapshot struct {
-	flushing              bool // The snapshot is captured, and waits for a checkpoint.
-	capturedAt, offeredAt time.Duration
+	flushing  bool // The snapshot is captured, and waits for a checkpoint.
+	offeredAt time.Duration
 }
 
-var isAbandoning = knob.GetInt("K_ABANDON", 1) == 1
-
-// abandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries would
-// be mostly trimmed records, which the leader would have to keep and read, and the follower to write. See journal/catch-up.md.
+// abandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries are
+// then partly trimmed records, which the leader would keep and read, and the follower write. See journal/catch-up.md.
 func (g *group) abandonLongReplays() {
+	if g.needsCatchUpForQuorum() { // A snapshot needs a checkpoint, and the leader's disk may be the stalled one.
+		return
+	}
 	// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
 	snapshotBytes := g.state.CountRetainedBytes() + g.node.store.WAL.GetSegmentBytes()/4
 	for _, follower := range g.replica.GetFollowers() {
-		if isAbandoning && !g.needsCatchUpForQuorum() {
-			g.replica.AbandonLongReplay(follower, int(snapshotBytes))
+		if g.replica.AbandonLongReplay(follower, int(snapshotBytes)) {
+			g.node.logger.Info("a follower lags by more than its group retains, and gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 		}
 	}
 }
@@ -47,11 +53,10 @@ func (g *group) advanceSnapshot(now time.Duration) {
 			}
 		}
 	}
-	if !g.replica.NeedsSnapshot() || g.shouldDeferSnapshot(now) {
+	if !slices.ContainsFunc(g.replica.GetFollowers(), func(f *replica.Follower) bool { return f.NeedsSnapshot() && !g.shouldDeferSnapshot(now, f) }) {
 		return
 	}
 	snapshot := g.replica.CaptureSnapshot(g.state.Encode())
-	out.capturedAt = now
 	snapshot.PinnedPosition, out.flushing = g.state.LimitToStaged(n.store.WAL.GetEndPosition()), true
 	// Only checkpointed keys can be exported.
 	n.store.RequestCheckpoint(func() {
@@ -62,28 +67,20 @@ func (g *group) advanceSnapshot(now time.Duration) {
 	})
 }
 
-var offerSpacing = knob.GetMicroseconds("K_SPACING", 3000000)
-
-// shouldDeferSnapshot reports whether each node that needs the snapshot is busy with a recent one of another group.
-// A snapshot that waits there, or shares this disk, ages until the entries after it must be read from the disk too.
-func (g *group) shouldDeferSnapshot(now time.Duration) bool {
-	if g.id == metadata.GroupID || g.needsCatchUpForQuorum() {
+// shouldDeferSnapshot reports whether follower's node is busy with a recent snapshot of another group. One that waits
+// there, or shares this disk with others, ages until the entries after it must be read from the disk too.
+func (g *group) shouldDeferSnapshot(now time.Duration, follower *replica.Follower) (isBusy bool) {
+	receiver, spacing := g.node.getPeer(metadata.GetNodeID(follower.ID)), snapshotSpacing
+	if g.id == metadata.GroupID || receiver.getSpaceLevel() == storage.SpaceFull || g.needsCatchUpForQuorum() {
 		return false
 	}
-	return !slices.ContainsFunc(g.replica.GetFollowers(), func(follower *replica.Follower) bool {
-		return follower.IsAwaitingSnapshot() && !g.node.getPeer(metadata.GetNodeID(follower.ID)).hasRecentSnapshot(now, g)
-	})
-}
-
-// hasRecentSnapshot reports whether p has yet to install a snapshot that a group other than excluded has just captured.
-func (p *peer) hasRecentSnapshot(now time.Duration, excluded *group) (isFound bool) {
-	spacing := offerSpacing
-	if p.lastSlowAt > 0 && now-p.lastSlowAt < offerSpacing {
-		spacing = 10 * offerSpacing
+	if receiver.lastSlowAt > 0 && now-receiver.lastSlowAt < snapshotSpacing {
+		spacing = slowDiskSnapshotSpacing
 	}
-	p.node.forEachFollower(func(g *group, follower *replica.Follower, receiver *peer) {
-		isRecent := g.outgoing.capturedAt > 0 && now-g.outgoing.capturedAt < spacing
-		isFound = isFound || receiver == p && g != excluded && isRecent && follower.IsAwaitingSnapshot() && (g.outgoing.flushing || follower.HasSnapshot())
+	g.node.forEachFollower(func(other *group, f *replica.Follower, p *peer) {
+		if out := &other.outgoing; p == receiver && f.IsAwaitingSnapshot() {
+			isBusy = isBusy || out.flushing || !f.NeedsSnapshot() && now-out.offeredAt < spacing
+		}
 	})
-	return isFound && p.getSpaceLevel() != storage.SpaceFull
+	return isBusy
 }

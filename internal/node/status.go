@@ -117,9 +117,6 @@ func (n *Node) tickPeers(now time.Duration) {
 	status.SpaceLevel, status.FeedingWeight = uint32(n.store.GetSpace().Level), status.BackloggedWeight
 	status.Headroom, status.FairRate = n.store.GetPacer().GetHeadroom(), n.scheduler.GetFairRate(now)
 	n.scheduler.NeighborFairRate = n.findNeighborFairRate(now)
-	if n.isTickDue(5*ticksPerSecond, 0) {
-		n.logger.Info("headroom", "h", status.Headroom)
-	}
 	feederCount := 0
 	for _, p := range n.peers {
 		if p != n.self && p.sharesGroup && p.isHeard(now, contactTimeout) {

@@ -7,26 +7,35 @@ import (
 	"github.com/hollowmere/fairlog/internal/eventloop"
 )
 
+func runFlush(loop *eventloop.Manual, pacer *Pacer, flushTime time.Duration, sizeBytes int) {
+	loop.Advance(flushTime)
+	pacer.RecordWrite(uint64(sizeBytes))
+	pacer.RecordFlush(flushTime, time.Millisecond)
+}
+
 func TestHeadroomFollowsStallRate(t *testing.T) {
+	const usualBytes, largeBytes = 100 << 10, 1000 << 10
 	for name, test := range map[string]struct {
-		usualFlushTime, stallInterval time.Duration
-		minimum, maximum              float64
+		stallInterval               time.Duration
+		flushBytes, backgroundBytes int // During each flush of 20 ms.
+		minimum, maximum            float64
 	}{
-		"a stall each second":           {2 * time.Millisecond, time.Second, 0.39, maxHeadroom},
-		"a stall each 25 s":             {2 * time.Millisecond, 25 * time.Second, 0, headroomPerStall},
-		"always slow":                   {2 * time.Millisecond, 20 * time.Millisecond, 0, 0},
-		"no stall":                      {2 * time.Millisecond, time.Hour, 0, 0},
-		"flushes that are usually long": {5 * time.Millisecond, time.Second, 0, 0},
+		"a stall each second":              {time.Second, usualBytes, 0, 0.39, maxHeadroom},
+		"a stall each 25 s":                {25 * time.Second, usualBytes, 0, 0, headroomPerStall},
+		"always slow":                      {20 * time.Millisecond, usualBytes, 0, 0, 0},
+		"no stall":                         {time.Hour, usualBytes, 0, 0, 0},
+		"a large flush each second":        {time.Second, largeBytes, 0, 0, 0},
+		"large background I/O each second": {time.Second, usualBytes, largeBytes, 0, 0},
 	} {
 		loop := eventloop.NewManual()
 		pacer := New(loop)
 		for loop.Now() < 2*time.Minute {
-			loop.Advance(20 * time.Millisecond)
-			flushTime := test.usualFlushTime
-			if loop.Now()%test.stallInterval == 0 {
-				flushTime = 20 * time.Millisecond
+			if (loop.Now()+20*time.Millisecond)%test.stallInterval == 0 {
+				pacer.Go(Checkpoint, test.backgroundBytes, func() {}, func() {})
+				runFlush(loop, pacer, 20*time.Millisecond, test.flushBytes)
+			} else {
+				runFlush(loop, pacer, 2*time.Millisecond, usualBytes)
 			}
-			pacer.RecordFlush(flushTime, time.Millisecond)
 		}
 		if actual := pacer.GetHeadroom(); actual < test.minimum || actual > test.maximum {
 			t.Errorf("%s: headroom = %.3f, expected %.2f to %.2f", name, actual, test.minimum, test.maximum)
@@ -41,10 +50,11 @@ func TestLongStallCountsOnceAndShortDelayNever(t *testing.T) {
 	for flushTime, expected := range map[time.Duration]float64{150 * time.Millisecond: headroomPerStall, 9 * time.Millisecond: 0} {
 		loop := eventloop.NewManual()
 		pacer := New(loop)
-		loop.Advance(time.Second)
+		for range 2000 {
+			runFlush(loop, pacer, time.Millisecond, 100<<10)
+		}
 		for range 30 {
-			loop.Advance(flushTime)
-			pacer.RecordFlush(flushTime, 500*time.Microsecond)
+			runFlush(loop, pacer, flushTime, 100<<10)
 		}
 		if actual := pacer.GetHeadroom(); actual != expected {
 			t.Errorf("headroom after 30 flushes of %v = %.3f, expected %.2f", flushTime, actual, expected)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/eventloop"
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 // Priority is a class of jobs. Jobs of one priority start in FIFO order.
@@ -45,18 +44,19 @@ const (
 
 	adjustInterval = 50 * time.Millisecond
 	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
+	delayTarget = 3 * time.Millisecond
 	// tailDelayTarget bounds the longest flush of an interval in the same way, but limits only Read, whose
 	// CPU time delays a few flushes much more than their mean. A noisy disk leaves Read minimumReadLimit.
-	tailDelayTarget = 4 * time.Millisecond
+	tailDelayTarget  = 4 * time.Millisecond
+	minimumReadLimit = 96e6
+	// Read runs one job for each readLimitPerJob of that limit, because small reads fill a device's queue at any
+	// rate. A further job starts only to keep the floor, as a disk with a long read latency needs.
+	readLimitPerJob = 48e6
 	// idleTimeout is the time without a flush after which the WAL counts as idle.
 	idleTimeout = 100 * time.Millisecond
 	// burstTime is how much unused budget a priority keeps. It absorbs late timers.
 	burstTime = 2 * time.Millisecond
 )
-
-var delayTarget, minimumReadLimit = knob.GetMicroseconds("K_TARGET", 3000), 1e6 * float64(knob.GetInt("K_READ", 96))
-
-var readLimitPerJob = 1e6 * float64(knob.GetInt("K_PERJOB", 48))
 
 var classLimits = [priorityCount]struct {
 	weight, floorRate float64
@@ -82,7 +82,7 @@ type class struct {
 	queue        []job
 	runningCount int
 	nextStart    time.Duration
-	floorStart   time.Duration // What nextStart would be at the floor rate, without the advance of earlier jobs.
+	floorStart   time.Duration // When the last job's cost has passed at the floor rate.
 	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
 }
 

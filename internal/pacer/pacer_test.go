@@ -101,3 +101,53 @@ func TestDelayedTailLimitsOnlyReads(t *testing.T) {
 		checkRate(t, Maintenance, pacer.getClassRate(Maintenance), maximumRate)
 	}
 }
+
+// delayedLoop gives each job a fixed duration.
+type delayedLoop struct {
+	*eventloop.Manual
+	jobTime                 time.Duration
+	runningCount, peakCount int
+}
+
+func (l *delayedLoop) Go(work, done func()) {
+	l.runningCount++
+	l.peakCount = max(l.peakCount, l.runningCount)
+	l.After(l.jobTime, func() {
+		l.runningCount--
+		work()
+		done()
+	})
+}
+
+func TestDelayedTailLimitsReadJobsButKeepsTheFloor(t *testing.T) {
+	for _, test := range []struct {
+		tailTime, jobTime time.Duration
+		expectedPeakCount int
+	}{
+		{time.Millisecond, 8 * time.Millisecond, 8},
+		{10 * time.Millisecond, 8 * time.Millisecond, 2},
+		{10 * time.Millisecond, 50 * time.Millisecond, 5},
+	} {
+		loop := &delayedLoop{Manual: eventloop.NewManual(), jobTime: test.jobTime}
+		pacer, readBytes := New(loop), 0.0
+		var submitJob func()
+		submitJob = func() { pacer.Go(Read, stepBytes, func() { readBytes += stepBytes }, submitJob) }
+		for range 16 {
+			submitJob()
+		}
+		for index := range 5500 {
+			if index == 5000 {
+				loop.peakCount, readBytes = 0, 0
+			}
+			flushTime := time.Millisecond
+			if index%25 == 0 {
+				flushTime = test.tailTime
+			}
+			loop.Advance(2 * time.Millisecond)
+			pacer.RecordFlush(flushTime, time.Millisecond)
+		}
+		if floorRate := classLimits[Read].floorRate; loop.peakCount != test.expectedPeakCount || readBytes < 0.95*floorRate {
+			t.Errorf("%+v: %d jobs at once read %.0f bytes/s, expected at least %.0f", test, loop.peakCount, readBytes, floorRate)
+		}
+	}
+}

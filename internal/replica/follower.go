@@ -60,8 +60,8 @@ func (f *Follower) IsFedFromDisk() bool { return f.state == streaming && f.fedFr
 // IsAwaitingSnapshot reports whether the follower is sent a snapshot instead of entries.
 func (f *Follower) IsAwaitingSnapshot() bool { return f.state == awaitingSnapshot }
 
-// HasSnapshot reports whether the follower has been offered a snapshot that it has not installed.
-func (f *Follower) HasSnapshot() bool { return f.snapshot != nil }
+// NeedsSnapshot reports whether the follower waits for OfferSnapshot.
+func (f *Follower) NeedsSnapshot() bool { return f.state == awaitingSnapshot && f.snapshot == nil }
 
 // GetDurableIndex returns the highest index that the follower has acknowledged in this term.
 func (f *Follower) GetDurableIndex() uint64 { return f.matchIndex }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 
@@ -161,7 +162,7 @@ func TestLearnerReplacesAVoterAfterASnapshot(t *testing.T) {
 		leader.ProposeNextChange(desired, nil)
 		cluster.tickReplica(1, 1)
 	}
-	if leader.GetConfiguration().IsVoter(4) || !leader.NeedsSnapshot() {
+	if leader.GetConfiguration().IsVoter(4) || !leader.GetFollower(4).NeedsSnapshot() {
 		t.Fatalf("configuration before the snapshot = %+v, expected learner 4 to need one", leader.GetConfiguration())
 	}
 	leader.OfferSnapshot(leader.CaptureSnapshot([]byte("state")))
@@ -176,6 +177,33 @@ func TestLearnerReplacesAVoterAfterASnapshot(t *testing.T) {
 	cluster.propose(1, "c")
 	cluster.members[4].restart(4, nil)
 	cluster.checkApplied(4, "state", "a", "b")
+}
+
+func TestReplayIsAbandonedOnlyIfItIsLongAndGrowing(t *testing.T) {
+	leader := startLedCluster(t).members[1].replica
+	follower := leader.GetFollower(2)
+	for _, step := range []struct {
+		name                               string
+		proposedCount, sentBytes, maxBytes int
+		expected                           bool
+	}{
+		{"long at the first call", 10, 0, 50, false},
+		{"long and shrinking", 1, 20, 50, false},
+		{"long and constant", 0, 0, 50, false},
+		{"short and growing", 1, 0, 100, false},
+		{"long and growing", 1, 0, 100, true},
+	} {
+		for range step.proposedCount {
+			leader.Propose(make([]byte, 10))
+		}
+		leader.SendEntries(follower, step.sentBytes, true)
+		if actual := leader.AbandonLongReplay(follower, step.maxBytes); actual != step.expected || follower.NeedsSnapshot() != step.expected {
+			t.Fatalf("%s: AbandonLongReplay = %t and NeedsSnapshot = %t, expected %t", step.name, actual, follower.NeedsSnapshot(), step.expected)
+		}
+		if position := leader.GetPinnedPosition(follower, 0); (position == math.MaxUint64) != step.expected {
+			t.Fatalf("%s: pinned position = %d, expected one only during the replay", step.name, position)
+		}
+	}
 }
 
 func FuzzDecodeMessage(f *testing.F) {

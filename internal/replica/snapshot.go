@@ -43,11 +43,6 @@ func (r *Replica) CaptureSnapshot(state []byte) *Snapshot {
 	return &Snapshot{Index: index, Term: r.log.getInfo(index).term, Configuration: r.log.configuration, State: state}
 }
 
-// NeedsSnapshot reports whether a follower waits for OfferSnapshot.
-func (r *Replica) NeedsSnapshot() bool {
-	return slices.ContainsFunc(r.followers, func(f *Follower) bool { return f.state == awaitingSnapshot && f.snapshot == nil })
-}
-
 // OfferSnapshot starts to send snapshot to the followers that need one.
 func (r *Replica) OfferSnapshot(snapshot *Snapshot) {
 	for _, follower := range r.followers {
@@ -66,17 +61,19 @@ func (r *Replica) OfferSnapshot(snapshot *Snapshot) {
 // RequireSnapshot stops sending entries to follower, and sends it a new snapshot instead.
 func (r *Replica) RequireSnapshot(follower *Follower) { follower.changeState(awaitingSnapshot) }
 
-// AbandonLongReplay is RequireSnapshot if the payload that follower has yet to be sent exceeds maxBytes, and has
-// grown since the previous call. A replay that gains on the log is never abandoned, so snapshots cannot prevent its end.
-func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) {
+// AbandonLongReplay calls RequireSnapshot, and returns true, if follower's unsent payload exceeds maxBytes and has grown
+// since the previous call. A replay that gains on the log is never abandoned, so snapshots cannot prevent its end.
+func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {
 	if follower.state != streaming {
-		return
+		return false
 	}
 	previousBytes := follower.unsentBytes
 	follower.unsentBytes = r.CountBytesAfter(follower.nextIndex - 1)
-	if previousBytes > 0 && follower.unsentBytes > max(previousBytes, maxBytes) {
-		r.RequireSnapshot(follower)
+	if previousBytes == 0 || follower.unsentBytes <= max(previousBytes, maxBytes) {
+		return false
 	}
+	r.RequireSnapshot(follower)
+	return true
 }
 
 func (r *Replica) sendSnapshot(follower *Follower) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/pacer"
 	"github.com/hollowmere/fairlog/internal/vfs"
 )
@@ -15,9 +14,8 @@ const (
 	maxTickInterval           = 100 * time.Millisecond
 	// maxTailSegments is the amount of WAL after the last checkpoint that starts the next one early.
 	// It bounds the time of Replay.
+	maxTailSegments = 12
 )
-
-var maxTailSegments = uint64(knob.GetInt("K_TAIL", 12))
 
 // Capture is the engine's part of a checkpoint. The store keeps its slices.
 type Capture struct {

@@ -10,8 +10,8 @@ import (
 // A goroutine keeps its scheduler slot (its P) during a system call until the runtime notices, which
 // it does not for calls of about 100 microseconds. A few jobs that each issue many such reads then hold
 // every P while they wait for the disk, and the event loop and the network poller wait 10 ms or more.
-// Direct reads, direct writes and syncs therefore release their P first. The runtime guarantees these two functions to
-// other packages (go.dev/issue/67401). See journal/long-running.md.
+// Direct reads therefore release their P first. The runtime guarantees these two functions to other
+// packages (go.dev/issue/67401). See journal/long-running.md.
 
 //go:linkname enterBlockingSyscall runtime.entersyscallblock
 func enterBlockingSyscall()
@@ -52,37 +52,8 @@ func (f directFile) ReadAt(data []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
-// WriteAt implements File.
-func (f directFile) WriteAt(data []byte, offset int64) (count int, err error) {
-	err = f.callWithDescriptor("pwrite", func(descriptor int) error {
-		for count < len(data) {
-			writtenBytes, errno := callBlocking(syscall.SYS_PWRITE64, uintptr(descriptor),
-				uintptr(unsafe.Pointer(&data[count])), uintptr(len(data)-count), uintptr(offset)+uintptr(count))
-			if errno != 0 {
-				return errno
-			}
-			if writtenBytes == 0 {
-				return io.ErrShortWrite
-			}
-			count += int(writtenBytes)
-		}
-		return nil
-	})
-	return count, err
-}
-
-// Sync implements File.
-func (f osFile) Sync() error {
-	return f.callWithDescriptor("fdatasync", func(descriptor int) error {
-		if _, errno := callBlocking(syscall.SYS_FDATASYNC, uintptr(descriptor), 0, 0, 0); errno != 0 {
-			return errno
-		}
-		return nil
-	})
-}
-
-// sleepThread blocks the calling thread. Unlike time.Sleep, it is accurate below one millisecond.
-func sleepThread(duration time.Duration) {
+// sleepLikeRead is sleepThread for the modelled time of a read.
+func sleepLikeRead(duration time.Duration) {
 	interval := syscall.NsecToTimespec(duration.Nanoseconds())
 	_, _ = callBlocking(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0, 0) // The caller repeats an interrupted sleep.
 }

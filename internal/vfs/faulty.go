@@ -97,8 +97,8 @@ func (f *Faulty) GetUninjectedFsyncP99() time.Duration {
 	return samples[len(samples)*99/100]
 }
 
-// sleepUntil returns true at deadline, or false as soon as changed is closed.
-func sleepUntil(deadline time.Time, changed <-chan struct{}) bool {
+// sleepUntil returns true at deadline, or false as soon as changed is closed. sleep takes the last part.
+func sleepUntil(deadline time.Time, changed <-chan struct{}, sleep func(time.Duration)) bool {
 	if remaining := time.Until(deadline); remaining > threadSleepLimit {
 		select {
 		case <-time.After(remaining - threadSleepLimit/2):
@@ -107,21 +107,21 @@ func sleepUntil(deadline time.Time, changed <-chan struct{}) bool {
 		}
 	}
 	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
-		sleepThread(remaining)
+		sleep(remaining)
 	}
 	return true
 }
 
 // runTransfer queues a transfer of sizeBytes, runs it, and returns at the end of its slot in the
 // queue. The time of the inner filesystem overlaps the modelled time.
-func (f *Faulty) runTransfer(sizeBytes int, transfer func()) {
+func (f *Faulty) runTransfer(sizeBytes int, sleep func(time.Duration), transfer func()) {
 	faults, changed := f.watchFaults()
 	for ; faults.DiskStall; faults, changed = f.watchFaults() {
 		<-changed
 	}
 	deadline := f.reserveBandwidth(sizeBytes)
 	transfer()
-	for !sleepUntil(deadline, changed) {
+	for !sleepUntil(deadline, changed, sleep) {
 		previous := faults
 		if faults, changed = f.watchFaults(); faults.BandwidthBytes != previous.BandwidthBytes {
 			deadline = f.reserveBandwidth(sizeBytes)
@@ -156,7 +156,7 @@ func (f *Faulty) delaySync(path string) error {
 			<-changed
 		case faults.FsyncError:
 			return wrapPathError("injected fsync error", path, syscall.EIO)
-		case sleepUntil(start.Add(f.model.FsyncLatency+faults.FsyncDelay), changed):
+		case sleepUntil(start.Add(f.model.FsyncLatency+faults.FsyncDelay), changed, sleepThread):
 			return nil
 		}
 	}
@@ -229,7 +229,7 @@ func (f *faultyFile) reserveSpace(sizeBytes int64) error {
 }
 
 func (f *faultyFile) ReadAt(data []byte, offset int64) (count int, err error) {
-	f.disk.runTransfer(len(data), func() { count, err = f.File.ReadAt(data, offset) })
+	f.disk.runTransfer(len(data), sleepLikeRead, func() { count, err = f.File.ReadAt(data, offset) })
 	return count, err
 }
 
@@ -237,7 +237,7 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	if err := f.reserveSpace(offset + int64(len(data))); err != nil {
 		return 0, err
 	}
-	f.disk.runTransfer(len(data), func() {
+	f.disk.runTransfer(len(data), sleepThread, func() {
 		start := time.Now()
 		count, err = f.File.WriteAt(data, offset)
 		f.lastWriteTime.Store(int64(time.Since(start)))
@@ -248,7 +248,7 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (count int, err error) {
 
 func (f *faultyFile) Allocate(sizeBytes int64) (err error) {
 	if err = f.reserveSpace(sizeBytes); err == nil {
-		f.disk.runTransfer(0, func() { err = f.File.Allocate(sizeBytes) })
+		f.disk.runTransfer(0, sleepThread, func() { err = f.File.Allocate(sizeBytes) })
 	}
 	return err
 }

@@ -32,3 +32,5 @@ func statInode(path string) (number uint64, creationNanoseconds int64, err error
 	err = unix.Stat(path, &stat)
 	return stat.Ino, stat.Btim.Nano(), err
 }
+
+func sleepLikeRead(duration time.Duration) { sleepThread(duration) }

@@ -9,6 +9,8 @@ import (
 
 const directFlag = unix.O_DIRECT
 
+func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+
 func (f osFile) Allocate(sizeBytes int64) error {
 	if sizeBytes == 0 {
 		return nil
@@ -18,6 +20,12 @@ func (f osFile) Allocate(sizeBytes int64) error {
 		return f.Truncate(sizeBytes)
 	}
 	return err
+}
+
+// sleepThread blocks the calling thread. Unlike time.Sleep, it is accurate below one millisecond.
+func sleepThread(duration time.Duration) {
+	interval := unix.NsecToTimespec(duration.Nanoseconds())
+	_ = unix.Nanosleep(&interval, nil) // The caller repeats an interrupted sleep.
 }
 
 // statInode returns a creation time of zero on a filesystem that does not record one.

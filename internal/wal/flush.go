@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
 
 const (
@@ -13,21 +11,18 @@ const (
 	maxFlushBytes = 4 << 20
 	// Up to maxFlushCount flushes overlap, so that the disk writes during an fsync's latency. Another
 	// starts when minOverlapBytes wait, or after overlapDelay on a disk whose every fsync takes that long.
-	overlapDelay = 2 * time.Millisecond
+	maxFlushCount   = 4
+	minOverlapBytes = 160 << 10
+	overlapDelay    = 2 * time.Millisecond
 	// A flush of several writes is overlapped only after its time at backlogRate. A disk that recovers
 	// from a fault then writes its backlog one write at a time, and leaves room in the device's queue.
 	backlogRate = 128 << 20
 	// Once they have all run for writeAheadDelay, later frames are written without a sync, in pieces
 	// of minWriteAheadBytes to maxWriteAheadBytes. The next flush then has little left to write.
+	writeAheadDelay    = 5 * time.Millisecond
 	minWriteAheadBytes = 256 << 10
 	maxWriteAheadBytes = 1 << 20
 )
-
-var maxWriteBytes = knob.GetRotating("K_WRITE", 1024)
-
-var maxFlushCount, minOverlapBytes = knob.GetRotating("K_FLUSHES", 4), uint64(knob.GetInt("K_OVERLAP", 160)) << 10
-
-var writeAheadDelay = knob.GetRotating("K_AHEAD", 5)
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
 // starts when it ends, or earlier under the conditions at maxFlushCount.
@@ -63,7 +58,7 @@ func (w *WAL) startJobs() {
 	case w.isStopped || w.isWritingAhead || w.requestedPosition <= w.durablePosition:
 	case len(w.flushes) == 0:
 		w.startFlush()
-	case len(w.flushes) < maxFlushCount() || w.health.isSlow && len(w.flushes) < 4:
+	case len(w.flushes) < maxFlushCount:
 		pendingBytes := w.endPosition - min(w.submittedPosition, w.endPosition)
 		last := w.flushes[len(w.flushes)-1]
 		age := w.loop.Now() - last.start
@@ -72,7 +67,7 @@ func (w *WAL) startJobs() {
 		if !isWritingBacklog && (pendingBytes >= minOverlapBytes || pendingBytes > 0 && isOverdue) {
 			w.startFlush()
 		}
-	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && (w.health.isSlow && writeAheadDelay() != 5 || w.loop.Now()-w.flushes[len(w.flushes)-1].start >= time.Duration(writeAheadDelay())*time.Millisecond):
+	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
 		w.startWriteAhead()
 	}
 }
@@ -155,12 +150,9 @@ func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
 	syncedPosition, targetPosition := w.durablePosition, owner.position
 	var err error
 	w.loop.Go(func() {
-		start, delay := time.Now(), w.loop.Now()-owner.start
 		if err = w.writeFrames(segment, frames, syncedPosition); err != nil {
 			return
 		}
-		written := time.Now()
-		defer func() { knob.LogFlush(start, written, time.Now(), owner.writeBytes, delay) }()
 		if err = segment.file.Sync(); err != nil {
 			err = fmt.Errorf("fsync WAL segment %d up to position %d: %w", segment.number, targetPosition, err)
 		}
@@ -220,7 +212,7 @@ func (w *WAL) writeFrames(segment *segmentFile, frames []frame, syncedPosition u
 			continue
 		}
 		offset := w.layout.getOffset(frame.position)
-		for blocks := range slices.Chunk(frame.encodeFrame(w.options.Salt, syncedPosition), maxWriteBytes()<<10) {
+		for blocks := range slices.Chunk(frame.encodeFrame(w.options.Salt, syncedPosition), maxBufferBytes) {
 			if _, err := segment.file.WriteAt(blocks, offset); err != nil {
 				return fmt.Errorf("write WAL segment %d at offset %d: %w", segment.number, offset, err)
 			}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/vfs"
 )
 
@@ -14,6 +13,7 @@ const (
 	// rollover within rolloverWindow.
 	minPreparedCount = 2
 	maxPreparedCount = 8
+	rolloverWindow   = 2 * time.Second
 	busyWindow       = 10 * time.Second
 
 	maxAllocationJobs    = 4
@@ -26,8 +26,6 @@ const (
 	// busyRemovalInterval separates the removals of a busy WAL's spares above maxSpareCount.
 	busyRemovalInterval = 2 * time.Second
 )
-
-var rolloverWindow, isLIFO = knob.GetMicroseconds("K_ROLL", 2000000), knob.GetInt("K_LIFO", 0) == 1
 
 // sparePool holds files of the segment size, freed or newly allocated. Preparing a spare renames
 // it to a future segment number and syncs the directory, so a rollover needs no I/O.
@@ -67,12 +65,8 @@ func (p *sparePool) getPreparedTarget(now time.Duration) int {
 }
 
 func (p *sparePool) takeSpares(count int) []string {
-	first := 0
-	if isLIFO {
-		first = len(p.paths) - count
-	}
-	taken := slices.Clone(p.paths[first : first+count])
-	p.paths = slices.Delete(p.paths, first, first+count)
+	taken := slices.Clone(p.paths[:count])
+	p.paths = slices.Delete(p.paths, 0, count)
 	p.unusedCount, p.expiredCount = min(p.unusedCount, len(p.paths)), max(p.expiredCount-count, 0)
 	return taken
 }

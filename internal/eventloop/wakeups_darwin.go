@@ -1,6 +1,0 @@
-package eventloop
-
-// wakeupTuner does nothing outside Linux.
-type wakeupTuner struct{}
-
-func (*wakeupTuner) recordBatch() {}
