@@ -12,10 +12,8 @@ import (
 const (
 	// fullDiskSnapshotPeriod is the time between snapshots for a full disk, which learns from them what it may free.
 	fullDiskSnapshotPeriod = 3 * time.Second
-	// A node is offered its next snapshot when it has installed the last one, or after these times, so that a
-	// copy which cannot end does not block other groups.
-	snapshotSpacing         = 3 * time.Second
-	slowDiskSnapshotSpacing = 30 * time.Second
+	// snapshotWaitTimeout bounds how long a copy that cannot end defers the snapshots of other groups.
+	snapshotWaitTimeout = 30 * time.Second
 )
 
 // outgoingSnapshot is a leader's progress in preparing a snapshot.
@@ -67,19 +65,16 @@ func (g *group) advanceSnapshot(now time.Duration) {
 	})
 }
 
-// shouldDeferSnapshot reports whether follower's node is busy with a recent snapshot of another group. One that waits
-// there, or shares this disk with others, ages until the entries after it must be read from the disk too.
+// shouldDeferSnapshot reports whether the snapshot that replaces follower's replay should wait for its node to install
+// another group's. With a short retention, one that waited there would be stale before its copy began.
 func (g *group) shouldDeferSnapshot(now time.Duration, follower *replica.Follower) (isBusy bool) {
-	receiver, spacing := g.node.getPeer(metadata.GetNodeID(follower.ID)), snapshotSpacing
-	if g.id == metadata.GroupID || receiver.getSpaceLevel() == storage.SpaceFull || g.needsCatchUpForQuorum() {
+	receiver := g.node.getPeer(metadata.GetNodeID(follower.ID))
+	if !follower.IsReplayAbandoned() || g.id == metadata.GroupID || g.needsCatchUpForQuorum() {
 		return false
-	}
-	if receiver.lastSlowAt > 0 && now-receiver.lastSlowAt < snapshotSpacing {
-		spacing = slowDiskSnapshotSpacing
 	}
 	g.node.forEachFollower(func(other *group, f *replica.Follower, p *peer) {
 		if out := &other.outgoing; p == receiver && f.IsAwaitingSnapshot() {
-			isBusy = isBusy || out.flushing || !f.NeedsSnapshot() && now-out.offeredAt < spacing
+			isBusy = isBusy || out.flushing || !f.NeedsSnapshot() && now-out.offeredAt < snapshotWaitTimeout
 		}
 	})
 	return isBusy

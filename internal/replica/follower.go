@@ -35,7 +35,9 @@ type Follower struct {
 	silentTicks int  // Since its last message.
 	idleTicks   int  // Since its last progress, probe or snapshot message.
 	snapshot    *Snapshot
-	unsentBytes int // At the last AbandonLongReplay, or 0 if the state has changed since.
+
+	isReplayAbandoned bool
+	unsentBytes       int // At the last AbandonLongReplay, or 0 if the state has changed since.
 
 	fedFromDisk bool    // Its last entries came from disk.
 	loading     bool    // A disk read is running.
@@ -45,7 +47,7 @@ type Follower struct {
 
 func (f *Follower) changeState(state followerState) {
 	f.state, f.idleTicks, f.snapshot, f.loaded, f.behind = state, 0, nil, nil, true
-	f.unsentBytes = 0
+	f.isReplayAbandoned, f.unsentBytes = false, 0
 }
 
 // IsReachable reports whether the follower has answered within an election timeout.
@@ -59,6 +61,9 @@ func (f *Follower) IsFedFromDisk() bool { return f.state == streaming && f.fedFr
 
 // IsAwaitingSnapshot reports whether the follower is sent a snapshot instead of entries.
 func (f *Follower) IsAwaitingSnapshot() bool { return f.state == awaitingSnapshot }
+
+// IsReplayAbandoned reports whether the follower awaits a snapshot because of AbandonLongReplay.
+func (f *Follower) IsReplayAbandoned() bool { return f.isReplayAbandoned }
 
 // NeedsSnapshot reports whether the follower waits for OfferSnapshot.
 func (f *Follower) NeedsSnapshot() bool { return f.state == awaitingSnapshot && f.snapshot == nil }

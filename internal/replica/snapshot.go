@@ -73,6 +73,7 @@ func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {
 		return false
 	}
 	r.RequireSnapshot(follower)
+	follower.isReplayAbandoned = true
 	return true
 }
 

@@ -5,28 +5,27 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/node/peerpb"
-	"github.com/hollowmere/fairlog/internal/transport"
 )
 
 const abandonedReplayLog = "log: a follower lags by more than its group retains, and gets a snapshot"
 
 // startSteadyWrites sends 20 MB/s to a new tenant, until finishRun.
-func (s *script) startSteadyWrites(retentionBytes uint64) {
-	l, t := &load{}, s.addTenant(&fairlogv1.CreateTenantRequest{RetentionBytes: retentionBytes})
+func (s *script) startSteadyWrites(groupID uint32, retentionBytes uint64) *load {
+	l, t := &load{}, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID, RetentionBytes: retentionBytes})
 	s.workload.isRunning = true
 	s.repeat(2*time.Millisecond, func() {
-		if s.workload.isRunning {
+		if s.workload.isRunning && !l.isStopped {
 			s.sendLoadWrite(l, s.newWrite(t, 1, 40_000), func() {})
 		}
 	})
+	return l
 }
 
 func TestFollowerGetsASnapshotOnlyIfItLagsByMoreThanIsRetained(t *testing.T) {
 	for name, retentionBytes := range map[string]uint64{"short retention": 2 << 20, "no retention": 0} {
 		t.Run(name, func(t *testing.T) {
 			runLoadScript(t, func(s *script) {
-				s.startSteadyWrites(retentionBytes)
+				s.startSteadyWrites(scriptGroupID, retentionBytes)
 				s.c.disk.isStalled = true
 				s.advance(5 * time.Second)
 				s.c.disk.isStalled = false
@@ -41,38 +40,27 @@ func TestFollowerGetsASnapshotOnlyIfItLagsByMoreThanIsRetained(t *testing.T) {
 	}
 }
 
-func TestNextSnapshotWaitsForACopyOnlyUntilATimeout(t *testing.T) {
+func TestAbandonedReplayWaitsForAnotherGroupsCopyOnlyUntilATimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
 	sizes := makeScriptSettings()
-	sizes.groupCount = 4
+	sizes.groupCount, sizes.storage.SegmentBytes = 3, 8<<20
 	runScriptWith(t, sizes, func(s *script) {
-		for groupID := uint32(2); groupID <= 4; groupID++ {
-			s.createTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID})
-			s.waitFor("the tenant", func() bool { return len(s.model.tenants) == int(groupID) })
-			s.store(s.newWrite(s.model.tenants[groupID-1], 1, 1000))
+		var loads []*load
+		for groupID := range uint32(3) {
+			loads = append(loads, s.startSteadyWrites(groupID+1, 2<<20))
 		}
-		var gaps []time.Duration // From a source's first fetch to the first one of each further group.
-		isDropping := true
-		for _, source := range []*machine{s.a, s.b} {
-			var firstFetchTime time.Duration
-			isFetched := map[uint32]bool{}
-			s.getLink(s.c.id, source.id).dropsFrame = func(class transport.Class, frame []byte) bool {
-				envelope := &peerpb.Envelope{}
-				if class != transport.Bulk || envelope.UnmarshalVT(frame[1:]) != nil || envelope.GetRequest().GetMethod() != peerpb.Request_FETCH_RECORDS {
-					return false
-				}
-				if len(isFetched) == 0 {
-					firstFetchTime = s.now
-				} else if !isFetched[envelope.Request.GroupId] {
-					gaps = append(gaps, s.now-firstFetchTime)
-				}
-				isFetched[envelope.Request.GroupId] = true
-				return isDropping
-			}
+		s.c.disk.isStalled = true
+		s.waitFor("three abandoned replays", func() bool { return s.counts[abandonedReplayLog] == 3 })
+		for _, l := range loads {
+			l.isStopped = true
 		}
-		s.c.eraseDisk()
-		s.c.restartNode()
-		s.waitFor("a second copy from one source", func() bool { return len(gaps) > 0 })
-		s.assertTrue(gaps[0] > 2*time.Second && gaps[0] < 4*time.Second, "the second copy began %v after the first, expected about 3s", gaps[0])
-		isDropping = false
+		// Two nodes lead the three groups, and no copy can end.
+		for _, expected := range []int{2, 3} {
+			s.advance(20 * time.Second)
+			actual := s.counts["log: copying a snapshot"]
+			s.assertTrue(actual == expected, "%d copies have begun, expected %d", actual, expected)
+		}
 	})
 }

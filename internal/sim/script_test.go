@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"io"
 	"os"
@@ -86,7 +87,7 @@ func (s *script) waitFor(description string, isTrue func() bool) {
 
 func (s *script) addTenant(request *fairlogv1.CreateTenantRequest) *tenant {
 	count := len(s.model.tenants)
-	request.GroupId = scriptGroupID
+	request.GroupId = cmp.Or(request.GroupId, scriptGroupID)
 	s.createTenant(request)
 	s.waitFor("the tenant", func() bool { return len(s.model.tenants) > count })
 	return s.model.tenants[count]
