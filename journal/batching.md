@@ -140,6 +140,27 @@ The last row removes a client's collections from the measurement. A real client 
 The 8.4 looked like a breakthrough, and was the host changing state: the next run without huge pages had 10.2. They save 5 to 8% of the CPU on modelled disks, but the first three seconds under load had a p99 of 27 ms to over 1 s,
 against 12 to 19, and the worst tenant lost. Not kept.
 
-### Not tried
+## Fourth pass: the scheduler
+
+On the real disk at 300,000/s, a payment's mean time was 1.3 ms until its proposal, 4.2 to 4.6 ms until its commit, of which a flush took 1.5 to 2.0, and about 2 ms in the generator, the SDK and gRPC.
+A node made 8,000 to 10,000 context switches a second. Its threads waited for a processor a sixth as long as they ran on a quiet host, and half as long at 15% steal time.
+
+The host drifts by more than most changes gain. e845133 can therefore switch a setting in each second of one run, on all nodes at once. "Rotated" rows give the median p50 and the geometric mean of the p99 of those seconds.
+
+| Change, on a shortened `hollowmere.yaml` | Method | Without: p50, p99 | With | Kept |
+|---|---|---|---|---|
+| 1 flush at a time unless the disk is slow; 2 | Rotated, real disk, 240,000/s | 7.8, 20.3 | 7.9, 18.9; 8.2, 20.5 | no |
+| The loop writes peer frames of up to 4 KiB itself; up to 256 KiB | Rotated, tmpfs | 6.8, 13.1 | 6.8, 13.6; 6.9, 14.5 | no |
+| 1.2 ms between proposals | The same run | 6.8, 13.1 | 6.4, 15.8 | no |
+| A goroutine sleeps in its scheduler slot, so that `sysmon` backs off | Rotated, tmpfs | 6.6, 12.9 | 6.4, 12.0 | no |
+| + a timer slack of 1 µs | The same run | | 6.3, 12.5 | no |
+| The sleeping goroutine, at 15% steal time | Separate runs, tmpfs | 8.0, 18.8 and 7.9, 19.2 | 7.4, 16.3 | no |
+| + writes and syncs release their slot (e88d3d5), at 1% steal time | The same | 5.9, 9.7 | 5.8, 9.4 and 6.1, 10.0 | no |
+| + `SCHED_BATCH`; a time slice of 200 µs | The same | | 5.9, 9.6; 6.1, 9.7 | no |
+
+The sleeping goroutine cut `sysmon` from 1,500 to 150 wake-ups a second, and looked like a gain of 2.7 ms. On `hollowmere-modelled.yaml`, three alternating runs gave a p99 of 18.8, 17.2 and 18.7 ms without it,
+17.9, 18.2 and 18.4 with it, and 17.2, 18.8 and 18.3 with the released slots too. That does not pay for depending on the runtime's internals in the fsync path.
+
+## Not tried
 
 A second event loop per node, an index by dense IDs instead of Go maps (10% of the loop), applying a follower's entries only when its loop is idle (about a fifth of the loop), and pooled frame buffers.

@@ -113,16 +113,18 @@ from how often its flushes stall, and sends it in its status. The kept version d
 Headroom first applied to bulk work too. `imports.yaml` passed with it (p99 10.6, 169 MB/s, mean headroom 0.25), but on modelled disks a node's own pauses count as stalls, and one run imported only 242 MB/s with a headroom of 0.13.
 It now applies only while the over-share band has work.
 
-What counts as a stall is a trade-off that no setting won outright. On the narrow modelled disks of `failover.yaml`, ordinary long flushes built headroom, which cost the closed loops a quarter of their rate and lowered their recovery ratio (0.95 is required).
+What counts as a stall took four attempts. On the narrow modelled disks of `failover.yaml`, ordinary long flushes built headroom, which cost the closed loops a quarter of their rate and lowered their recovery ratio (0.95 is required).
 
 | A stall is 10 ms above the baseline, and | `failover`: closed loops per second before the faults; ratio after | `flood`: p99; worst tenant |
 |---|---|---|
 | No headroom (04f4a92) | 140,000 to 155,000; 0.962, 0.985, 0.975 | See the first row above |
 | 3 times the baseline (8a973ee) | 111,000; 0.949, 0.958 | 11.0, 13.0; 15.7, 18.2 |
 | 5 times the recent mean | 128,000; 0.930 | Not run |
-| **8 times the recent mean** (513680c) | 132,000 to 152,000; 1.013, 0.946, 0.946 | In [performance.md](../docs/performance.md) |
+| 8 times the recent mean (513680c) | 132,000 to 152,000; 1.013, 0.946, 0.946 | 22.5, 15.6, 15.8; 77.8, 22.5, 20.9 |
 
-The last row then failed `flood` three times and `failover` twice, so it is no better than the second, and a better signal is needed.
+No threshold on time alone separates the two. A narrow disk's long flush moves many bytes, and a stalled device's moves few. **The kept signal** subtracts the time that the flush's bytes, and those of
+background jobs, take at the WAL's recent write rate. In one run each, `flood.yaml` then had a headroom of 0.15 to 0.39 and a worst tenant of 18.6 ms, against 27.5 on 513680c. `failover.yaml` had 0 to 0.25 on three sampled nodes.
+The price is the floods' rate: 116,000/s against 179,000/s.
 
 8a973ee also lowered the background budget's delay target by the headroom. In its one finished run of `slow-disk.yaml`, on a noisy host, the refill had not ended when the next zone turned slow, and 30,442 payments were refused.
 The cause was not established, and that part was removed since it had no measured gain.

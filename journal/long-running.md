@@ -219,4 +219,5 @@ It was off for the rest of the fill, the payments, the verification and the rest
 ## Cold replay, in pairs
 
 Three 8-core machines each ran `cold-replay.yaml` on 513680c and on 5081058. The single reader had 278, 189 and 227 MB/s against 217, 250 and 238, so no change is evident, and one run missed 200.
-The 50 readers had 484, 317 and 554 MB/s against 713, 630 and 569: lower in all three pairs. That was not investigated. 3a25b0b, which closes the stream of a reader that goes back, is the first suspect.
+The 50 readers had 484, 317 and 554 MB/s against 713, 630 and 569: lower in all three pairs. 3a25b0b, which closes the stream of a reader that goes back, was the suspect.
+Four more pairs, in both orders and with compaction after 10 s, did not repeat it: 456, 421, 574 and 311 MB/s against 542, 428, 530 and 290. The single reader had 216, 200, 189 and 196 against 235, 231, 228 and 152.

@@ -95,8 +95,22 @@ The first-pass rate is also what both commits reached on the second machine ([ba
 | A checkpoint after 4 segments instead of 12 (136ec12), to reuse segments sooner | The same peak of 54 segments on a node, and a p99 of 27.3 ms in a 44 s run. Not kept |
 | A removal step charged 512 KiB instead of 128 | `slow-disk.yaml`'s refill discarded at most 207 MB/s, against 618 before. Its worst window was still 24.1 ms. Kept |
 
-What remains of that refill is reading. A group's entries are 10 KB pieces among those of 15 other groups, so eight leaders make 35,000 reads a second, at the floor that catch-up needs in order to finish.
-One pass over the WAL for all lagging groups would need far fewer requests, and was not built.
+[catch-up.md](catch-up.md) has the rest of that refill.
+
+**Wrong guess: that the size of the files explains the miss.** On another machine of the same kind, the program that only replicates and fsyncs was given larger rings, at 300,000/s with imports and a slow zone:
+
+| Files | p50 | p99 | p99.9 |
+|---|---|---|---|
+| 1.6 GB | 3.4 | 10.0 | 24.4 |
+| 13 GB, three runs | 2.8, 2.4, 3.3 | 6.3, 5.7, 10.6 | 17.4, 14.9, 20.9 |
+| 26 GB | 2.3 | 5.7 | 13.5 |
+| fairlog between those runs, 60 s each, 26 GB | 7.1, 8.1 | 19.7, 28.0 | 34.0, 48.1 |
+| + the newest spare segment first | 7.0 | 20.9 | 43.5 |
+| + a checkpoint after 3 segments and fewer prepared ones, 21 GB (e845133) | 7.1 | 24.2 | 38.4 |
+
+That program has the periodic stall too, in about one second of seven, with a p99 of 10 to 20 ms. fairlog has it in about half of its seconds, at 20 to 40 ms, and its other seconds are at 12 ms instead of 5.
+On tmpfs, fairlog had a p50 of 5.3 and a p99 of 9.6. So the miss is not the hardware's alone: fairlog's own 5 ms ([batching.md](batching.md#fourth-pass-the-scheduler)) leave no room for the stalls.
+Why it meets more of them is not established. It keeps 20 processors busy, against 10, and the virtual disk is served by the same host.
 
 ## Restarts on a full disk
 
