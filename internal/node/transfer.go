@@ -21,6 +21,8 @@ const (
 	campaignTimeout = 650 * time.Millisecond
 	// minHealthyTime is how long a disk must have been fast before its replica is given a leadership.
 	minHealthyTime = 500 * time.Millisecond
+	// stalledFlushAge is above slowHandoffTime, so the usual handoff has been tried by then.
+	stalledFlushAge = time.Second
 )
 
 // transfer hands a leadership over: hold admission, wait until the target has every entry, then let it campaign.
@@ -46,6 +48,8 @@ func (n *Node) TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failu
 	}
 }
 
+func (n *Node) isDiskStalled() bool { return n.store.WAL.GetHealth().OldestFlushAge >= stalledFlushAge }
+
 // listSuccessors returns the followers that could lead now.
 func (l *leadership) listSuccessors() []*replica.Follower {
 	n, r := l.node, l.group.replica
@@ -55,8 +59,10 @@ func (l *leadership) listSuccessors() []*replica.Follower {
 		p := n.getPeer(metadata.GetNodeID(follower.ID))
 		isHealthy := p.isHeard(now, maxStatusAge) && !p.status.Slow && !p.status.Stopping && p.getSpaceLevel() != storage.SpaceFull &&
 			(p.lastSlowAt == 0 || now-p.lastSlowAt > minHealthyTime || n.self.status.Stopping)
+		// A replica that is being removed is a last resort: the other follower may need entries from the stalled disk.
+		isAcceptable := slices.Contains(desired, follower.ID) || n.isDiskStalled()
 		return !isHealthy || !r.IsCurrent(follower.ID) || !slices.Contains(r.GetConfiguration().Voters, follower.ID) ||
-			!slices.Contains(desired, follower.ID) || l.credits.GetLag(now, follower.GetDurableIndex()) > transferTimeout/4
+			!isAcceptable || l.credits.GetLag(now, follower.GetDurableIndex()) > transferTimeout/4
 	})
 }
 
@@ -88,7 +94,7 @@ func (l *leadership) transferToNode(nodeID uint32, done func(*fairlogv1.Failure)
 // has no leadership to transfer. A follower that the quorum needs may be waiting for a snapshot from that disk.
 func (g *group) handOffBeforeFirstCommit() {
 	n, r := g.node, g.replica
-	if g.leadership != nil || !r.IsLeader() || n.store.WAL.GetHealth().OldestFlushAge < time.Second {
+	if g.leadership != nil || !r.IsLeader() || !n.isDiskStalled() {
 		return
 	}
 	for _, follower := range r.GetFollowers() {

@@ -61,3 +61,27 @@ func TestLongStallCountsOnceAndShortDelayNever(t *testing.T) {
 		}
 	}
 }
+
+func TestStallIsRelativeToTheBaselineAndExcludesEarlierFlushes(t *testing.T) {
+	for _, test := range []struct {
+		baseline, flushTime, timeSinceLastFlush time.Duration
+		expected                                float64
+	}{
+		{10 * time.Millisecond, 29 * time.Millisecond, 29 * time.Millisecond, 0},
+		{10 * time.Millisecond, 33 * time.Millisecond, 33 * time.Millisecond, headroomPerStall},
+		{time.Millisecond, 12 * time.Millisecond, 12 * time.Millisecond, headroomPerStall},
+		{time.Millisecond, 12 * time.Millisecond, 3 * time.Millisecond, 0},
+	} {
+		loop := eventloop.NewManual()
+		pacer := New(loop)
+		for range 2000 {
+			runFlush(loop, pacer, time.Millisecond, 100<<10)
+		}
+		loop.Advance(test.timeSinceLastFlush)
+		pacer.RecordWrite(100 << 10)
+		pacer.RecordFlush(test.flushTime, test.baseline)
+		if actual := pacer.GetHeadroom(); actual != test.expected {
+			t.Errorf("%+v: headroom = %.3f", test, actual)
+		}
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/transport"
 )
 
 const abandonedReplayLog = "log: a follower lags by more than its group retains, and gets a snapshot"
@@ -62,5 +64,31 @@ func TestAbandonedReplayWaitsForAnotherGroupsCopyOnlyUntilATimeout(t *testing.T)
 			actual := s.counts["log: copying a snapshot"]
 			s.assertTrue(actual == expected, "%d copies have begun, expected %d", actual, expected)
 		}
+	})
+}
+
+func TestRebuildCopiesSeveralSnapshotsFromOneSource(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 3
+	runScriptWith(t, sizes, func(s *script) {
+		for groupID := range uint32(3) {
+			s.store(s.newWrite(s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID + 1}), 1, 1000))
+		}
+		// Two nodes lead the three groups, and no copy can end.
+		isFetched := map[uint32]bool{}
+		for _, source := range []*machine{s.a, s.b} {
+			s.getLink(s.c.id, source.id).dropsFrame = func(class transport.Class, frame []byte) bool {
+				envelope := &peerpb.Envelope{}
+				if class != transport.Bulk || envelope.UnmarshalVT(frame[1:]) != nil || envelope.GetRequest().GetMethod() != peerpb.Request_FETCH_RECORDS {
+					return false
+				}
+				isFetched[envelope.Request.GroupId] = true
+				return true
+			}
+		}
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.advance(8 * time.Second)
+		s.assertTrue(len(isFetched) == 3, "%d copies have begun, expected 3", len(isFetched))
 	})
 }

@@ -192,3 +192,24 @@ func TestLeaderWithAStalledDiskHandsOffWhenAFollowerNeedsEntriesFromThatDisk(t *
 		s.appendRecords(1)
 	})
 }
+
+func TestLeaderWithAStalledDiskHandsOffToADrainingNodeIfNoOtherIsCurrent(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.storage.CheckpointInterval = time.Minute
+	runScriptWith(t, sizes, func(s *script) {
+		added := s.addNode(s.b.zone)
+		s.waitFor("the registration", func() bool { return s.metadata.GetNode(added.id).GetDiskId() != 0 })
+		added.stopNode(false) // So the drain cannot end.
+		s.drainNode(s.b)
+		s.advance(time.Second)
+		s.c.stopNode(false)
+		s.appendRecords(5)
+		s.dropMessages(s.b, raftpb.MsgPreVote)
+		s.a.process.crash(false) // After its restart it has the entries on disk only.
+		s.waitForLeader()
+		s.healNetwork()
+		s.a.disk.isSyncStalled, s.a.disk.isStalled = true, true
+		s.c.restartNode()
+		s.appendRecords(1)
+	})
+}
