@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,6 +27,7 @@ type raftHistory struct {
 	sentHashes    map[entryKey]uint64   // By index and term.
 	leaders       map[entryKey]*process // By term.
 	candidates    map[entryKey]*process // By term and replica.
+	isTransmitted map[entryKey]bool     // The candidacies with a request that the network did not drop.
 	votes         map[entryKey]uint64   // By term and voter.
 	message       replica.Message       // Scratch space.
 }
@@ -78,6 +81,21 @@ func (s *simulation) checkFrame(p *process, frame []byte) {
 			}
 		}
 	})
+}
+
+// recordTransmission takes a frame that the network will deliver.
+func (h *raftHistory) recordTransmission(frame []byte) {
+	visitRaftMessages(frame, &h.message, func(message *replica.Message) {
+		if message.Type == raftpb.MsgVote {
+			h.isTransmitted[entryKey{groupID: message.GroupID, term: message.Term, replicaID: message.From}] = true
+		}
+	})
+}
+
+// forgetDroppedCandidacies follows the restore of a backup on m. A candidacy whose requests were all dropped
+// has then left no trace on any disk or link, so m cannot know of it, and it has received no vote.
+func (h *raftHistory) forgetDroppedCandidacies(m *machine) {
+	maps.DeleteFunc(h.candidates, func(key entryKey, p *process) bool { return p.machine == m && !h.isTransmitted[key] })
 }
 
 // ObserveEntry implements node.Observer.
