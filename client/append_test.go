@@ -321,7 +321,7 @@ func TestIncompleteUploadIsNotStored(t *testing.T) {
 
 func TestForwardAppendAddsNothing(t *testing.T) {
 	cluster := startCluster(t)
-	c, ctx := cluster.newClient(client.Config{Forwarding: true}), newContext(t)
+	c, ctx := cluster.newClient(client.Config{}), newContext(t)
 	_, err := c.ForwardAppend(ctx, &fairlogv1.AppendRequest{Tenant: "a", Records: [][]byte{{1}}})
 	requireFailure(t, err, client.ErrNotStored, fairlogv1.Reason_INVALID_ARGUMENT)
 	response, err := c.ForwardAppend(ctx, &fairlogv1.AppendRequest{Tenant: "a", BinaryIdempotencyKey: []byte{0xff}, Records: [][]byte{{1}}})

@@ -38,9 +38,6 @@ type Config struct {
 	// avoided. It must exceed twice the round-trip time. The default is 500 ms.
 	SilenceTimeout time.Duration
 
-	// Forwarding marks the client of a node that forwards other clients' requests. Its append
-	// streams carry the metadata "fairlog-forwarded: 1".
-	Forwarding bool
 	// DialOptions are applied after the client's own.
 	DialOptions []grpc.DialOption
 }
@@ -63,13 +60,9 @@ type RetryPolicy struct {
 	IgnoreRetryAfter bool
 }
 
-// Metadata keys of gRPC calls.
-const (
-	// NoForwardHeader asks a node to answer NOT_LEADER instead of forwarding the call.
-	NoForwardHeader = "fairlog-no-forward"
-	// ForwardedHeader marks an append stream that carries the requests of many clients.
-	ForwardedHeader = "fairlog-forwarded"
-)
+// NoForwardHeader is the gRPC metadata key or HTTP header that, with the value "1", asks a node to
+// answer NOT_LEADER instead of forwarding the call.
+const NoForwardHeader = "fairlog-no-forward"
 
 func (c *Config) applyDefaults() {
 	c.MaxBufferedBytes = cmp.Or(c.MaxBufferedBytes, 256<<20)

@@ -106,7 +106,7 @@ func (c *Client) finishEndedCall(call *call, cause error) {
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "%v", cause)
 	if c.isClosed {
 		failure.Reason = fairlogv1.Reason_UNAVAILABLE
-	} else if call.tenant != nil && !call.isUnknown && call.lastFailure.GetReason() != fairlogv1.Reason_TIMEOUT && !call.isBlocked() {
+	} else if call.tenant != nil && !call.isUnknown && call.lastFailure.GetReason() != fairlogv1.Reason_TIMEOUT && call.predecessor == nil {
 		failure = c.describeUnsentCall(call)
 		failure.Message = cause.Error() + ": " + failure.Message
 	}

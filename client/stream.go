@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/cpucache"
@@ -83,9 +82,6 @@ func (s *appendStream) wakeSender() {
 func (s *appendStream) runStream() {
 	ctx, cancel := context.WithCancel(s.client.ctx)
 	defer cancel()
-	if s.client.config.Forwarding {
-		ctx = metadata.AppendToOutgoingContext(ctx, ForwardedHeader, "1")
-	}
 	rpc, err := s.startRPC(ctx)
 	if err != nil {
 		s.closeStream(GetFailure(err))

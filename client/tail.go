@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -19,39 +17,21 @@ const tailRestartDelay = 5 * time.Millisecond
 // A batch with Err, such as an *OffsetTrimmedError, ends only that tenant. Tail returns the error
 // of handle, of ctx or of the token, or nil once no tenant is left.
 func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(TailBatch) error) error {
-	message := &fairlogv1.TailRequest{MaxBytes: clampMaxBytes(request.MaxBytes)}
-	for _, tenant := range slices.Sorted(maps.Keys(request.Offsets)) {
-		message.Positions = append(message.Positions, &fairlogv1.TailPosition{Tenant: tenant, Offset: request.Offsets[tenant]})
+	if len(request.Offsets) == 0 {
+		return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "tail has 0 tenants, expected at least 1"))
 	}
-	return c.ForwardTail(ctx, message, func(response *fairlogv1.TailResponse) error {
-		batch := TailBatch{Tenant: response.Tenant, Records: convertRecords(response.Records), NextOffset: response.NextOffset}
-		if response.Failure != nil {
-			batch.Err = NewError(response.Failure)
-		}
-		return handle(batch)
-	})
-}
-
-// ForwardTail is Tail for a protobuf request.
-func (c *Client) ForwardTail(ctx context.Context, request *fairlogv1.TailRequest, send func(*fairlogv1.TailResponse) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t := &tail{
-		client: c, ctx: ctx, maxBytes: request.MaxBytes, send: send,
+		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes), handleBatch: handle,
 		cursors: map[string]*tailCursor{},
 		streams: map[*node]*tailStream{},
 		arrived: map[*node]bool{},
-		located: make(chan *call, len(request.Positions)),
+		located: make(chan *call, len(request.Offsets)),
 		events:  make(chan tailEvent),
 	}
-	if len(request.Positions) == 0 {
-		return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "tail has 0 tenants, expected at least 1"))
-	}
-	for _, position := range request.Positions {
-		if t.cursors[position.Tenant] != nil {
-			return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "tail names tenant %.128q twice", position.Tenant))
-		}
-		t.cursors[position.Tenant] = &tailCursor{position: position.CloneVT()}
+	for tenant, offset := range request.Offsets {
+		t.cursors[tenant] = &tailCursor{position: &fairlogv1.TailPosition{Tenant: tenant, Offset: offset}}
 	}
 	for _, cursor := range t.cursors {
 		c.submitCall(t.newLocateCall(cursor))
@@ -61,10 +41,10 @@ func (c *Client) ForwardTail(ctx context.Context, request *fairlogv1.TailRequest
 
 // tail is the state of one Tail call. Only the calling goroutine uses it, except for the channels.
 type tail struct {
-	client   *Client
-	ctx      context.Context
-	maxBytes uint32
-	send     func(*fairlogv1.TailResponse) error
+	client      *Client
+	ctx         context.Context
+	maxBytes    uint32
+	handleBatch func(TailBatch) error
 
 	cursors map[string]*tailCursor
 	streams map[*node]*tailStream
@@ -157,7 +137,7 @@ func (t *tail) handleLocation(call *call) error {
 		return call.err
 	}
 	delete(t.cursors, call.request.Tenant)
-	return t.send(&fairlogv1.TailResponse{Tenant: cursor.position.Tenant, NextOffset: cursor.position.Offset, Failure: failure})
+	return t.handleBatch(TailBatch{Tenant: cursor.position.Tenant, NextOffset: cursor.position.Offset, Err: NewError(failure)})
 }
 
 // restartStreams replaces the stream of each node that has new tenants.
@@ -221,7 +201,7 @@ func (t *tail) handleResponse(stream *tailStream, response *fairlogv1.TailRespon
 		return NewError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "tail of tenant %q received offset %d, expected %d", response.Tenant, actual, expected))
 	}
 	cursor.position.Offset = response.NextOffset
-	return t.send(response)
+	return t.handleBatch(TailBatch{Tenant: response.Tenant, Records: convertRecords(response.Records), NextOffset: response.NextOffset})
 }
 
 // endStream relocates the tenants of a stream that has failed with err.

@@ -138,9 +138,6 @@ func (w *Writer) linkCall(call *call) {
 	w.last = call
 }
 
-// isBlocked reports whether the call has an unfinished predecessor.
-func (l *writerLink) isBlocked() bool { return l.predecessor != nil }
-
 // orderCall sets the after_key of a Writer's detached call and returns true, or blocks or fails the call.
 //
 // A point append may follow a point append that is ahead of it on the leader's stream. Any other

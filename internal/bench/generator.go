@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -79,10 +80,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 		}
 	}
 	for index, spec := range w.Populations {
-		tenants := tenantsByOwner[spec.Name]
-		if spec.SameTenantsAs != "" {
-			tenants = tenantsByOwner[spec.SameTenantsAs]
-		}
+		tenants := tenantsByOwner[cmp.Or(spec.SameTenantsAs, spec.Name)]
 		if options.ShardIndex < spec.Tenants {
 			g.addPopulation(spec, tenants, g.measurement.Populations[index])
 		}

@@ -39,7 +39,7 @@ type sender struct {
 	completions    completionQueue
 	inFlight       sync.WaitGroup
 	freeOperations batchpool.Pool[operation] // Open loop.
-	readSlots      chan struct{}             // Open loop.
+	readSlots      chan struct{}             // Has an element for each running read.
 	ready          chan *operation           // Closed loop. Has room for all operations of the sender.
 }
 

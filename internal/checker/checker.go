@@ -129,7 +129,7 @@ func (s *session) runPhases(ctx context.Context, sdks []*client.Client, faults *
 		return err
 	}
 	s.printProgress("waiting for recovery")
-	if err := s.settleLogs(ctx); err != nil {
+	if err := s.finalizeLogs(ctx); err != nil {
 		return err
 	}
 	stopTails()

@@ -58,9 +58,9 @@ func (s *session) requireSuccess(ctx context.Context, via route, request history
 	return o, err
 }
 
-// settleLogs resolves every unknown outcome, so that no log grows any more. It then requires that
+// finalizeLogs resolves every unknown outcome, so that no log grows any more. It then requires that
 // each tenant accepts an append, and that the SDK's tail delivers it.
-func (s *session) settleLogs(ctx context.Context) error {
+func (s *session) finalizeLogs(ctx context.Context) error {
 	if _, err := s.waitUntilHealthy(ctx); err != nil {
 		return err
 	}

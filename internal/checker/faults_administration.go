@@ -13,7 +13,7 @@ import (
 
 // The faults in this file are operators' procedures. Other faults interrupt their background work.
 
-func (i *injector) addNodeBeside(ctx context.Context, nodeID uint32) error {
+func (i *injector) addNodeInSameZone(ctx context.Context, nodeID uint32) error {
 	zone := i.describeNode(nodeID).Zone
 	addedID, err := i.cluster.AddNode(ctx, zone)
 	if err == nil {
@@ -25,7 +25,7 @@ func (i *injector) addNodeBeside(ctx context.Context, nodeID uint32) error {
 
 func (i *injector) replaceDrainedNode(ctx context.Context) error {
 	nodeID := drawElement(i.random, i.memberIDs)
-	if err := i.addNodeBeside(ctx, nodeID); err != nil {
+	if err := i.addNodeInSameZone(ctx, nodeID); err != nil {
 		return err
 	}
 	i.logFault("drain node %d", nodeID)
@@ -46,7 +46,7 @@ func (i *injector) removeDrainedNode(ctx context.Context) error {
 
 func (i *injector) replaceDeadNode(ctx context.Context) error {
 	nodeID := i.drawDestructibleNode()
-	if err := i.addNodeBeside(ctx, nodeID); err != nil {
+	if err := i.addNodeInSameZone(ctx, nodeID); err != nil {
 		return err
 	}
 	if err := i.killNodes(nodeID); err != nil {
@@ -75,8 +75,8 @@ func (i *injector) removeNode(ctx context.Context, nodeID uint32) error {
 	return i.cluster.Wipe(nodeID)
 }
 
-// restartNodesInTurn sends SIGTERM to each node once it is safe to stop.
-func (i *injector) restartNodesInTurn(ctx context.Context) error {
+// runRollingRestart sends SIGTERM to each node once it is safe to stop.
+func (i *injector) runRollingRestart(ctx context.Context) error {
 	for _, nodeID := range i.memberIDs {
 		if err := i.waitUntil(ctx, "the node is safe to stop", func(ctx context.Context) error {
 			response, err := i.admin.Cluster().CheckSafeToStop(ctx, &fairlogv1.NodeRequest{NodeId: nodeID})

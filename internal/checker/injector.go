@@ -43,10 +43,10 @@ var faults = []fault{
 	{"delete-file", true, makeDiskFault((*injector).deleteFile)},
 	{"drain-node", true, (*injector).replaceDrainedNode},
 	{"remove-node", true, (*injector).replaceDeadNode},
-	{"rolling-restart", true, (*injector).restartNodesInTurn},
+	{"rolling-restart", true, (*injector).runRollingRestart},
 }
 
-// The faults that run beside all others.
+// The faults that run concurrently with all others.
 const (
 	moveTenantFault     = "move-tenant"
 	transferLeaderFault = "transfer-leader"

@@ -22,7 +22,8 @@ const (
 	maxPointRequestBytes = 128 << 10
 	// tenantPrefixBytes has room for the tenant field at the start of an AppendRequest.
 	tenantPrefixBytes = 160
-	maxForwardCount   = 2
+	// maxForwardCount limits the forwarded attempts of one append. Only an unknown outcome is retried.
+	maxForwardCount = 2
 )
 
 // appendMemory is the reservation of one unary or HTTP append. The classes have separate budgets,

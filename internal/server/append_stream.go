@@ -79,7 +79,7 @@ func (a *streamAppend) GrantBytes(*nodeapi.Append, uint32) {}
 // CompleteAppend implements nodeapi.AppendSink.
 func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult) {
 	if result.Failure.GetReason() == fairlogv1.Reason_THROTTLED {
-		a.tenant.hint.record(readClock(), result.Failure.RetryAfter.AsDuration())
+		a.tenant.hint.recordRefusal(readClock(), result.Failure.RetryAfter.AsDuration())
 	}
 	a.message.release(a.stream.server)
 	a.stream.addResult(a.RequestID, a.encodedBytes, result)
@@ -91,7 +91,7 @@ func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 		server: s, caller: getCaller(ctx),
 		sendWakeup: make(chan struct{}, 1), spaceWakeup: make(chan struct{}, 1),
 	}
-	stream.wakeSender = func() { signal(stream.sendWakeup) }
+	stream.wakeSender = func() { signalWakeup(stream.sendWakeup) }
 	if failure := stream.caller.requireScope(auth.ScopeAppend); failure != nil {
 		return newStatusError(failure)
 	}
@@ -140,7 +140,7 @@ func (a *appendStream) sendResults(call grpc.ServerStream) error {
 		if err != nil || isFinished {
 			return cmp.Or(err, endError)
 		}
-		signal(a.spaceWakeup)
+		signalWakeup(a.spaceWakeup)
 		if cap(results) > 4*maxResultsPerMessage {
 			results = nil
 		}
@@ -199,7 +199,7 @@ func (a *appendStream) endReading(err error) {
 		a.readingEnded, a.endError = true, err
 	}
 	a.mutex.Unlock()
-	signal(a.sendWakeup)
+	signalWakeup(a.sendWakeup)
 }
 
 func (a *appendStream) close() {

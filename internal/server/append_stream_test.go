@@ -181,7 +181,7 @@ func TestPenaltyAppliesOnlyIfEveryActiveTenantIgnoresHints(t *testing.T) {
 		for now, resumeTime := time.Duration(0), time.Duration(0); now < 5*time.Second; now += 100 * time.Microsecond {
 			if !followsHints || now >= resumeTime {
 				penalty.recordAppend(&throttled, now)
-				throttled.record(now, retryAfter)
+				throttled.recordRefusal(now, retryAfter)
 				resumeTime = now + retryAfter
 			}
 			if hasOtherTenant && now%(500*time.Millisecond) == 0 {

@@ -26,7 +26,7 @@ func (s *Server) newAttempt() *attempt {
 // GrantBytes implements nodeapi.AppendSink.
 func (a *attempt) GrantBytes(_ *nodeapi.Append, grantedBytes uint32) {
 	a.grantedBytes.Store(grantedBytes)
-	signal(a.grantWakeup)
+	signalWakeup(a.grantWakeup)
 }
 
 // CompleteAppend implements nodeapi.AppendSink.

@@ -13,7 +13,7 @@ const (
 	// sharedOwner is the owner of requests that belong to no one tenant. It has no limit of its own.
 	sharedOwner = 0
 
-	budgetRetryGap = 500 * time.Millisecond
+	budgetRetryDelay = 500 * time.Millisecond
 )
 
 // budget is a weighted semaphore that is fair between tenants. A tenant holds at most

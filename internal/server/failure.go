@@ -96,11 +96,11 @@ func newTooLarge(format string, arguments ...any) *fairlogv1.Failure {
 }
 
 func newThrottled(format string, arguments ...any) *fairlogv1.Failure {
-	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, format, arguments...).WithRetryAfter(budgetRetryGap)
+	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, format, arguments...).WithRetryAfter(budgetRetryDelay)
 }
 
 func newUnavailable(format string, arguments ...any) *fairlogv1.Failure {
-	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, format, arguments...).WithRetryAfter(unavailableRetryGap)
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, format, arguments...).WithRetryAfter(unavailableRetryDelay)
 }
 
 func newTimeoutRefusal() *fairlogv1.Failure {

@@ -153,7 +153,7 @@ func (f *fixture) waitUntilReleased() {
 	for _, node := range f.nodes {
 		f.waitUntil("all request memory is released", func() bool {
 			used := int(node.streamBytes.Load() | node.pinnedBytes.Load())
-			for _, pool := range []*budget{node.pointMemory, node.bulkMemory, node.responseBytes, node.readSlots, node.forwardSlots, node.tailPositions, node.remoteWatches} {
+			for _, pool := range []*budget{node.pointMemory, node.bulkMemory, node.responseMemory, node.readSlots, node.forwardSlots, node.tailPositions, node.remoteWatches} {
 				used |= pool.getUsed()
 			}
 			return used == 0

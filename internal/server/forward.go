@@ -35,7 +35,7 @@ type peerClient struct {
 func newPeerClient(options Options) (*peerClient, error) {
 	token, err := auth.MintNodeToken(options.Key, options.NodeID)
 	return &peerClient{metadata: options.Metadata, config: client.Config{
-		Token: token, TLS: options.ClientTLS, Forwarding: true,
+		Token: token, TLS: options.ClientTLS,
 		Retry: client.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
 	}}, err
 }
@@ -158,7 +158,7 @@ func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.Tail
 			return
 		}
 		if failure.Reason != fairlogv1.Reason_TIMEOUT {
-			time.Sleep(unavailableRetryGap)
+			time.Sleep(unavailableRetryDelay)
 		}
 		// After a timeout, the read finds out whether the leader is idle or has been replaced.
 		if !isMisrouted(failure) {

@@ -58,7 +58,7 @@ func (c reportCollector) Collect(output chan<- prometheus.Metric) {
 	metrics.addGauge("calls", "Open streams and running requests.", float64(s.calls.getUsed()))
 	for pool, usedBytes := range map[string]int{
 		"append_stream": int(s.streamBytes.Load()), "point": s.pointMemory.getUsed(),
-		"bulk": s.bulkMemory.getUsed(), "response": s.responseBytes.getUsed(),
+		"bulk": s.bulkMemory.getUsed(), "response": s.responseMemory.getUsed(),
 	} {
 		metrics.addGauge("request_memory_bytes", "Memory reserved by requests and responses.", float64(usedBytes), "pool", pool)
 	}

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// hintGrace is the time for a refusal to reach the client, and for appends in transit to arrive.
-	hintGrace = 20 * time.Millisecond
-	// penaltyMemory is how long a tenant counts as active, and as ignoring its hints.
-	penaltyMemory = time.Second
+	// hintGracePeriod is the time for a refusal to reach the client, and for appends in transit to arrive.
+	hintGracePeriod = 20 * time.Millisecond
+	// penaltyWindow is how long a tenant counts as active, and as ignoring its hints.
+	penaltyWindow = time.Second
 	// Each refusal of a penalized stream delays its next read, which limits it to 20,000 refusals per second.
 	penaltyPerRefusal = 50 * time.Microsecond
 	minPenalty        = time.Millisecond
@@ -30,11 +30,11 @@ type retryHint struct {
 	ignoringEndTime time.Duration // Used by the stream's reader only.
 }
 
-// record keeps the first hint until it ends, because a client may act on any of the hints that it has received.
-func (h *retryHint) record(now, retryAfter time.Duration) {
+// recordRefusal keeps the first hint until it ends, because a client may act on any of the hints that it has received.
+func (h *retryHint) recordRefusal(now, retryAfter time.Duration) {
 	h.refusalCount.Add(1)
 	if endTime := time.Duration(h.endTime.Load()); now >= endTime {
-		h.startTime.Store(int64(now + hintGrace))
+		h.startTime.Store(int64(now + hintGracePeriod))
 		h.endTime.Store(int64(now + retryAfter))
 	} else if now+retryAfter < endTime {
 		h.endTime.Store(int64(now + retryAfter))
@@ -49,7 +49,7 @@ type readPenalty struct {
 
 func (p *readPenalty) recordAppend(hint *retryHint, now time.Duration) {
 	if int64(now) < hint.endTime.Load() && int64(now) > hint.startTime.Load() {
-		hint.ignoringEndTime = now + penaltyMemory
+		hint.ignoringEndTime = now + penaltyWindow
 	}
 	if now >= hint.ignoringEndTime {
 		p.compliantTime = now
@@ -60,7 +60,7 @@ func (p *readPenalty) recordAppend(hint *retryHint, now time.Duration) {
 
 // takeDelay returns the time to wait before the next read.
 func (p *readPenalty) takeDelay(now time.Duration) time.Duration {
-	if now-p.compliantTime < penaltyMemory {
+	if now-p.compliantTime < penaltyWindow {
 		p.delay = 0
 	}
 	if p.delay < minPenalty {

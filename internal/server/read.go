@@ -78,7 +78,7 @@ func limitReadBytes(maxBytes uint32) uint32 {
 // size of a response is known only after the read, so one that does not fit is dropped, and read
 // again once its memory is reserved.
 func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (*page, *fairlogv1.Failure) {
-	result := &page{budget: s.responseBytes, tenantID: request.TenantId}
+	result := &page{budget: s.responseMemory, tenantID: request.TenantId}
 	for {
 		response, isForwarded, failure := s.fetchRecords(ctx, request, tailing)
 		if failure != nil {
@@ -88,10 +88,10 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, t
 		sizeBytes := response.SizeVT()
 		if sizeBytes > max(smallResponseBytes, result.reservedBytes) {
 			result.release()
-			if !s.responseBytes.tryAcquire(result.tenantID, sizeBytes) {
+			if !s.responseMemory.tryAcquire(result.tenantID, sizeBytes) {
 				// The log can grow during the wait, so the reservation covers max_bytes.
 				sizeBytes = max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
-				if failure := s.responseBytes.acquire(ctx, result.tenantID, sizeBytes); failure != nil {
+				if failure := s.responseMemory.acquire(ctx, result.tenantID, sizeBytes); failure != nil {
 					return nil, failure
 				}
 				result.reservedBytes = sizeBytes

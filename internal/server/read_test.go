@@ -106,7 +106,7 @@ func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	for range tailCount {
 		openTail(ctx, stalled, "alpha")
 	}
-	pool := f.leader.responseBytes
+	pool := f.leader.responseMemory
 	f.waitUntil("every tail holds or waits for a reservation", func() bool {
 		pool.mutex.Lock()
 		defer pool.mutex.Unlock()

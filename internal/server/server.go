@@ -44,11 +44,11 @@ const (
 	maxTailPositions    = 1 << 18
 	maxRemoteWatchCount = 1024
 
-	defaultTimeout      = 10 * time.Second // Of a request without a deadline.
-	defaultBulkTimeout  = 2 * time.Minute
-	receiveTimeout      = time.Minute // For a client to send one request.
-	tokenCheckInterval  = 500 * time.Millisecond
-	unavailableRetryGap = 100 * time.Millisecond
+	defaultTimeout        = 10 * time.Second // Of a request without a deadline.
+	defaultBulkTimeout    = 2 * time.Minute
+	receiveTimeout        = time.Minute // For a client to send one request.
+	tokenCheckInterval    = 500 * time.Millisecond
+	unavailableRetryDelay = 100 * time.Millisecond
 )
 
 // Options configures a Server.
@@ -85,15 +85,15 @@ type Server struct {
 	peers    *peerClient
 	counters *counters
 
-	connections   *connectionTable
-	calls         *budget
-	pointMemory   *budget
-	bulkMemory    *budget
-	responseBytes *budget
-	readSlots     *budget
-	forwardSlots  *budget
-	tailPositions *budget
-	remoteWatches *budget
+	connections    *connectionTable
+	calls          *budget
+	pointMemory    *budget
+	bulkMemory     *budget
+	responseMemory *budget
+	readSlots      *budget
+	forwardSlots   *budget
+	tailPositions  *budget
+	remoteWatches  *budget
 
 	streamBytes atomic.Int64 // Sum of appendStream.outstandingBytes.
 	pinnedBytes atomic.Int64 // Size of the AppendBatch messages that unfinished appends alias.
@@ -124,15 +124,15 @@ func New(options Options) (*Server, error) {
 		verifier: auth.NewVerifier(options.Key),
 		counters: newCounters(),
 
-		connections:   newConnectionTable(options.MaxConnections),
-		calls:         newBudget(options.MaxCalls, 0),
-		pointMemory:   newBudget(pointMemoryBytes, options.MaxCalls),
-		bulkMemory:    newBudget(bulkMemoryBytes, maxBulkWaiterCount),
-		responseBytes: newBudget(responseMemoryBytes, tenantDivisor*options.MaxCalls),
-		readSlots:     newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
-		forwardSlots:  newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
-		tailPositions: newBudget(maxTailPositions, 0),
-		remoteWatches: newBudget(maxRemoteWatchCount, 0),
+		connections:    newConnectionTable(options.MaxConnections),
+		calls:          newBudget(options.MaxCalls, 0),
+		pointMemory:    newBudget(pointMemoryBytes, options.MaxCalls),
+		bulkMemory:     newBudget(bulkMemoryBytes, maxBulkWaiterCount),
+		responseMemory: newBudget(responseMemoryBytes, tenantDivisor*options.MaxCalls),
+		readSlots:      newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
+		forwardSlots:   newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
+		tailPositions:  newBudget(maxTailPositions, 0),
+		remoteWatches:  newBudget(maxRemoteWatchCount, 0),
 	}
 	var err error
 	if s.peers, err = newPeerClient(options); err != nil {
@@ -227,8 +227,8 @@ func withDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Con
 	return context.WithTimeout(ctx, timeout)
 }
 
-// signal wakes the receiver of a channel with capacity 1, without blocking.
-func signal(wakeup chan struct{}) {
+// signalWakeup wakes the receiver of a channel with capacity 1, without blocking.
+func signalWakeup(wakeup chan struct{}) {
 	select {
 	case wakeup <- struct{}{}:
 	default:

@@ -118,7 +118,7 @@ func (t *tailStream) addPositions(positions []*fairlogv1.TailPosition) {
 func (t *tailStream) startAfterMetadataUpdate(positions []*fairlogv1.TailPosition) {
 	updateFailure := t.server.syncMetadata(t.ctx)
 	for updateFailure != nil && t.caller.mayForward && t.ctx.Err() == nil {
-		time.Sleep(unavailableRetryGap)
+		time.Sleep(unavailableRetryDelay)
 		updateFailure = t.server.syncMetadata(t.ctx)
 	}
 	for _, position := range positions {
@@ -163,7 +163,7 @@ func (t *tailStream) markReady(position *tailPosition) {
 	t.mutex.Lock()
 	t.ready = append(t.ready, position)
 	t.mutex.Unlock()
-	signal(t.wakeup)
+	signalWakeup(t.wakeup)
 }
 
 func (t *tailStream) takeReady() *tailPosition {
@@ -174,7 +174,7 @@ func (t *tailStream) takeReady() *tailPosition {
 	}
 	position := t.ready[0]
 	if t.ready = t.ready[1:]; len(t.ready) > 0 {
-		signal(t.wakeup)
+		signalWakeup(t.wakeup)
 	}
 	return position
 }
@@ -190,7 +190,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		_, failure := t.server.getLocalUsage(t.ctx, position.tenantID)
 		return newStatusError(failure)
 	}
-	if !t.server.responseBytes.hasHeadroom(position.tenantID) {
+	if !t.server.responseMemory.hasHeadroom(position.tenantID) {
 		position.readBytes = smallResponseBytes
 	}
 	request := &fairlogv1.ReadRequest{
@@ -223,7 +223,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Failure) error {
 	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT
 	if isBusy || isMisrouted(failure) && t.caller.mayForward {
-		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryGap), func() { t.markReady(position) })
+		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay), func() { t.markReady(position) })
 		return nil
 	}
 	return t.endPosition(position, failure)

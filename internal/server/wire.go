@@ -94,7 +94,7 @@ type trackedMessage struct {
 func (m *trackedMessage) Get(sizeBytes int) *[]byte { return new(make([]byte, sizeBytes)) }
 
 // Put implements mem.BufferPool.
-func (m *trackedMessage) Put(*[]byte) { signal(m.written) }
+func (m *trackedMessage) Put(*[]byte) { signalWakeup(m.written) }
 
 // maxFieldCount limits the top-level fields of a request, because a 2-byte element of a repeated
 // field can decode to over 100 bytes.
@@ -125,7 +125,7 @@ func (c serverCodec) Marshal(message any) (mem.BufferSlice, error) {
 		return c.CodecV2.Marshal(message)
 	}
 	if mem.IsBelowBufferPoolingThreshold(cap(tracked.data)) {
-		signal(tracked.written) // gRPC does not return small buffers.
+		signalWakeup(tracked.written) // gRPC does not return small buffers.
 	}
 	return mem.BufferSlice{mem.NewBuffer(&tracked.data, tracked)}, nil
 }
