@@ -270,3 +270,29 @@ which had single seconds of 61 to 181 ms during the open-loop flood. `record-siz
 |---|---|---|
 | `TestRemoveFileFreesBlocksInPacedSteps` | As strict as at 5081058 for a cost that is too high | It fails at twice the step's cost; the old form passed at twice and failed at 2.5 times. Both pass at 128 KiB and fail at 64 KiB, so a return to the old cost passes |
 | `TestHeadroomFollowsStallRate` | Can fail, but **no longer tests that a long stall counts once** | It fails without the mean, the decay or the maximum, and with a `stallFactor` of 3 or 12. It passes with a `stallGapTime` of 0, because "always slow" now expects 0 after the decay. It also passes without `stallDelay`, and without the limit on a sample of the mean |
+
+## Repeats at 1107e34 and 6b03095
+
+With authentication, on one host. No run gave a wrong answer or lost an acknowledged append, but **three seeds made no progress, and one of them is open.** Guarantee 8 was not checked. e8d4198 adds only renames and removals, outside the engine.
+
+| Commit | Run | Result |
+|---|---|---|
+| 1107e34 | Seeds 700,001 to 710,000, with only 9 abandoned replays | **702152 and 709940 fail `progress`**, a defect that 513680c has too: a leader with a stalled disk never handed off to a draining node. Fixed in d2434dd |
+| 1107e34 | `fairlog check`, all faults, 3 nodes, seed 9301 | Passed, 88,307 acknowledged appends |
+| 1107e34 | Four `fairlog bench` workloads with 2 s retention: stalls, kills, a pause, partitions, a wipe during the refill, a permanent 150 ms disk, 6 nodes with TLS | 1,730,010 appends and 90,924 reads verified, with 55 abandoned replays |
+| 6b03095 | Seeds 730,001 to 740,000 | **734320 fails `progress`**, as it does on 513680c |
+| 6b03095 | `fairlog check`, all faults, 90 s: 3 nodes, seed 9401; 6 nodes with TLS, seed 9402 | Passed, 68,102 and 64,465 acknowledged appends, duplicates excluded |
+| e8d4198 | The same, seeds 9403 and 9404 | Passed, 81,665 and 91,846 |
+
+**Open: one lost disk during a membership change can leave a group without a leader permanently** (`go run ./internal/sim/simulate -first-seed 734320 -trace`). Node 4 replaces node 1 in the metadata group.
+Node 3 commits the joint configuration at index 8, appends index 9 in term 2, and is killed before another node learns of the commit. Node 2 wins term 3, replicates its own index 9 to node 4 only, and loses its disk.
+Node 3 now needs the vote of node 4, whose log is newer. Node 4 has applied index 7, so it is still a learner and never campaigns. Node 1's log ends at index 7.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The `raft` check forgets a dropped candidacy after a restore | The old check was wrong | In seed 720182 on d2434dd, the backup predates the candidacy, both `MsgVote` were dropped, and no peer received a later mark. No disk or peer had a record of the term |
+| The same | **Slightly weaker than necessary** | It also forgets a candidacy that predates the backup (once in 3,000 seeds), or after which a peer received a mark. A variant that keeps both passes 720182 and seeds 730,001 to 733,000. "Send `MsgVote` early" fails the same 46 of seeds 1 to 600 with the old check and the new one |
+| The three tests of d2434dd | Can fail | They fail without the handoff to a draining node, with a `stallFactor` of 0, with `flushTime` as `serviceTime`, and without the `IsReplayAbandoned` condition |
+
+At 1107e34, tests detected 17 of 22 mutations. Two of the other five still have no test: the removal of `start < class.timerEnd`, and of the `needsCatchUpForQuorum` guards.
+`endFaults` does not repair a retired machine's disk, which is the stricter form.
