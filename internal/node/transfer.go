@@ -59,7 +59,7 @@ func (l *leadership) listSuccessors() []*replica.Follower {
 		p := n.getPeer(metadata.GetNodeID(follower.ID))
 		isHealthy := p.isHeard(now, maxStatusAge) && !p.status.Slow && !p.status.Stopping && p.getSpaceLevel() != storage.SpaceFull &&
 			(p.lastSlowAt == 0 || now-p.lastSlowAt > minHealthyTime || n.self.status.Stopping)
-		// A replica that is being removed is a last resort: the other follower may need entries from the stalled disk.
+		// A stalled disk also hands off to a replica that is being removed, since the other follower may need entries from it.
 		isAcceptable := slices.Contains(desired, follower.ID) || n.isDiskStalled()
 		return !isHealthy || !r.IsCurrent(follower.ID) || !slices.Contains(r.GetConfiguration().Voters, follower.ID) ||
 			!isAcceptable || l.credits.GetLag(now, follower.GetDurableIndex()) > transferTimeout/4

@@ -69,6 +69,22 @@ func (r *Replica) Campaign() {
 	r.processReady()
 }
 
+// learnCommitFromCandidate lets a learner without a leader apply its own promotion. If it has the newest log, a candidate
+// that counts it as a voter cannot win, and it would never campaign itself.
+func (r *Replica) learnCommitFromCandidate(message *Message) {
+	if message.Type != raftpb.MsgPreVote || r.leaderID != 0 || r.log.configuration.IsVoter(r.id) || message.Commit <= r.log.appliedIndex {
+		return
+	}
+	// An entry with the same index and term implies the same log up to there.
+	if term, err := r.log.Term(message.Commit); err != nil || term != message.HintIndex {
+		return
+	}
+	// Raft takes a commit index only from a leader.
+	heartbeat := Message{Type: raftpb.MsgHeartbeat, From: message.From, To: r.id, Term: r.log.term, Commit: message.Commit}
+	r.stepRaft(heartbeat.convertToRaft())
+	r.ForgetLeader()
+}
+
 // TransferLeader tells a follower to campaign once it has the whole log. The leader's own ID cancels a transfer.
 func (r *Replica) TransferLeader(replicaID uint64) {
 	r.node.TransferLeader(replicaID)

@@ -187,6 +187,7 @@ func (r *Replica) Step(message *Message) error {
 	if r.IsLeader() && message.Term == r.log.term && !r.recordResponse(message) {
 		return nil
 	}
+	r.learnCommitFromCandidate(message)
 	r.incoming, r.incomingIndex = message.Entries, message.Index+1
 	r.stepRaft(message.convertToRaft())
 	r.processReady()
@@ -279,8 +280,11 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgApp: // SendEntries builds these.
 	default:
 		converted := convertFromRaft(r.groupID, message)
-		if converted.Type == raftpb.MsgHeartbeat {
+		switch converted.Type {
+		case raftpb.MsgHeartbeat:
 			converted.Index = r.log.appliedIndex
+		case raftpb.MsgPreVote:
+			converted.Commit, converted.HintIndex = r.log.appliedIndex, r.log.getInfo(r.log.appliedIndex).term
 		}
 		r.host.SendMessage(&converted)
 	}

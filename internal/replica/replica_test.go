@@ -179,6 +179,39 @@ func TestLearnerReplacesAVoterAfterASnapshot(t *testing.T) {
 	cluster.checkApplied(4, "state", "a", "b")
 }
 
+func TestLearnerAppliesItsPromotionOnlyFromACandidateWithTheSameEntry(t *testing.T) {
+	cluster := startLedCluster(t)
+	leader, learner := cluster.members[1].replica, &testMember{cluster: cluster}
+	cluster.members[4] = learner
+	learner.restart(4, nil)
+	desired := []uint64{1, 2, 4}
+	leader.ProposeNextChange(desired, nil)
+	cluster.tickReplica(1, 4*probeTicks)
+	leader.OfferSnapshot(leader.CaptureSnapshot([]byte("state")))
+	cluster.tickReplica(1, 4*probeTicks)
+	leader.ProposeNextChange(desired, nil)
+	cluster.deliverAll()
+	// Replica 2 learns that the joint configuration is committed, and the learner does not.
+	learner.isolated = true
+	cluster.tickReplica(1, HeartbeatTicks)
+	learner.isolated, cluster.members[1].isolated = false, true
+	learner.replica.ForgetLeader()
+	for _, message := range []Message{
+		{Commit: leader.GetLastIndex(), HintIndex: leader.GetTerm() + 1},
+		{Commit: leader.GetLastIndex() + 1, HintIndex: leader.GetTerm()},
+	} {
+		message.Type, message.From, message.To, message.Term = raftpb.MsgPreVote, 2, 4, leader.GetTerm()+2
+		if cluster.deliverMessage(&message); learner.replica.GetConfiguration().IsVoter(4) {
+			t.Fatalf("the learner is a voter after %+v, expected a learner", message)
+		}
+	}
+	cluster.members[2].replica.Campaign() // Replica 3 still follows the leader, so this pre-vote fails.
+	cluster.deliverAll()
+	if r := learner.replica; !r.GetConfiguration().IsVoter(4) || r.GetLeaderID() != 0 || r.GetTerm() != leader.GetTerm() {
+		t.Fatalf("configuration = %+v with leader %d in term %d, expected voter 4, no leader and the same term", r.GetConfiguration(), r.GetLeaderID(), r.GetTerm())
+	}
+}
+
 func TestReplayIsAbandonedOnlyIfItIsLongAndGrowing(t *testing.T) {
 	leader := startLedCluster(t).members[1].replica
 	follower := leader.GetFollower(2)

@@ -122,7 +122,7 @@ func (m *machine) rollBackDisk(b *backup) {
 	m.stopNode(true)
 	m.disk.setMemory(b.memory)
 	m.simulation.model.recordSynced(m.id, b.attemptIDs)
-	m.simulation.model.raft.forgetDroppedCandidacies(m)
+	m.simulation.model.raft.forgetErasedCandidacies(m, b.takenAt)
 	m.diskID, m.isDamaged = b.diskID, true
 }
 

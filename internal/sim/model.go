@@ -30,7 +30,7 @@ type model struct {
 func newModel() model {
 	return model{tenantsByID: map[uint64]*tenant{}, raft: raftHistory{
 		appliedHashes: map[entryKey]uint64{}, sentHashes: map[entryKey]uint64{}, votes: map[entryKey]uint64{},
-		leaders: map[entryKey]*process{}, candidates: map[entryKey]*process{}, isTransmitted: map[entryKey]bool{},
+		leaders: map[entryKey]*process{}, candidates: map[entryKey]*process{}, unwitnessed: map[entryKey]time.Duration{},
 	}}
 }
 
