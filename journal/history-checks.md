@@ -296,3 +296,27 @@ Node 3 now needs the vote of node 4, whose log is newer. Node 4 has applied inde
 
 At 1107e34, tests detected 17 of 22 mutations. Two of the other five still have no test: the removal of `start < class.timerEnd`, and of the `needsCatchUpForQuorum` guards.
 `endFaults` does not repair a retired machine's disk, which is the stricter form.
+
+### Repeat at 0dc961a
+
+With authentication, on one 32-core host. The deadlock above is fixed, and 734320 passes. **Two new seeds fail, and one of them loses an acknowledged append.** Both fail identically on 513680c. Guarantee 8 was not checked.
+
+| Run | Result |
+|---|---|
+| Seeds 740,001 to 750,000 | **746400 fails `total-order`, and 749783 fails `durability`** |
+| `fairlog check`, all faults, 90 s, 3 nodes, seed 9501 | Passed: 454,934 operations, 53,626 acknowledged appends, duplicates excluded |
+| The same, 6 nodes with TLS, seed 9502 | Passed: 614,835 and 80,811 |
+
+**Open: 746400 reaches the documented limit of a block-level restore.** Node 3 leads, and its disk is copied at 4.849 s. It commits index 19 with node 2, acknowledges it at 4.876 s, and is rolled back at 4.939 s.
+The rollback is not recognized, so node 3 wins term 4 with node 1's vote and overwrites index 19. A mark holds only the durable position, and node 3's last message in that group preceded the entry's fsync.
+The simulator does not exclude a copy that lacks only a leader's last 100 ms, as `docs/guarantees.md` does.
+
+**Open: in 749783 a repair's backoff outlasts the final scan.** Node 4 finds a damaged append at 15.27 s, and its repairs fail during the faults, which end at 20.51 s. The scan exhausts its 10 retries at 22.54 s.
+In a diagnostic copy with more retries, the repair succeeds at 23.05 s and the seed passes, so nothing is lost. The backoff, of up to 8 s, is not reset when a peer becomes reachable.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `learnCommitFromCandidate` | Safe | It commits only through an entry that the sender has applied, with equal index and term. It changes no term or vote. Its heartbeat response has no context, and did not confirm a pending read in a test with a delayed pre-vote |
+| The same | Fixes the deadlock | A test that is not in the repository ran 30,000 random schedules of a voter replacement, then disconnected one replica. None stayed without a leader; 4 did without the call |
+| Its test | Can fail | It fails without the call, the term comparison or `ForgetLeader`. No replica test fails without the `leaderID` or the `IsVoter` condition |
+| The `raft` check's forgotten candidacies | As recommended, except that a mark in a status message does not count | It keeps a candidacy that predates the backup or is followed by a transmitted Raft frame. "Send `MsgVote` early" fails the same 46 of seeds 1 to 600 as with nothing forgotten, and 720182 passes |
