@@ -17,7 +17,7 @@ const (
 	maxDamagedAppendCount = 1 << 14
 	// The delay between the attempts to repair one append doubles within these limits.
 	minRepairDelay = 250 * time.Millisecond
-	maxRepairDelay = 8 * time.Second
+	maxRepairDelay = 2 * time.Second
 )
 
 // ErrDamaged reports a read that starts at a damaged append. It can be repeated after Repair.

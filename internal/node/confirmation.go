@@ -10,8 +10,12 @@ import (
 	"github.com/hollowmere/fairlog/internal/replica"
 )
 
-// witnessWait is how long a replica waits for its remaining witnesses once a majority has confirmed it.
-const witnessWait = 300 * time.Millisecond
+const (
+	// witnessWait is how long a replica waits for its remaining witnesses once a majority has confirmed it.
+	witnessWait = 300 * time.Millisecond
+	// abstentionTimeout is how long a restarted leader leaves the election to the other voters, who may be unable to hold it.
+	abstentionTimeout = 2 * time.Second
+)
 
 // startIfConfirmed lets the replica vote and answer once enough of its group has confirmed that
 // this disk is not an old copy: a majority, or every surviving member if the directory was copied.
@@ -36,6 +40,10 @@ func (g *group) startIfConfirmed(now time.Duration) {
 	if isAnyMissing && (n.store.IsCopy() || now-g.quorumSince < witnessWait) {
 		return
 	}
+	// A block-level copy looks like any restart, so a former leader abstains too if all the others are there to elect.
+	if g.replica.HasVotedForItself() && !isAnyMissing && len(configuration.Voters) >= placement.ReplicaCount {
+		g.abstainUntil = now + abstentionTimeout
+	}
 	g.replica.Start()
 	if g.isFirstChoice(0) {
 		g.replica.Campaign()
@@ -57,7 +65,7 @@ func (n *Node) hasConfirmedDisk(replicaID uint64) bool {
 // lets the others elect a leader and catches up with it, unless they need its vote for good.
 func (g *group) isAbstaining() bool {
 	n := g.node
-	if !n.store.IsCopy() || g.hasCaughtUp {
+	if g.hasCaughtUp || !n.store.IsCopy() && n.loop.Now() >= g.abstainUntil {
 		return false
 	}
 	record := n.metadata.GetGroup(g.id)

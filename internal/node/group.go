@@ -28,6 +28,7 @@ type group struct {
 	deferred     []deferredRequest // Wait for this replica to win its election and apply its inherited log.
 	leaderCommit uint64            // The commit index in the last append message, or else in the first heartbeat.
 	quorumSince  time.Duration     // Since when a majority has confirmed this disk; 0 before.
+	abstainUntil time.Duration     // See isAbstaining.
 	hasCaughtUp  bool              // With some leader, since the boot.
 
 	outgoing    outgoingSnapshot

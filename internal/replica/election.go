@@ -56,6 +56,9 @@ func (r *Replica) Tick(tickCount int, reluctant bool) {
 	}
 }
 
+// HasVotedForItself reports whether the replica has campaigned in its current term, and so may have led it.
+func (r *Replica) HasVotedForItself() bool { return r.log.vote == r.id }
+
 // ForgetLeader lets a follower vote at once for another replica.
 func (r *Replica) ForgetLeader() {
 	_ = r.node.ForgetLeader()

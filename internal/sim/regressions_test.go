@@ -213,3 +213,23 @@ func TestLeaderWithAStalledDiskHandsOffToADrainingNodeIfNoOtherIsCurrent(t *test
 		s.appendRecords(1)
 	})
 }
+
+func TestBlockLevelCopyOfALeaderLeavesTheElectionToTheOtherVoters(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.setIsolated(true)
+		s.advance(time.Second)
+		b, w := s.a.takeBackup(true), s.newPayment()
+		s.submitTo(s.a, w)
+		for w.key.stored == nil {
+			s.advance(10 * time.Microsecond)
+		}
+		s.a.rollBackDisk(b)
+		s.dropMessages(s.b, raftpb.MsgPreVote)
+		s.c.setIsolated(false)
+		s.a.restartNode()
+		s.advance(1500 * time.Millisecond)
+		s.assertTrue(s.counts["quarantine"] == 0 && s.findLeader(scriptGroupID) == nil, "a witness revealed the copy, or a replica without the commit leads")
+		s.healNetwork()
+		s.assertTrue(s.waitForLeader() == s.b, "a replica without the commit leads")
+	})
+}
