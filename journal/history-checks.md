@@ -320,3 +320,33 @@ In a diagnostic copy with more retries, the repair succeeds at 23.05 s and the s
 | The same | Fixes the deadlock | A test that is not in the repository ran 30,000 random schedules of a voter replacement, then disconnected one replica. None stayed without a leader; 4 did without the call |
 | Its test | Can fail | It fails without the call, the term comparison or `ForgetLeader`. No replica test fails without the `leaderID` or the `IsVoter` condition |
 | The `raft` check's forgotten candidacies | As recommended, except that a mark in a status message does not count | It keeps a candidacy that predates the backup or is followed by a transmitted Raft frame. "Send `MsgVote` early" fails the same 46 of seeds 1 to 600 as with nothing forgotten, and 720182 passes |
+
+### Repeat at 32f49bb
+
+With authentication, on 8-core virtual machines. Seeds 750,001 to 760,000 pass, as do 734320, 746400 and 749783. No history violates guarantees 1 to 7, or leaves credit or queue bytes. Guarantee 8 and bounded memory were not checked.
+
+| `fairlog check`, all faults, 80 s, one host each | Seed | Operations | Acknowledged appends, duplicates excluded |
+|---|---|---|---|
+| 3 nodes | 9601 | 570,605 | 78,438 |
+| 3 nodes | 9602 | 527,120 | 68,877 |
+| 6 nodes, TLS | 9603 | 631,006 | 86,035 |
+
+The abstention only drops election messages, so it is safe, and its test fails `total-order` with an `abstentionTimeout` of 0. **The limit that remains is wider than `docs/guarantees.md` states at this commit.**
+These scripts, which are not in the repository, ran with 10 seeds each. In the first three, A acknowledges an append with B and restarts from an earlier block-level copy, C lags, and B and C keep running.
+
+| Script | Result |
+|---|---|
+| No further fault | All pass |
+| B is isolated for the first 700 ms | **All lose the append,** 354 ms after the restart. A does not abstain if a member has not confirmed its disk within `witnessWait`, 300 ms |
+| B's `MsgApp` are dropped, and B is isolated after 1.5 s | **All lose the append,** after 2.0 to 2.1 s. B's election in term 3 does not protect it, because A's abstention ends before A or C has the entry |
+| No copy: A stops, another replica is elected, and all restart after a power loss | No leader for 2.0 to 2.2 s, because both former leaders abstain |
+
+The old form of `TestThousandLeaderChangesLeaveNoCreditAndFullCapacity` was wrong: its steps were 4 MiB of 72 or 76, against a limit of 5%. Over 20 s, seeds 1 to 6 import 23.8 to 24.0 MiB/s before the leader changes and 23.6 to 24.0 after.
+**The new form is as strict at the test's seed, but not at every seed,** because a 3 s sample varies by a few percent. At seed 1 it measures a loss of 3.4%, or 4.0% without the abstention, where 20 s measure 1.7%.
+
+| Disk bandwidth removed before the second measurement | Seeds of 6 that fail the old form | The new form |
+|---|---|---|
+| None | 1 (seed 1) | 0 |
+| 4% | 5 | 2, seed 1 included |
+| 6% | 6 | 4, seed 1 included |
+| 8% | 6 | 5, seed 1 included |
