@@ -184,14 +184,11 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 			imports := s.startImports(4)
 			s.advance(time.Second)
 			imports.storedBytes = 0
-			// The four imports end together, so a count over a fixed 3 s would move in steps of over 5%.
-			s.waitFor("an import", func() bool { return imports.storedBytes > 0 })
-			startTime := s.now
-			s.waitFor("72 further imports", func() bool { return imports.storedBytes >= 73<<20 })
-			bytesPerSecond := int(72 << 20 / (s.now - startTime).Seconds())
+			s.advance(20 * time.Second) // The four imports end together, and one such step must be far below the 5% limit.
+			storedBytes := imports.storedBytes
 			imports.isStopped = true
 			s.waitForRest()
-			return bytesPerSecond
+			return storedBytes
 		}
 		before := measureCapacity()
 		payments, uploads := s.startPayments(2*time.Millisecond), s.startWriters(1, 2, 35000)
@@ -221,8 +218,8 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 		s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)
 		s.waitForRest()
 		after := measureCapacity()
-		s.t.Logf("bytes imported per second: %d before, %d after", before, after)
-		s.assertTrue(after*100 >= before*95, "bytes imported per second = %d, expected at least 95%% of %d", after, before)
+		s.t.Logf("bytes imported in 20 s: %d before, %d after", before, after)
+		s.assertTrue(after*100 >= before*95, "bytes imported in 20 s = %d, expected at least 95%% of %d", after, before)
 	})
 }
 
