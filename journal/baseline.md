@@ -110,3 +110,15 @@ A series of three rounds was stopped in the second, during `slow-disk`, to chang
 | `slow-disk` | 25.6, with refusals | | 0 of 1 |
 
 `cpu-limit` at 840,000/s, just before, had a p99 of 211 ms with 0.4% refused. The generator was then 48 ms late at p99, and 80% of the CPU time was in use.
+
+## 513680c
+
+These were the documented figures until 32f49bb, from another machine of the same kind.
+
+| Workload | p99 | Worst tenant or window | Passed |
+|---|---|---|---|
+| `imports` | 11.8, 11.1, 13.4 | Tenant 19.8, 18.7, 21.0 | 2 of 3 |
+| `hollowmere` | 22.5, 18.4, 42% refused | Tenant 30.0, 26.4, refused | 0 of 3 |
+| `hollowmere-modelled` | 15.3, 14.3, 13.2 | Tenant 16.5, 15.6, 14.1 | 3 of 3 |
+| `slow-disk` | 13.4, 13.6, 11.4 | Window 22.4, 23.9, 26.1 | 0 of 3 |
+| `cpu-limit` | 9.5, 14.5, 22.1 | Tenant 11.9, 17.0, 30.2 | 2 of 3 |

@@ -17,7 +17,7 @@ which real processes rarely produce and never repeat. [docs/testing.md](../docs/
 
 ## Bugs
 
-Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10, 12 to 15 and 18; each failed without its fix.
+Seed numbers belong to the code of their time. `regressions_test.go` has scripts for 1, 2, 4, 6, 8, 10, 12 to 15, 18, 19 and 21; each failed without its fix.
 
 | # | Found by | Symptom | Cause | Fix |
 |---|---|---|---|---|
@@ -39,11 +39,16 @@ Seed numbers belong to the code of their time. `regressions_test.go` has scripts
 | 16 | Seed 102412 | **A replica loses entries that it has acknowledged,** or quarantines itself | A power loss cut short a checkpoint's rewrite of unapplied entries, so the first lay after the second in the WAL. The next checkpoint replayed from the first | A replica that has replayed a rewrite repeats it. The test is in `internal/replica` |
 | 17 | Reading | After the deletion of a moving tenant, the target's nodes reclaim no WAL until the next election | The move dropped its remaining steps, and left the chunks of a large append staged | The dropped publish step aborts the upload. The test is in `copy_test.go` |
 | 18 | Seed 300269 | As 12, if reads stall too and the follower needs entries that are only on that disk | The handoff counted a follower that waits for a snapshot, but not one that waits for a disk read | Both count toward the quorum |
+| 19 | Seeds 702152, 709940 | As 18, if the current follower is on a draining node | A replica that is being removed was never a successor | It is one after a stall of 1 s |
+| 20 | Seed 734320 | A group never has a leader again after one disk loss during a membership change | The replica with the newest log had not applied its promotion, so it refused every candidate and never campaigned | A pre-vote carries the commit index and its term. The test is in `internal/replica` |
+| 21 | Seed 746400 | **An acknowledged append is lost** | As 10, with a block-level copy, while both other replicas were up | Any restarted leader stays out of elections for up to 2 s if both others answer |
+| 22 | Seed 749783 | A damaged append stays unreadable after its valid copy has returned | The repair's retry delay had reached 8 s | At most 2 s |
 
 Bug 10 appeared once in about 25,000 runs, so more of that rarity are likely. Rollbacks now often isolate a replica first.
 Other fixes for 10 were considered. Waiting for a peer to persist the leader's mark adds a round trip and an fsync to each commit.
-Quarantining every copy makes it impossible to move a whole cluster to new volumes. A block-level copy cannot be recognized, so it
-keeps this window, as the guarantees state.
+Quarantining every copy makes it impossible to move a whole cluster to new volumes. A block-level copy cannot be recognized, so the fix of 21
+only narrows this window, as the guarantees state. Abstaining without a time limit would stop a group after any restart whenever the other two cannot elect.
+Bugs 19 to 22 were in 513680c too, whose 10,000 seeds had passed. Five failures in 50,000 seeds suggest that more remain.
 
 Bug 6 was suspected from reading, but 3,500 seeds did not show it. It appeared in 3 of 1,500 after a fault was added that wipes a second disk
 as soon as the first is reported as replaced.
@@ -56,6 +61,8 @@ as soon as the first is reported as replaced.
 | `recovery`, seeds 1813, 1971, 2036, 746 | A boot on a full disk without the reserve files: the first boot, or one after the reserve was spent | A named `ENOSPC` is accepted then. The restart reserve is now recreated when space returns, and the check accepts the error only if both files are missing |
 | `recovery`, seed 4184 | A power loss restored removed files beyond the disk's capacity | The capacity follows |
 | `progress`, seeds 809, 1433 | A dead node cannot be removed while its zone has no eligible node | The operator adds one, as the refusal says |
+| `raft`, seed 720182 | A restored backup erased a candidacy whose requests had all been dropped | The check forgets such a candidacy |
+| Capacity fell from 76 to 72 MiB in 3 s after 1,000 leader changes | Four imports end together, so the count moves in steps of over 5% | It measures 20 s, with the same limit. Timing 72 imports was tried first, and missed real losses at other seeds |
 | p99 of 26 to 43 ms in two scripts | Their disks had 30 MB/s, which is below the pacer's floors. A lower `point_capacity` does not help | 100 MB/s, the smallest disk of the workloads. The worst p99 of a second was then 13.8 ms, during a catch-up |
 | Capacity fell from 75.5 to 58.7 MB in 3 s after 1,000 leader changes | Not a leak: a compaction of 8.8 MB ran for 1 s on the leader's 40 MB/s disk | That script does not compact. Both measurements are 75.5 MB |
 
@@ -71,3 +78,8 @@ as soon as the first is reported as replaced.
 | `7803a1e` | 30,001 to 33,500 | All pass |
 | `9fa1c5a` | 100,001 to 110,000 | One fails, with bug 16 |
 | `a975824` | 100,001 to 110,000 | All pass |
+| `1107e34` | 700,001 to 710,000 | Two fail, with bug 19 |
+| `d2434dd` | 710,001 to 730,000 | One fails, from the check itself |
+| `6b03095` | 730,001 to 740,000 | One fails, with bug 20 |
+| `0dc961a` | 740,001 to 750,000 | Two fail, with bugs 21 and 22 |
+| `32f49bb` | 750,001 to 760,000 | All pass |
