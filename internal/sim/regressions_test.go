@@ -83,17 +83,7 @@ func TestLeaderWithAStalledDiskHandsOffDuringADrain(t *testing.T) {
 // The leader's own fsync counts toward a commit before any peer has seen the mark that covers it.
 func TestCopyOfALeaderFromJustBeforeACommitDoesNotVote(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.c.setIsolated(true)
-		s.advance(time.Second)
-		b, w := s.a.takeBackup(false), s.newPayment()
-		s.submitTo(s.a, w)
-		for w.key.stored == nil {
-			s.advance(10 * time.Microsecond)
-		}
-		s.a.rollBackDisk(b)
-		s.dropMessages(s.b, raftpb.MsgPreVote)
-		s.c.setIsolated(false)
-		s.a.restartNode()
+		s.restoreLeaderToBeforeItsLastCommit(false)
 		s.advance(5 * time.Second)
 		s.assertTrue(s.a.isDamaged && s.findLeader(scriptGroupID) == nil, "a witness revealed the copy, or a replica without the commit leads")
 	})
@@ -181,14 +171,7 @@ func TestLeaderWithAStalledDiskHandsOffWhenAFollowerNeedsEntriesFromThatDisk(t *
 	sizes := makeScriptSettings()
 	sizes.storage.CheckpointInterval = time.Minute
 	runScriptWith(t, sizes, func(s *script) {
-		s.c.stopNode(false)
-		s.appendRecords(5)
-		s.dropMessages(s.b, raftpb.MsgPreVote)
-		s.a.process.crash(false) // After its restart it has the entries on disk only.
-		s.waitForLeader()
-		s.healNetwork()
-		s.a.disk.isSyncStalled, s.a.disk.isStalled = true, true
-		s.c.restartNode()
+		s.stallLeaderWhileAFollowerNeedsItsDisk()
 		s.appendRecords(1)
 	})
 }
@@ -202,34 +185,43 @@ func TestLeaderWithAStalledDiskHandsOffToADrainingNodeIfNoOtherIsCurrent(t *test
 		added.stopNode(false) // So the drain cannot end.
 		s.drainNode(s.b)
 		s.advance(time.Second)
-		s.c.stopNode(false)
-		s.appendRecords(5)
-		s.dropMessages(s.b, raftpb.MsgPreVote)
-		s.a.process.crash(false) // After its restart it has the entries on disk only.
-		s.waitForLeader()
-		s.healNetwork()
-		s.a.disk.isSyncStalled, s.a.disk.isStalled = true, true
-		s.c.restartNode()
+		s.stallLeaderWhileAFollowerNeedsItsDisk()
 		s.appendRecords(1)
 	})
 }
 
 func TestBlockLevelCopyOfALeaderLeavesTheElectionToTheOtherVoters(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.c.setIsolated(true)
-		s.advance(time.Second)
-		b, w := s.a.takeBackup(true), s.newPayment()
-		s.submitTo(s.a, w)
-		for w.key.stored == nil {
-			s.advance(10 * time.Microsecond)
-		}
-		s.a.rollBackDisk(b)
-		s.dropMessages(s.b, raftpb.MsgPreVote)
-		s.c.setIsolated(false)
-		s.a.restartNode()
+		s.restoreLeaderToBeforeItsLastCommit(true)
 		s.advance(1500 * time.Millisecond)
 		s.assertTrue(s.counts["quarantine"] == 0 && s.findLeader(scriptGroupID) == nil, "a witness revealed the copy, or a replica without the commit leads")
 		s.healNetwork()
 		s.assertTrue(s.waitForLeader() == s.b, "a replica without the commit leads")
 	})
+}
+
+// restoreLeaderToBeforeItsLastCommit leaves a committed append on b only, and drops the pre-votes of b.
+func (s *script) restoreLeaderToBeforeItsLastCommit(isBlockLevel bool) {
+	s.c.setIsolated(true)
+	s.advance(time.Second)
+	b, w := s.a.takeBackup(isBlockLevel), s.newPayment()
+	s.submitTo(s.a, w)
+	for w.key.stored == nil {
+		s.advance(10 * time.Microsecond)
+	}
+	s.a.rollBackDisk(b)
+	s.dropMessages(s.b, raftpb.MsgPreVote)
+	s.c.setIsolated(false)
+	s.a.restartNode()
+}
+
+func (s *script) stallLeaderWhileAFollowerNeedsItsDisk() {
+	s.c.stopNode(false)
+	s.appendRecords(5)
+	s.dropMessages(s.b, raftpb.MsgPreVote)
+	s.a.process.crash(false) // After its restart it has the entries on disk only.
+	s.waitForLeader()
+	s.healNetwork()
+	s.a.disk.isSyncStalled, s.a.disk.isStalled = true, true
+	s.c.restartNode()
 }
