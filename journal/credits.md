@@ -123,7 +123,7 @@ What counts as a stall took four attempts. On the narrow modelled disks of `fail
 | 8 times the recent mean (513680c) | 132,000 to 152,000; 1.013, 0.946, 0.946 | 22.5, 15.6, 15.8; 77.8, 22.5, 20.9 |
 
 No threshold on time alone separates the two. A narrow disk's long flush moves many bytes, and a stalled device's moves few. **The kept signal** subtracts the time that the flush's bytes, and those of
-background jobs, take at the WAL's recent write rate. In one run each, `flood.yaml` then had a headroom of 0.15 to 0.39 and a worst tenant of 18.6 ms, against 27.5 on 513680c. `failover.yaml` had 0 to 0.25 on three sampled nodes.
+background jobs, take at the WAL's recent write rate. In one run each, `flood.yaml` then had a headroom of 0.15 to 0.39 and a worst tenant of 18.6 ms, against 27.5 on 513680c. `failover.yaml` had 0 to 0.25 on three sampled nodes and a ratio of 1.092, but failed with a p99 of 20.4 ms.
 The price is the floods' rate: 116,000/s against 179,000/s.
 
 8a973ee also lowered the background budget's delay target by the headroom. In its one finished run of `slow-disk.yaml`, on a noisy host, the refill had not ended when the next zone turned slow, and 30,442 payments were refused.

@@ -109,6 +109,7 @@ The first-pass rate is also what both commits reached on the second machine ([ba
 | + a checkpoint after 3 segments and fewer prepared ones, 21 GB (e845133) | 7.1 | 24.2 | 38.4 |
 
 That program has the periodic stall too, in about one second of seven, with a p99 of 10 to 20 ms. fairlog has it in about half of its seconds, at 20 to 40 ms, and its other seconds are at 12 ms instead of 5.
+Three further runs were overloaded: the machine's first, with a p99 of 178 ms and 29,908 refusals; one with a rotating flush count, with 2.4 million; and one under a profiler, with 0.5 million.
 On tmpfs, fairlog had a p50 of 5.3 and a p99 of 9.6. So the miss is not the hardware's alone: fairlog's own 5 ms ([batching.md](batching.md#fourth-pass-the-scheduler)) leave no room for the stalls.
 Why it meets more of them is not established. It keeps 20 processors busy, against 10, and the virtual disk is served by the same host.
 
