@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -79,7 +80,8 @@ type Group struct {
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
 	committedCount int            // Of ledger.
 	baseline       time.Duration  // Of the commit delay.
-	queueSince     time.Duration  // Since when each commit has been delayed; 0 if the last was not.
+	raisedSince    time.Duration  // Since when each commit has exceeded standingDelay; 0 if the last did not.
+	queueSince     time.Duration  // The same for standingDelay and the allowance.
 	allowanceUntil time.Duration
 
 	// Valid during Dispatch.
@@ -95,15 +97,18 @@ func (g *Group) RecordProposal(now time.Duration, index uint64) {
 
 // RecordCommit states that the entries up to index are committed.
 func (g *Group) RecordCommit(now time.Duration, index uint64) {
-	threshold := g.baseline*3/2 + standingDelay
+	var allowance time.Duration
 	if now < g.allowanceUntil {
-		threshold += min(4*g.baseline, maxStandingAllowance)
+		allowance = min(4*g.baseline, maxStandingAllowance)
 	}
 	for g.committedCount < len(g.ledger) && g.ledger[g.committedCount].index <= index {
-		if now-g.ledger[g.committedCount].proposedAt < threshold {
-			g.queueSince = 0
-		} else if g.queueSince == 0 {
-			g.queueSince = now
+		switch excess := now - g.ledger[g.committedCount].proposedAt - g.baseline*3/2 - standingDelay; {
+		case excess < 0:
+			g.raisedSince, g.queueSince = 0, 0
+		case excess < allowance:
+			g.raisedSince, g.queueSince = cmp.Or(g.raisedSince, now), 0
+		default:
+			g.raisedSince, g.queueSince = cmp.Or(g.raisedSince, now), cmp.Or(g.queueSince, now)
 		}
 		g.committedCount++
 	}
@@ -139,8 +144,17 @@ func (g *Group) isDelayed(now time.Duration) bool {
 	return g.committedCount < len(g.ledger) && now-g.ledger[g.committedCount].proposedAt > 2*g.baseline+overdueDelay
 }
 
+func (g *Group) hasStandingDelay(now, since time.Duration) bool {
+	return since > 0 && now-since > standingInterval && g.committedCount < len(g.ledger)
+}
+
 func (g *Group) hasStandingQueue(now time.Duration) bool {
-	return g.queueSince > 0 && now-g.queueSince > standingInterval && g.committedCount < len(g.ledger)
+	return g.hasStandingDelay(now, g.queueSince)
+}
+
+// isNearOverload reports whether the tenants may keep their rates, but raise them only slowly.
+func (g *Group) isNearOverload(now time.Duration) bool {
+	return g.isDelayed(now) || now < g.scheduler.surgeUntil || disabledRules&32 == 0 && g.hasStandingDelay(now, g.raisedSince)
 }
 
 // isCongested reports whether further point writes would add to a queue.
@@ -232,6 +246,9 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 	for _, member := range g.members {
 		if !member.IsVoter {
 			continue
+		}
+		if g.raisedSince == 0 && g.committedCount > 1 { // The majority commits on time, so the load is not the cause.
+			member.Window.adoptDelayStep(now)
 		}
 		baselines = append(baselines, member.Window.baseline)
 		if member.State != Current || member.Window.Slow || g.scheduler.hasBacklog && member.Window.sizeBytes == minWindowBytes {

@@ -84,6 +84,7 @@ type Scheduler struct {
 	// which is a multiple of its usual value, a burst is building a queue that no delay shows yet.
 	pointBytes, pointLimit int
 	usualPointBytes        float64
+	surgeUntil             time.Duration // Shortly after a write last found pointBytes above pointLimit.
 
 	admittedInShareBytes int     // Since the last Tick.
 	isLoadUsual          bool    // The in-share rate before the last Tick was at most rateHeadroom times usualPointRate.
@@ -217,6 +218,9 @@ func (s *Scheduler) DequeueUpload(accept func(Source) bool) *Item {
 // of that band keep their throughput and drain again.
 func (s *Scheduler) getOverShareFloor(w *Window) int {
 	displacedBytes := int(s.usualPointRate*min(2*w.delay, maxFloorTime).Seconds()) - w.outstanding[InShare]
+	if floorRate > 0 {
+		displacedBytes = max(displacedBytes, int((1-w.Headroom)*float64(floorRate)*1e6*min(w.delay, 9*time.Millisecond).Seconds()))
+	}
 	return max(int((1-w.Headroom)*minOverShareBytes), int(s.usualPointBytes), displacedBytes)
 }
 

@@ -1,11 +1,20 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/knob"
+)
+
+var disabledRules, floorRate = knob.GetInt("K_OFF", 0), knob.GetInt("K_FLOOR_RATE", 0)
 
 const (
 	// burstBytes and burstTime size the burst that a tenant may send within its share when the node is congested.
 	burstBytes = 32 << 10
 	burstTime  = 15 * time.Millisecond
+	// surgeBurstBytes replaces burstBytes while the node exceeds its pointLimit, since many tenants may then be bursting at once.
+	surgeBurstBytes = 8 << 10
 	// rateHeadroom lets a tenant's rate vary around its uncontendedRate.
 	rateHeadroom = 1.25
 	// leadBytes is how far a tenant may be ahead of the backlogged tenants' service, per unit of its
@@ -15,6 +24,8 @@ const (
 	neighborRateFactor = 2
 	// overShareMemory is how long a tenant, or the node, counts as recently backlogged.
 	overShareMemory = 100 * time.Millisecond
+	// minDrainSampleTime is the time in the over-share band from which a tenant's drain rate is known.
+	minDrainSampleTime = 50 * time.Millisecond
 	// limitBurstTime sizes the burst of limit_rate.
 	limitBurstTime = 250 * time.Millisecond
 )
@@ -37,6 +48,7 @@ type Tenant struct {
 	uncontendedRate Rate
 	drainRate       Rate          // Of overShare.
 	overShareUntil  time.Duration // Shortly after its last write in the over-share band.
+	overShareSince  time.Duration // When it entered that band.
 	pointLimit      Bucket
 	bulkLimit       Bucket
 
@@ -49,6 +61,13 @@ func (g *Group) AddTenant(share Share) *Tenant {
 	t.overShare.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
 	t.SetShare(share)
 	return t
+}
+
+// InheritRate gives the tenant the point rate that it had under the previous leader.
+func (t *Tenant) InheritRate(now time.Duration, pointRate float64) {
+	if disabledRules&1 == 0 {
+		t.uncontendedRate = Rate{perSecond: pointRate, updatedAt: now}
+	}
 }
 
 // SetShare changes the tenant's share, also for its queued items.
@@ -71,9 +90,18 @@ func (t *Tenant) ChargeLimit(now time.Duration, cost int, isBulk bool) time.Dura
 // IsBacklogged reports whether the tenant has point writes waiting in the over-share band.
 func (t *Tenant) IsBacklogged() bool { return !t.overShare.isEmpty() }
 
-// EstimateDrainTime returns how long backlogBytes of the tenant's point writes will wait.
+// EstimateDrainTime returns how long backlogBytes of the tenant's point writes will wait, or 0 if it is too early to tell.
 func (t *Tenant) EstimateDrainTime(now time.Duration, backlogBytes int) time.Duration {
-	rate := max(t.drainRate.Get(now)+t.uncontendedRate.Get(now), t.guaranteedRate, 1)
+	sampleTime := now - t.overShareSince
+	if disabledRules&2 != 0 {
+		sampleTime = time.Hour
+	}
+	if sampleTime < minDrainSampleTime {
+		return 0
+	}
+	// drainRate rises from 0, and has reached only this fraction of its value.
+	sampledFraction := -math.Expm1(-float64(sampleTime) / float64(rateTimeConstant))
+	rate := max(t.drainRate.Get(now)/sampledFraction+t.uncontendedRate.Get(now), t.guaranteedRate, 1)
 	return time.Duration(min(float64(backlogBytes)/rate, 3600) * float64(time.Second))
 }
 
@@ -84,8 +112,30 @@ func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
 		g.pushInShare(item)
 		return
 	}
+	if t.IsBacklogged() {
+		t.promoteOldestWrite(now)
+	} else if now >= t.overShareUntil {
+		t.overShareSince = now
+	}
 	t.overShareUntil = now + overShareMemory
 	g.elastic[OverShare].enqueue(&t.overShare, item, OverShare)
+}
+
+// promoteOldestWrite keeps a newly backlogged tenant's uncontendedRate in the in-share band. The over-share band
+// then only has to drain the backlog, which it may never do if it must carry that rate too.
+func (t *Tenant) promoteOldestWrite(now time.Duration) {
+	g := t.group
+	if g.scheduler.GetFairRate(now) > 0 || g.isCongested(now) || t.isAheadOfNeighbors(now) || disabledRules&4 != 0 {
+		return
+	}
+	if cost := t.overShare.peek().Cost; t.claimBurst(now, cost, rateHeadroom*t.uncontendedRate.Get(now), surgeBurstBytes-cost) {
+		g.pushInShare(t.overShare.pop())
+	}
+}
+
+// claimBurst charges cost to shareBucket, unless the tenant is more than extraBytes and burstTime ahead of rate.
+func (t *Tenant) claimBurst(now time.Duration, cost int, rate float64, extraBytes int) bool {
+	return t.shareBucket.Take(now, cost, rate, float64(extraBytes)+rate*burstTime.Seconds()) == 0
 }
 
 // isHeldOverShare reports whether the tenant still competes with the backlogged tenants although its
@@ -119,10 +169,18 @@ func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 		tag = virtualTime
 	}
 	isAhead := tag-virtualTime > leadBytes
-	isOverloaded := isAhead || g.hasStandingQueue(now) || s.pointBytes > s.pointLimit
-	if isOverloaded || g.isDelayed(now) {
-		rate := max(t.guaranteedRate, rateHeadroom*t.uncontendedRate.Get(now))
-		if t.shareBucket.Take(now, cost, rate, burstBytes+rate*burstTime.Seconds()) > 0 {
+	isOverloaded, extraBytes := isAhead || g.hasStandingQueue(now), burstBytes
+	if s.pointBytes > s.pointLimit {
+		isOverloaded = true
+		if disabledRules&8 == 0 {
+			extraBytes = surgeBurstBytes - cost
+		}
+		if disabledRules&16 == 0 {
+			s.surgeUntil = now + overShareMemory
+		}
+	}
+	if isOverloaded || g.isNearOverload(now) {
+		if !t.claimBurst(now, cost, max(t.guaranteedRate, rateHeadroom*t.uncontendedRate.Get(now)), extraBytes) {
 			return false
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	pacingBurstTime = 2 * time.Millisecond
 	// baselinePeriod is how long a baseline holds before a higher one can replace it.
 	baselinePeriod = 5 * time.Second
+	// stepConfirmationTime is how long every delay must exceed the baseline by standingDelay to count as a step in the disk's latency.
+	stepConfirmationTime = 300 * time.Millisecond
 )
 
 // Window limits the elastic work that this node's leaders have outstanding on one disk. It follows
@@ -48,6 +50,8 @@ type Window struct {
 	quietBalance  int           // This period's samples with little load on the disk, minus the others.
 	jitter        time.Duration // Moving average of the delay above the baseline while isUnloaded.
 	periodEnd     time.Duration
+	stepStart     time.Duration // Since when every delay has exceeded the baseline by standingDelay.
+	stepMinimum   time.Duration // Lowest of those delays; 0 if the last delay was not one.
 	roundStart    time.Duration
 	roundDelaySum time.Duration
 	roundSamples  int
@@ -112,6 +116,14 @@ func (w *Window) updateBaseline(now, delay time.Duration) {
 	if w.periodMinimum == 0 || delay < w.periodMinimum {
 		w.periodMinimum = delay
 	}
+	switch {
+	case delay < w.baseline+standingDelay:
+		w.stepMinimum = 0
+	case w.stepMinimum == 0:
+		w.stepStart, w.stepMinimum = now, delay
+	default:
+		w.stepMinimum = min(w.stepMinimum, delay)
+	}
 	if w.Contended || w.countElasticBytes() > 0 || w.outstanding[InShare] > minPointLimit/2 {
 		w.quietBalance--
 	} else {
@@ -122,6 +134,14 @@ func (w *Window) updateBaseline(now, delay time.Duration) {
 			w.baseline = min(w.periodMinimum, 2*w.baseline+time.Millisecond)
 		}
 		w.periodMinimum, w.quietBalance, w.periodEnd = 0, 0, now+baselinePeriod
+	}
+}
+
+// adoptDelayStep raises the baseline to a delay that has outlasted the window's shrinking. A disk that is slower
+// than before, but not flagged slow, would otherwise hold all elastic work at the floor for several periods.
+func (w *Window) adoptDelayStep(now time.Duration) {
+	if w.stepMinimum > 0 && w.stepMinimum < overdueDelay && now-w.stepStart > stepConfirmationTime && !w.Slow && disabledRules&64 == 0 {
+		w.baseline, w.periodMinimum, w.stepMinimum = w.stepMinimum, w.stepMinimum, 0
 	}
 }
 

@@ -2,7 +2,9 @@ package groupstate
 
 import (
 	"fmt"
+	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/codec"
 	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/keyindex"
@@ -108,7 +110,9 @@ func (s *State) applyPendingAppends(indexes *Indexes) {
 	}
 	indexes.Logs.PrefetchAdds(logIDs)
 	for index, logID := range logIDs {
-		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(s.getLog(logID).TenantID, appends[index].envelope.Key)})
+		log, envelope := s.getLog(logID), &appends[index].envelope
+		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(log.TenantID, envelope.Key)})
+		log.pointRate.Add(time.Duration(envelope.CommitTime), fairlogv1.ComputeCost(int(envelope.BodyBytes), int(envelope.RecordCount)))
 	}
 	indexes.Keys.PrefetchPuts(keys)
 	for index, logID := range logIDs {

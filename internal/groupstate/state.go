@@ -12,7 +12,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/hollowmere/fairlog/internal/admission"
 	"github.com/hollowmere/fairlog/internal/codec"
 	"github.com/hollowmere/fairlog/internal/logstore"
 	"github.com/hollowmere/fairlog/internal/wal"
@@ -38,6 +40,9 @@ type Log struct {
 	FirstTime  int64 // Commit time of the first append or fence; 0 before it.
 	LastTime   int64 // Commit time of the last append or fence.
 	KeyHorizon int64 // Keys older than this may be forgotten.
+
+	// pointRate has commit times as its clock. It is not encoded, so replicas can differ in it.
+	pointRate admission.Rate
 }
 
 // Encode appends the log's description to buffer.
@@ -102,6 +107,9 @@ func New() *State {
 
 // ListLogIDs returns the sorted IDs of the logs.
 func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
+
+// GetPointRate returns the cost per second of log's point appends, as of the group's last commit.
+func (s *State) GetPointRate(log *Log) float64 { return log.pointRate.Get(time.Duration(s.LastTime)) }
 
 // CountRetainedBytes returns the stored size of all appends that are not trimmed.
 func (s *State) CountRetainedBytes() (totalBytes uint64) {

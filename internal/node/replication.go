@@ -20,10 +20,10 @@ func (n *Node) isWriteBacklogged() bool {
 	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes || n.store.IsCheckpointBehind()
 }
 
-// isDiskFallingBehind reports whether a slow disk has a third of the backlog that would stop this node's leaders.
-// They then hand off at once, and hold bulk work at its floor until they have.
+// isDiskFallingBehind reports whether the disk has a third of the backlog that would stop this node's leaders. They then
+// hand off at once, and hold bulk work at its floor until they have. The WAL does not count such a disk's large flushes as slow.
 func (n *Node) isDiskFallingBehind() bool {
-	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes/3 && n.store.WAL.IsSlow()
+	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes/3
 }
 
 // forEachFollower calls visit for each follower of each group that this node leads.

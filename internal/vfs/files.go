@@ -14,6 +14,9 @@ const TemporarySuffix = ".tmp"
 
 // AllocateAligned returns sizeBytes zero bytes at an address that is a multiple of BlockBytes.
 func AllocateAligned(sizeBytes int) []byte {
+	if isHuge && sizeBytes == 1<<20 {
+		return allocateHuge(sizeBytes)
+	}
 	buffer := make([]byte, sizeBytes+BlockBytes)
 	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % BlockBytes)
 	return buffer[start : start+sizeBytes : start+sizeBytes]
