@@ -256,11 +256,11 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 		}
 	}
 	// A delay that rises at the usual load comes from the path.
-	if g.queueSince > 0 && now-g.queueSince > standingInterval/2 && g.scheduler.isLoadUsual {
+	if g.queueSince > 0 && now-g.queueSince > standingInterval/2 && g.scheduler.isLoadUsual && disabledRules&512 == 0 {
 		g.allowanceUntil = now + allowanceTime
 	}
 	if slices.Sort(baselines); len(baselines) > 0 {
-		g.baseline = baselines[len(baselines)/2]
+		g.updateBaseline(now, baselines[len(baselines)/2])
 	}
 	for _, backlogged := range g.elastic[OverShare].flows {
 		tenant := backlogged.tenant
@@ -275,6 +275,15 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 		weight += backlogged.tenant.weight
 	}
 	return weight
+}
+
+// updateBaseline follows the windows' baselines, which also rise with an in-share queue that grows slowly. Under in-share load,
+// it accepts a rise only once throttling has failed to cure it. Such a queue would otherwise never count as standing.
+func (g *Group) updateBaseline(now, majorityBaseline time.Duration) {
+	s := g.scheduler
+	if g.baseline == 0 || majorityBaseline < g.baseline || s.usualPointRate*majorityBaseline.Seconds() < minOverShareBytes || now-s.backlogSince > baselinePeriod || disabledRules&256 != 0 {
+		g.baseline = majorityBaseline
+	}
 }
 
 // GetLag returns the age of the oldest entry above durableIndex, or 0 if there is none.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -21,6 +22,7 @@ type modelDisk struct {
 type modelTenant struct {
 	*Tenant
 	isBulk      bool
+	pointCost   int           // 1000 if 0.
 	concurrency int           // Closed loop if above 0.
 	period      time.Duration // Open loop otherwise.
 
@@ -82,7 +84,7 @@ func (m *modelGroup) Admit(item *Item) bool {
 }
 
 func (m *modelGroup) submit(tenant *modelTenant) {
-	request := &modelRequest{tenant: tenant, startAt: m.now, item: Item{Cost: 1000}}
+	request := &modelRequest{tenant: tenant, startAt: m.now, item: Item{Cost: cmp.Or(tenant.pointCost, 1000)}}
 	request.item.Owner = request
 	tenant.outstandingCount++
 	if tenant.isBulk {
@@ -352,6 +354,7 @@ func TestOrderedChainIsNotLimitedToOneBandChangePerDispatch(t *testing.T) {
 	m.onAdmit = func() {
 		if writer.outstandingCount < chainLength {
 			m.scheduler.pointBytes = writer.outstandingCount % 2 * 2 * m.scheduler.pointLimit // Every other write finds the node overloaded.
+			m.scheduler.surgeUntil = 0
 			m.submit(writer)
 		}
 	}

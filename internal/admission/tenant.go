@@ -139,10 +139,12 @@ func (t *Tenant) claimBurst(now time.Duration, cost int, rate float64, extraByte
 }
 
 // isHeldOverShare reports whether the tenant still competes with the backlogged tenants although its
-// queue is empty, as that of a closed loop with few writes in flight often is.
+// queue is empty, as that of a closed loop with few writes in flight often is. One whose recent writes were mostly
+// in-share has only drained a burst, and would itself be the backlog that holds it.
 func (t *Tenant) isHeldOverShare(now time.Duration) bool {
 	s := t.group.scheduler
-	return now < t.overShareUntil && now < s.contendedUntil && t.exceedsFairRate(now, 0.7*s.fairRate)
+	return now < t.overShareUntil && now < s.contendedUntil && t.exceedsFairRate(now, 0.7*s.fairRate) &&
+		(disabledRules&128 != 0 || t.drainRate.Get(now) > t.uncontendedRate.Get(now))
 }
 
 // isAheadOfNeighbors reports whether the tenant gets far more than the backlogged tenants of another node. Its

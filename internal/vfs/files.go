@@ -14,11 +14,12 @@ const TemporarySuffix = ".tmp"
 
 // AllocateAligned returns sizeBytes zero bytes at an address that is a multiple of BlockBytes.
 func AllocateAligned(sizeBytes int) []byte {
-	if isHuge && sizeBytes == 1<<20 {
-		return allocateHuge(sizeBytes)
-	}
-	buffer := make([]byte, sizeBytes+BlockBytes)
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % BlockBytes)
+	return sliceAligned(make([]byte, sizeBytes+BlockBytes), sizeBytes, BlockBytes)
+}
+
+// sliceAligned returns the first sizeBytes of buffer whose address is a multiple of alignment.
+func sliceAligned(buffer []byte, sizeBytes int, alignment uintptr) []byte {
+	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % alignment)
 	return buffer[start : start+sizeBytes : start+sizeBytes]
 }
 

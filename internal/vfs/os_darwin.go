@@ -34,3 +34,5 @@ func statInode(path string) (number uint64, creationNanoseconds int64, err error
 }
 
 func sleepLikeRead(duration time.Duration) { sleepThread(duration) }
+
+func adviseHugePage([]byte) {}

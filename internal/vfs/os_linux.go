@@ -34,3 +34,6 @@ func statInode(path string) (number uint64, creationNanoseconds int64, err error
 	err = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat)
 	return stat.Ino, time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano(), err
 }
+
+// adviseHugePage ignores the error of a kernel without transparent huge pages, which backs data with small pages.
+func adviseHugePage(data []byte) { _ = unix.Madvise(data, unix.MADV_HUGEPAGE) }

@@ -20,9 +20,15 @@ const (
 	poolReserveCount = 6
 )
 
+// bufferMemory is the reusable part of a buffer.
+type bufferMemory struct {
+	data []byte
+	page *vfs.HugePage // Keeps data mapped; nil if data is on the Go heap.
+}
+
 // buffer is the image of consecutive frames of one segment.
 type buffer struct {
-	data     []byte
+	bufferMemory
 	position uint64 // Of data[0].
 	end      uint64 // End of the last record.
 	limit    uint64 // Upper bound of end.
@@ -52,7 +58,7 @@ type cache struct {
 	buffers        bufferList
 	sizeBytes      int
 
-	pool         [][]byte
+	pool         []bufferMemory
 	unusedCount  int // Minimum of len(pool) since the last trim.
 	hasTrimTimer bool
 	isRefilling  bool
@@ -74,17 +80,17 @@ func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
 	if count := len(c.buffers); count > 0 && position+max(frameBytes, c.bufferBytes/8) <= c.buffers[count-1].limit {
 		return c.buffers[count-1]
 	}
-	var data []byte
+	var memory bufferMemory
 	if count := len(c.pool); count > 0 && frameBytes <= c.bufferBytes {
-		data, c.pool[count-1] = c.pool[count-1], nil
+		memory, c.pool[count-1] = c.pool[count-1], bufferMemory{}
 		c.pool = c.pool[:count-1]
 		c.unusedCount = min(c.unusedCount, count-1)
 	} else {
-		data = vfs.AllocateAligned(int(max(c.bufferBytes, vfs.AlignUp(frameBytes))))
+		memory.data = vfs.AllocateAligned(int(max(c.bufferBytes, vfs.AlignUp(frameBytes))))
 	}
-	added := &buffer{data: data, position: position, limit: min(position+uint64(len(data)), segmentLimit)}
+	added := &buffer{bufferMemory: memory, position: position, limit: min(position+uint64(len(memory.data)), segmentLimit)}
 	c.buffers = append(c.buffers, added)
-	c.sizeBytes += len(data)
+	c.sizeBytes += len(memory.data)
 	c.refillPool()
 	return added
 }
@@ -96,16 +102,33 @@ func (c *cache) refillPool() {
 		return
 	}
 	c.isRefilling = true
-	var data []byte
+	var allocated []bufferMemory
 	c.loop.Go(func() {
-		data = vfs.AllocateAligned(int(c.bufferBytes))
-		for offset := 0; offset < len(data); offset += vfs.BlockBytes {
-			data[offset] = 0
+		allocated = c.allocateMemory()
+		for _, memory := range allocated {
+			for offset := 0; offset < len(memory.data); offset += vfs.BlockBytes {
+				memory.data[offset] = 0
+			}
 		}
 	}, func() {
-		c.pool, c.isRefilling = append(c.pool, data), false
+		c.pool, c.isRefilling = append(c.pool, allocated...), false
 		c.refillPool()
 	})
+}
+
+// usesHugePages reports whether the pool holds only parts of huge pages. They are not worth it for small segments.
+func (c *cache) usesHugePages() bool { return c.bufferBytes == maxBufferBytes }
+
+// allocateMemory returns the memory of at least one pooled buffer. It runs in a job.
+func (c *cache) allocateMemory() (allocated []bufferMemory) {
+	if !c.usesHugePages() {
+		return []bufferMemory{{data: vfs.AllocateAligned(int(c.bufferBytes))}}
+	}
+	page := vfs.AllocateHugePage()
+	for data := range slices.Chunk(page.Data, maxBufferBytes) {
+		allocated = append(allocated, bufferMemory{data, page})
+	}
+	return allocated
 }
 
 // evictBuffers drops the oldest synced buffers until the cache is within its target.
@@ -117,8 +140,8 @@ func (c *cache) evictBuffers(durablePosition uint64) {
 			break
 		}
 		c.sizeBytes -= len(evicted.data)
-		if evicted.pinCount == 0 && uint64(len(evicted.data)) == c.bufferBytes {
-			c.pool = append(c.pool, evicted.data)
+		if evicted.pinCount == 0 && uint64(len(evicted.data)) == c.bufferBytes && c.usesHugePages() == (evicted.page != nil) {
+			c.pool = append(c.pool, evicted.bufferMemory)
 		}
 	}
 	c.buffers = slices.Delete(c.buffers, 0, count)

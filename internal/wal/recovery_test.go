@@ -145,7 +145,7 @@ func TestRestartsWithoutWritesUseNoSpace(t *testing.T) {
 
 func FuzzDecodeFrame(f *testing.F) {
 	const salt, position = 7, 1 << 20
-	source := &buffer{data: make([]byte, vfs.BlockBytes), position: position}
+	source := &buffer{bufferMemory: bufferMemory{data: make([]byte, vfs.BlockBytes)}, position: position}
 	copy(source.data[frameHeaderBytes:], "\x03\x00\x00\x00....abc")
 	f.Add(frame{source, position, position, position + frameHeaderBytes + 11}.encodeFrame(salt, position)[:64])
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -157,7 +157,7 @@ func FuzzDecodeFrame(f *testing.F) {
 		if _, isValid := header.decodeRecords(nil, data[:header.sizeBytes], position); !isValid {
 			return
 		}
-		duplicate := &buffer{data: append(bytes.Clone(data), make([]byte, vfs.BlockBytes)...), position: position}
+		duplicate := &buffer{bufferMemory: bufferMemory{data: append(bytes.Clone(data), make([]byte, vfs.BlockBytes)...)}, position: position}
 		encoded := frame{duplicate, position, header.previousEnd, position + uint64(header.sizeBytes)}.encodeFrame(salt, header.syncedPosition)
 		if actual, expected := encoded[:header.sizeBytes], data[:header.sizeBytes]; !bytes.Equal(actual, expected) {
 			t.Fatalf("encoded frame = %x, expected %x", actual, expected)

@@ -3,9 +3,11 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/hollowmere/fairlog/internal/disktest"
 	"github.com/hollowmere/fairlog/internal/vfs"
@@ -267,5 +269,28 @@ func TestGrowingCacheTakesBuffersFromTheReserve(t *testing.T) {
 		}
 		f.Append(make([]byte, f.cache.bufferBytes*3/4))
 		f.loop.Advance(10 * time.Millisecond)
+	}
+}
+
+func TestReaderKeepsTheHugePagesOfEvictedBuffersMapped(t *testing.T) {
+	f := newFixture(t, 1, 8*maxBufferBytes)
+	f.commitRecords(16, maxBufferBytes/2)
+	expected := bytes.Repeat([]byte{7}, maxBufferBytes/2)
+	location := f.Append(expected)
+	reader := f.NewReader()
+	if reader.buffers[0].page == nil {
+		t.Fatal("the buffer of a busy WAL is not part of a huge page")
+	}
+	page := weak.Make(reader.buffers[0].page)
+	f.commitRecords(16, maxBufferBytes/2)
+	f.cache.pool, f.cache.buffers = nil, nil
+	runtime.GC()
+	actual := make([]byte, len(expected))
+	if err := reader.Read(location, actual); err != nil || page.Value() == nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("read of an evicted buffer: error = %v, page reachable = %t, expected the record", err, page.Value() != nil)
+	}
+	reader.Release()
+	if runtime.GC(); page.Value() != nil {
+		t.Fatal("the huge page is reachable after the reader's release")
 	}
 }

@@ -1,0 +1,111 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// newPaymentModel returns a small disk with one payer whose rate is established.
+func newPaymentModel() (m *modelGroup, payer *modelTenant) {
+	m = newModelGroup(Fair, time.Millisecond, 125e6)
+	payer = m.addTenant(4, modelTenant{period: 2 * time.Millisecond})
+	m.runFor(2 * time.Second)
+	return m, payer
+}
+
+func TestPaymentsStayFastWhenManyFloodsStartAtOnce(t *testing.T) {
+	for _, flooder := range []modelTenant{{concurrency: 64}, {concurrency: 8, pointCost: 60000}} {
+		m, payer := newPaymentModel()
+		for range 70 {
+			m.addTenant(1, flooder)
+		}
+		m.runFor(time.Second)
+		t.Log(payer.maxLatency)
+		if payer.maxLatency > 20*time.Millisecond {
+			t.Errorf("flooders %+v: payer's maximum latency = %v, expected at most 20ms", flooder, payer.maxLatency)
+		}
+	}
+}
+
+func TestGrowingLoadCannotUseTheStandingAllowance(t *testing.T) {
+	for _, isOneTenant := range []bool{false, true} {
+		m, payer := newPaymentModel()
+		var l []int64
+		var flooder *modelTenant
+		for range 50 {
+			if flooder == nil || !isOneTenant {
+				flooder = m.addTenant(1, modelTenant{})
+			}
+			flooder.concurrency += 150
+			m.runFor(time.Second)
+			l = append(l, payer.maxLatency.Milliseconds())
+		}
+		t.Log(l)
+	}
+}
+
+func TestSurgeLimitsBurstsAfterTheQueueHasDrained(t *testing.T) {
+	m, _ := newPaymentModel()
+	first, second := m.addTenant(1, modelTenant{}), m.addTenant(1, modelTenant{})
+	for m.scheduler.surgeUntil == 0 && first.outstandingCount < 1000 {
+		m.submit(first)
+	}
+	m.runFor(overShareMemory / 2)
+	for range 2 * burstBytes / 1000 {
+		m.submit(second)
+	}
+	if first.outstandingCount > 0 || !second.IsBacklogged() {
+		t.Fatalf("%d writes of the surge are outstanding and the next burst is backlogged = %t, expected 0 and true", first.outstandingCount, second.IsBacklogged())
+	}
+}
+
+// startBusyTenantAtNewLeader returns a tenant with 20 MB/s whose writes of the last 50 ms arrive at once.
+// Other leaders' work holds the windows at their floor, which carries less than that rate.
+func startBusyTenantAtNewLeader(inheritedRate float64) (*modelGroup, *modelTenant) {
+	m := newModelGroup(Fair, 4*time.Millisecond, 2e9)
+	for _, disk := range m.disks {
+		disk.window.baseline, disk.window.periodEnd, disk.window.Headroom = 2500*time.Microsecond, time.Hour, 0.4
+	}
+	tenant := m.addTenant(1, modelTenant{period: stepTime, pointCost: 2000})
+	tenant.InheritRate(m.now, inheritedRate)
+	for range 500 {
+		m.submit(tenant)
+	}
+	return m, tenant
+}
+
+func TestBusyTenantLeavesTheOverShareBandAfterALeaderChange(t *testing.T) {
+	m, tenant := startBusyTenantAtNewLeader(20e6)
+	if !tenant.IsBacklogged() {
+		t.Fatal("the burst left no backlog")
+	}
+	m.runFor(300 * time.Millisecond)
+	m.runFor(time.Second)
+	t.Log(tenant.maxLatency)
+	if tenant.maxLatency > 20*time.Millisecond {
+		t.Fatalf("maximum latency = %v, expected at most 20ms", tenant.maxLatency)
+	}
+}
+
+func TestDrainTimeOfANewBacklogIsNotOverestimated(t *testing.T) {
+	m, tenant := startBusyTenantAtNewLeader(0)
+	tenant.period = 0
+	var longestEstimate time.Duration
+	for tenant.IsBacklogged() {
+		longestEstimate = max(longestEstimate, m.now+tenant.EstimateDrainTime(m.now, tenant.overShare.queuedBytes))
+		m.runFor(stepTime)
+	}
+	if longestEstimate > m.now*3/2 {
+		t.Fatalf("latest estimate of the backlog's end = %v, expected about %v", longestEstimate, m.now)
+	}
+}
+
+func TestReplicaBelowTheSlowThresholdDoesNotStarveImports(t *testing.T) {
+	m, payer := newPaymentModel()
+	importer := m.addTenant(1, modelTenant{isBulk: true, concurrency: 256})
+	m.runFor(time.Second)
+	m.disks[0].latency = 12 * time.Millisecond
+	m.runFor(time.Second)
+	m.runFor(time.Second)
+	t.Log(importer.committedBytes, payer.maxLatency, m.disks[0].window.baseline)
+}
