@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -80,8 +79,8 @@ type Group struct {
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
 	committedCount int            // Of ledger.
 	baseline       time.Duration  // Of the commit delay.
-	raisedSince    time.Duration  // Since when each commit has exceeded standingDelay; 0 if the last did not.
-	queueSince     time.Duration  // The same for standingDelay and the allowance.
+	commitDelay    time.Duration  // Of the last committed entry.
+	queueSince     time.Duration  // Since when each commit has been delayed; 0 if the last was not.
 	allowanceUntil time.Duration
 
 	// Valid during Dispatch.
@@ -97,18 +96,15 @@ func (g *Group) RecordProposal(now time.Duration, index uint64) {
 
 // RecordCommit states that the entries up to index are committed.
 func (g *Group) RecordCommit(now time.Duration, index uint64) {
-	var allowance time.Duration
+	threshold := g.baseline*3/2 + standingDelay
 	if now < g.allowanceUntil {
-		allowance = min(4*g.baseline, maxStandingAllowance)
+		threshold += min(4*g.baseline, maxStandingAllowance)
 	}
 	for g.committedCount < len(g.ledger) && g.ledger[g.committedCount].index <= index {
-		switch excess := now - g.ledger[g.committedCount].proposedAt - g.baseline*3/2 - standingDelay; {
-		case excess < 0:
-			g.raisedSince, g.queueSince = 0, 0
-		case excess < allowance:
-			g.raisedSince, g.queueSince = cmp.Or(g.raisedSince, now), 0
-		default:
-			g.raisedSince, g.queueSince = cmp.Or(g.raisedSince, now), cmp.Or(g.queueSince, now)
+		if g.commitDelay = now - g.ledger[g.committedCount].proposedAt; g.commitDelay < threshold {
+			g.queueSince = 0
+		} else if g.queueSince == 0 {
+			g.queueSince = now
 		}
 		g.committedCount++
 	}
@@ -144,17 +140,8 @@ func (g *Group) isDelayed(now time.Duration) bool {
 	return g.committedCount < len(g.ledger) && now-g.ledger[g.committedCount].proposedAt > 2*g.baseline+overdueDelay
 }
 
-func (g *Group) hasStandingDelay(now, since time.Duration) bool {
-	return since > 0 && now-since > standingInterval && g.committedCount < len(g.ledger)
-}
-
 func (g *Group) hasStandingQueue(now time.Duration) bool {
-	return g.hasStandingDelay(now, g.queueSince)
-}
-
-// isNearOverload reports whether the tenants may keep their rates, but raise them only slowly.
-func (g *Group) isNearOverload(now time.Duration) bool {
-	return g.isDelayed(now) || now < g.scheduler.surgeUntil || disabledRules&32 == 0 && g.hasStandingDelay(now, g.raisedSince)
+	return g.queueSince > 0 && now-g.queueSince > standingInterval && g.committedCount < len(g.ledger)
 }
 
 // isCongested reports whether further point writes would add to a queue.
@@ -247,8 +234,8 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 		if !member.IsVoter {
 			continue
 		}
-		if g.raisedSince == 0 && g.committedCount > 1 { // The majority commits on time, so the load is not the cause.
-			member.Window.adoptDelayStep(now)
+		if g.committedCount > 1 { // commitDelay is recent.
+			member.Window.adoptDelayStep(now, g.commitDelay)
 		}
 		baselines = append(baselines, member.Window.baseline)
 		if member.State != Current || member.Window.Slow || g.scheduler.hasBacklog && member.Window.sizeBytes == minWindowBytes {
@@ -256,7 +243,7 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 		}
 	}
 	// A delay that rises at the usual load comes from the path.
-	if g.queueSince > 0 && now-g.queueSince > standingInterval/2 && g.scheduler.isLoadUsual && disabledRules&512 == 0 {
+	if g.queueSince > 0 && now-g.queueSince > standingInterval/2 && g.scheduler.isLoadUsual {
 		g.allowanceUntil = now + allowanceTime
 	}
 	if slices.Sort(baselines); len(baselines) > 0 {
@@ -281,7 +268,8 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 // it accepts a rise only once throttling has failed to cure it. Such a queue would otherwise never count as standing.
 func (g *Group) updateBaseline(now, majorityBaseline time.Duration) {
 	s := g.scheduler
-	if g.baseline == 0 || majorityBaseline < g.baseline || s.usualPointRate*majorityBaseline.Seconds() < minOverShareBytes || now-s.backlogSince > baselinePeriod || disabledRules&256 != 0 {
+	isLightlyLoaded := s.usualPointRate*majorityBaseline.Seconds() < minOverShareBytes
+	if g.baseline == 0 || majorityBaseline < g.baseline || isLightlyLoaded || now-s.backlogSince > baselinePeriod {
 		g.baseline = majorityBaseline
 	}
 }

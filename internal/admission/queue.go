@@ -69,19 +69,23 @@ func (q *fifo) dropCanceled() {
 // flow is one tenant's queue in one band.
 type flow struct {
 	fifo
-	tenant   *Tenant
-	startTag float64 // Virtual time of its first item: cost served so far, over weight.
-	inHeap   bool
+	tenant    *Tenant
+	startTag  float64 // Virtual time of its first item: cost served so far, over weight.
+	finishTag float64 // Of its first item, while inHeap.
+	inHeap    bool
 }
 
-// fairQueue serves flows by start-time fair queuing. Several fairQueues can share a virtual time.
+func (f *flow) updateFinishTag() { f.finishTag = f.startTag + float64(f.peek().Cost)/f.tenant.weight }
+
+// fairQueue serves flows in the order of their finish tags, so a small item does not wait for a large one of every other flow.
+// Several fairQueues can share a virtual time.
 type fairQueue struct {
 	flows       []*flow
 	virtualTime *float64
 }
 
 func (q *fairQueue) Len() int           { return len(q.flows) }
-func (q *fairQueue) Less(i, j int) bool { return q.flows[i].startTag < q.flows[j].startTag }
+func (q *fairQueue) Less(i, j int) bool { return q.flows[i].finishTag < q.flows[j].finishTag }
 func (q *fairQueue) Swap(i, j int)      { q.flows[i], q.flows[j] = q.flows[j], q.flows[i] }
 func (q *fairQueue) Push(value any)     { q.flows = append(q.flows, value.(*flow)) }
 
@@ -97,11 +101,12 @@ func (q *fairQueue) enqueue(target *flow, item *Item, band Band) {
 	target.push(item, band)
 	if !target.inHeap {
 		target.inHeap, target.startTag = true, max(target.startTag, *q.virtualTime)
+		target.updateFinishTag()
 		heap.Push(q, target)
 	}
 }
 
-// peekFlow returns the backlogged flow with the lowest start tag, or nil.
+// peekFlow returns the backlogged flow with the lowest finish tag, or nil.
 func (q *fairQueue) peekFlow() *flow {
 	for len(q.flows) > 0 {
 		if !q.flows[0].isEmpty() {
@@ -118,10 +123,11 @@ func (q *fairQueue) dequeue() *Item {
 	item := first.pop()
 	*q.virtualTime = max(*q.virtualTime, first.startTag)
 	// A flow whose group had no credit keeps only a bounded claim to the service that it missed.
-	first.startTag = max(first.startTag, *q.virtualTime-maxMissedBytes) + float64(item.Cost)/first.tenant.weight
+	first.startTag = max(first.startTag+float64(item.Cost)/first.tenant.weight, *q.virtualTime-maxMissedBytes)
 	if first.isEmpty() {
 		heap.Pop(q)
 	} else {
+		first.updateFinishTag()
 		heap.Fix(q, 0)
 	}
 	return item

@@ -187,13 +187,13 @@ func (s *Scheduler) serveElastic(now time.Duration, class elasticClass) {
 	}
 }
 
-// findNextFlow returns the flow with the lowest start tag among the groups that have room.
+// findNextFlow returns the flow with the lowest finish tag among the groups that have room.
 func (s *Scheduler) findNextFlow(getQueue func(*Group) *fairQueue) (bestGroup *Group, best *flow) {
 	for _, g := range s.groups {
 		if !g.hasRoom {
 			continue
 		}
-		if first := getQueue(g).peekFlow(); first != nil && (best == nil || first.startTag < best.startTag) {
+		if first := getQueue(g).peekFlow(); first != nil && (best == nil || first.finishTag < best.finishTag) {
 			bestGroup, best = g, first
 		}
 	}
@@ -218,9 +218,6 @@ func (s *Scheduler) DequeueUpload(accept func(Source) bool) *Item {
 // of that band keep their throughput and drain again.
 func (s *Scheduler) getOverShareFloor(w *Window) int {
 	displacedBytes := int(s.usualPointRate*min(2*w.delay, maxFloorTime).Seconds()) - w.outstanding[InShare]
-	if floorRate > 0 {
-		displacedBytes = max(displacedBytes, int((1-w.Headroom)*float64(floorRate)*1e6*min(w.delay, 9*time.Millisecond).Seconds()))
-	}
 	return max(int((1-w.Headroom)*minOverShareBytes), int(s.usualPointBytes), displacedBytes)
 }
 

@@ -20,27 +20,21 @@ func TestPaymentsStayFastWhenManyFloodsStartAtOnce(t *testing.T) {
 			m.addTenant(1, flooder)
 		}
 		m.runFor(time.Second)
-		t.Log(payer.maxLatency)
 		if payer.maxLatency > 20*time.Millisecond {
-			t.Errorf("flooders %+v: payer's maximum latency = %v, expected at most 20ms", flooder, payer.maxLatency)
+			t.Errorf("concurrency %d: payer's maximum latency = %v, expected at most 20ms", flooder.concurrency, payer.maxLatency)
 		}
 	}
 }
 
-func TestGrowingLoadCannotUseTheStandingAllowance(t *testing.T) {
-	for _, isOneTenant := range []bool{false, true} {
-		m, payer := newPaymentModel()
-		var l []int64
-		var flooder *modelTenant
-		for range 50 {
-			if flooder == nil || !isOneTenant {
-				flooder = m.addTenant(1, modelTenant{})
-			}
-			flooder.concurrency += 150
-			m.runFor(time.Second)
-			l = append(l, payer.maxLatency.Milliseconds())
-		}
-		t.Log(l)
+func TestFloodThatGrowsSlowlyIsThrottled(t *testing.T) {
+	m, payer := newPaymentModel()
+	flooder := m.addTenant(1, modelTenant{})
+	for range 30 {
+		flooder.concurrency += 150
+		m.runFor(time.Second)
+	}
+	if !flooder.IsBacklogged() || payer.maxLatency > 20*time.Millisecond {
+		t.Fatalf("flooder is backlogged = %t and payer's maximum latency = %v, expected true and at most 20ms", flooder.IsBacklogged(), payer.maxLatency)
 	}
 }
 
@@ -81,7 +75,6 @@ func TestBusyTenantLeavesTheOverShareBandAfterALeaderChange(t *testing.T) {
 	}
 	m.runFor(300 * time.Millisecond)
 	m.runFor(time.Second)
-	t.Log(tenant.maxLatency)
 	if tenant.maxLatency > 20*time.Millisecond {
 		t.Fatalf("maximum latency = %v, expected at most 20ms", tenant.maxLatency)
 	}
@@ -107,5 +100,7 @@ func TestReplicaBelowTheSlowThresholdDoesNotStarveImports(t *testing.T) {
 	m.disks[0].latency = 12 * time.Millisecond
 	m.runFor(time.Second)
 	m.runFor(time.Second)
-	t.Log(importer.committedBytes, payer.maxLatency, m.disks[0].window.baseline)
+	if floorBytes := minWindowBytes * int(time.Second/m.disks[0].latency); importer.committedBytes < 3*floorBytes || payer.maxLatency > 20*time.Millisecond {
+		t.Fatalf("imported %d bytes and payer's maximum latency = %v, expected at least %d and at most 20ms", importer.committedBytes, payer.maxLatency, 3*floorBytes)
+	}
 }

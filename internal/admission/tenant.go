@@ -3,11 +3,7 @@ package admission
 import (
 	"math"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/knob"
 )
-
-var disabledRules, floorRate = knob.GetInt("K_OFF", 0), knob.GetInt("K_FLOOR_RATE", 0)
 
 const (
 	// burstBytes and burstTime size the burst that a tenant may send within its share when the node is congested.
@@ -65,9 +61,7 @@ func (g *Group) AddTenant(share Share) *Tenant {
 
 // InheritRate gives the tenant the point rate that it had under the previous leader.
 func (t *Tenant) InheritRate(now time.Duration, pointRate float64) {
-	if disabledRules&1 == 0 {
-		t.uncontendedRate = Rate{perSecond: pointRate, updatedAt: now}
-	}
+	t.uncontendedRate = Rate{perSecond: pointRate, updatedAt: now}
 }
 
 // SetShare changes the tenant's share, also for its queued items.
@@ -93,9 +87,6 @@ func (t *Tenant) IsBacklogged() bool { return !t.overShare.isEmpty() }
 // EstimateDrainTime returns how long backlogBytes of the tenant's point writes will wait, or 0 if it is too early to tell.
 func (t *Tenant) EstimateDrainTime(now time.Duration, backlogBytes int) time.Duration {
 	sampleTime := now - t.overShareSince
-	if disabledRules&2 != 0 {
-		sampleTime = time.Hour
-	}
 	if sampleTime < minDrainSampleTime {
 		return 0
 	}
@@ -125,7 +116,7 @@ func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
 // then only has to drain the backlog, which it may never do if it must carry that rate too.
 func (t *Tenant) promoteOldestWrite(now time.Duration) {
 	g := t.group
-	if g.scheduler.GetFairRate(now) > 0 || g.isCongested(now) || t.isAheadOfNeighbors(now) || disabledRules&4 != 0 {
+	if g.scheduler.GetFairRate(now) > 0 || g.isCongested(now) || t.isAheadOfNeighbors(now) {
 		return
 	}
 	if cost := t.overShare.peek().Cost; t.claimBurst(now, cost, rateHeadroom*t.uncontendedRate.Get(now), surgeBurstBytes-cost) {
@@ -144,7 +135,7 @@ func (t *Tenant) claimBurst(now time.Duration, cost int, rate float64, extraByte
 func (t *Tenant) isHeldOverShare(now time.Duration) bool {
 	s := t.group.scheduler
 	return now < t.overShareUntil && now < s.contendedUntil && t.exceedsFairRate(now, 0.7*s.fairRate) &&
-		(disabledRules&128 != 0 || t.drainRate.Get(now) > t.uncontendedRate.Get(now))
+		t.drainRate.Get(now) > t.uncontendedRate.Get(now)
 }
 
 // isAheadOfNeighbors reports whether the tenant gets far more than the backlogged tenants of another node. Its
@@ -173,15 +164,10 @@ func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 	isAhead := tag-virtualTime > leadBytes
 	isOverloaded, extraBytes := isAhead || g.hasStandingQueue(now), burstBytes
 	if s.pointBytes > s.pointLimit {
-		isOverloaded = true
-		if disabledRules&8 == 0 {
-			extraBytes = surgeBurstBytes - cost
-		}
-		if disabledRules&16 == 0 {
-			s.surgeUntil = now + overShareMemory
-		}
+		isOverloaded, extraBytes, s.surgeUntil = true, surgeBurstBytes-cost, now+overShareMemory
 	}
-	if isOverloaded || g.isNearOverload(now) {
+	// After a surge, closed loops would refill the queue as soon as it fell below the limit.
+	if isOverloaded || g.isDelayed(now) || now < s.surgeUntil {
 		if !t.claimBurst(now, cost, max(t.guaranteedRate, rateHeadroom*t.uncontendedRate.Get(now)), extraBytes) {
 			return false
 		}

@@ -137,10 +137,10 @@ func (w *Window) updateBaseline(now, delay time.Duration) {
 	}
 }
 
-// adoptDelayStep raises the baseline to a delay that has outlasted the window's shrinking. A disk that is slower
-// than before, but not flagged slow, would otherwise hold all elastic work at the floor for several periods.
-func (w *Window) adoptDelayStep(now time.Duration) {
-	if w.stepMinimum > 0 && w.stepMinimum < overdueDelay && now-w.stepStart > stepConfirmationTime && !w.Slow && disabledRules&64 == 0 {
+// adoptDelayStep raises the baseline to a delay that has outlasted the window's shrinking, on a disk that commits do not wait for.
+// One that is slower than before, but not flagged slow, would otherwise hold all elastic work at the floor for several periods.
+func (w *Window) adoptDelayStep(now, commitDelay time.Duration) {
+	if w.stepMinimum > commitDelay+targetQueueDelay && w.stepMinimum < overdueDelay && now-w.stepStart > stepConfirmationTime && !w.Slow {
 		w.baseline, w.periodMinimum, w.stepMinimum = w.stepMinimum, w.stepMinimum, 0
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/bench/report"
 )
@@ -104,9 +106,14 @@ func (m *monitor) run(ctx context.Context) {
 	var timeline sync.WaitGroup
 	defer timeline.Wait()
 	timeline.Go(func() {
+		previousStealTime, _ := readStealTime() // An error repeats below.
 		for second := 1; time.Duration(second)*time.Second <= r.workload.Duration; second++ {
 			if !r.clock.sleepUntil(ctx, time.Duration(second)*time.Second) {
 				return
+			}
+			if stealTime, err := readStealTime(); err == nil {
+				r.measurement.StealPercents = append(r.measurement.StealPercents, float64((stealTime-previousStealTime).Milliseconds())/10)
+				previousStealTime = stealTime
 			}
 			m.extendTimeline(second-1, m.sampleNodes(ctx, sampleTimeout))
 		}
@@ -186,6 +193,16 @@ func readRSSBytes(pid int) (uint64, error) {
 	var virtualPageCount, residentPageCount uint64
 	_, err = fmt.Sscan(string(data), &virtualPageCount, &residentPageCount)
 	return residentPageCount * uint64(os.Getpagesize()), err
+}
+
+// readStealTime returns the mean steal time of this machine's processors since its boot. It fails without Linux's /proc.
+func readStealTime() (time.Duration, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := filesystem.Stat()
+	return time.Duration(stat.CPUTotal.Steal / float64(max(len(stat.CPU), 1)) * float64(time.Second)), err
 }
 
 func getOwnCPUSeconds() float64 {

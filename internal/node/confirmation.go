@@ -63,6 +63,7 @@ func (n *Node) hasConfirmedDisk(replicaID uint64) bool {
 // isAbstaining reports whether the replica must stay out of elections. No mark reveals a copy that
 // lacks only a leader's last flush, although that flush can have counted toward a commit. So a copy
 // lets the others elect a leader and catches up with it, unless they need its vote for good.
+// A restarted leader may be an undetected copy, and does the same until abstainUntil.
 func (g *group) isAbstaining() bool {
 	n := g.node
 	if g.hasCaughtUp || !n.store.IsCopy() && n.loop.Now() >= g.abstainUntil {

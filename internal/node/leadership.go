@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -11,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/cpucache"
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -223,9 +221,6 @@ func (l *leadership) completeProposal(index uint64) {
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
-			if knob.IsTracing && op.upload == nil && now-op.arrivedAt > 17*time.Millisecond && strings.Contains(op.tenant.record.Name, "pay") {
-				knob.Trace("P", op.tenant.record.Name, op.item.GetBand(), (applied.proposedAt - op.arrivedAt).Milliseconds(), (now - applied.proposedAt).Milliseconds(), op.tenant.share.Describe(now))
-			}
 			op.completeApplied(now)
 		}
 	}

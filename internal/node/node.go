@@ -16,7 +16,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/eventloop"
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
-	"github.com/hollowmere/fairlog/internal/knob"
 	"github.com/hollowmere/fairlog/internal/metadata"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 	"github.com/hollowmere/fairlog/internal/replica"
@@ -122,7 +121,6 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.startedAt = n.loop.Now()
-	knob.StartTrace(n.id)
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
 	n.transport.SetHandler(n)
@@ -211,13 +209,6 @@ func (n *Node) runTick() {
 	n.tickSnapshotCopies()
 	n.startNextRepair()
 	n.self.status.BackloggedWeight = n.scheduler.Tick(now, tickPeriod)
-	if knob.IsTracing {
-		windows := ""
-		for _, p := range n.peers[:min(len(n.peers), 6)] {
-			windows += p.window.Describe()
-		}
-		knob.Trace("S", n.scheduler.Describe(now), windows)
-	}
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()

@@ -40,6 +40,33 @@ func TestPaymentsStayFastBesideASlowReplicaAFloodAndImports(t *testing.T) {
 	}
 }
 
+func TestLeaderHandsOffWhenItsDiskFallsBehindWithoutASlowFlush(t *testing.T) {
+	runLoadScript(t, func(s *script) {
+		s.startPayments(paymentInterval)
+		// A record of copied data, which replay ignores, stands for the entries of other leaders at 200 MB/s.
+		otherEntries := append([]byte{5}, make([]byte, 200_000)...)
+		for range 800 {
+			s.a.process.store.WAL.Append(otherEntries)
+			s.advance(time.Millisecond)
+		}
+		s.assertTrue(s.waitForLeader() != s.a, "the node still leads with the WAL at %+v", s.a.process.store.WAL.GetHealth())
+	})
+}
+
+func TestFollowerKnowsEachTenantsPointRate(t *testing.T) {
+	runLoadScript(t, func(s *script) {
+		s.startPayments(paymentInterval)
+		s.startImports(1)
+		s.advance(2 * time.Second)
+		state, totalRate := s.b.process.engine.GetGroupState(1), 0.0
+		for _, log := range state.Logs {
+			totalRate += state.GetPointRate(log)
+		}
+		expected := float64(fairlogv1.ComputeCost(1000, 1)) / paymentInterval.Seconds()
+		s.assertTrue(totalRate > 0.9*expected && totalRate < 1.1*expected, "point rate = %.0f, expected about %.0f", totalRate, expected)
+	})
+}
+
 func TestLeaderChangeDuringAnImportWithSlowDisksKeepsInFlightBytesBounded(t *testing.T) {
 	runLoadScript(t, func(s *script) {
 		imports := s.startImports(16)

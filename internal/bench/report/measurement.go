@@ -35,9 +35,10 @@ type Measurement struct {
 	Failures            []string                 `json:"failures"`
 
 	// Only shard 0 sets these.
-	Setup  Setup   `json:"setup"`
-	Nodes  []Node  `json:"nodes"`
-	Faults []Fault `json:"faults"`
+	Setup         Setup     `json:"setup"`
+	Nodes         []Node    `json:"nodes"`
+	Faults        []Fault   `json:"faults"`
+	StealPercents []float64 `json:"steal_percent"`
 }
 
 // PopulationMeasurement is the raw result of one population. Latencies are filed by scheduled
@@ -147,6 +148,7 @@ func Merge(shards []*Report) (*Report, error) {
 	}
 	merged := NewMeasurement(w)
 	merged.StartTime, merged.Setup, merged.Nodes, merged.Faults = first.StartTime, first.Setup, first.Nodes, first.Faults
+	merged.StealPercents = first.StealPercents
 	for index, shard := range shards {
 		m := shard.Measurement
 		if m.ShardIndex != index || m.ShardCount != len(shards) {

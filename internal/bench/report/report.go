@@ -37,6 +37,8 @@ type Report struct {
 	Populations     map[string]*Population `json:"populations"`
 	Nodes           []Node                 `json:"nodes"`
 	Faults          []Fault                `json:"faults"`
+	// StealPercents has, for each second, the part of the CPU time of the generator's machine that a hypervisor withheld.
+	StealPercents []float64 `json:"steal_percent,omitempty"`
 	// Measurement is set in the report of one shard of several, for Merge.
 	Measurement *Measurement `json:"measurement,omitempty"`
 }

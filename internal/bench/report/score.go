@@ -31,6 +31,7 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		Populations:     map[string]*Population{},
 		Nodes:           append([]Node{}, m.Nodes...),
 		Faults:          append([]Fault{}, m.Faults...),
+		StealPercents:   m.StealPercents,
 	}
 	var written Throughput
 	for index, p := range w.Populations {

@@ -41,6 +41,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	fmt.Fprintf(&text, "%s\n\n", r.describeSetup())
 	r.writePopulations(&text)
 	r.writeNodes(&text)
+	r.writeStealTime(&text)
 	v := r.Verification
 	fmt.Fprintf(&text, "generator: send lag p99 %.2f ms, %.1f cores\nlongest outage: %v\n", float64(r.GeneratorLagP99), r.GeneratorCores, r.MaxOutage)
 	fmt.Fprintf(&text, "verification (%.1fs): %d appends read back, %d trimmed (%d keys resolved), %d refused, %d unknown (%d stored)\n\n",
@@ -121,4 +122,19 @@ func (r *Report) writeNodes(text *bytes.Buffer) {
 		fmt.Fprintf(text, ", %.1f µs of CPU per write, %.2f disk bytes per payload byte", r.NodeCPUMicrosecondsPerWrite, r.DiskBytesPerPayloadByte)
 	}
 	text.WriteString("\n")
+}
+
+// writeStealTime prints the range of the 5 s means, since a change within a run moves latency and elastic throughput.
+func (r *Report) writeStealTime(text *bytes.Buffer) {
+	var means []float64
+	for percents := range slices.Chunk(r.StealPercents, int(WindowDuration.Seconds())) {
+		var sum float64
+		for _, percent := range percents {
+			sum += percent
+		}
+		means = append(means, sum/float64(len(percents)))
+	}
+	if len(means) > 0 {
+		fmt.Fprintf(text, "host: steal time %.1f%% to %.1f%% per %v\n", slices.Min(means), slices.Max(means), WindowDuration)
+	}
 }
