@@ -146,7 +146,7 @@ func (g *Group) hasStandingQueue(now time.Duration) bool {
 
 // isCongested reports whether further point writes would add to a queue.
 func (g *Group) isCongested(now time.Duration) bool {
-	return g.isDelayed(now) || g.hasStandingQueue(now) || g.scheduler.pointBytes > g.scheduler.pointLimit
+	return g.isDelayed(now) || g.hasStandingQueue(now) || g.scheduler.pointBytes > min(g.scheduler.pointLimit, maxInShareBytes)
 }
 
 // refreshMembers adds what the group has outstanding to its replicas' windows.

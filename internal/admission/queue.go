@@ -2,6 +2,12 @@ package admission
 
 import "container/heap"
 
+const (
+	// maxTagCost bounds how far an item's own size, or that of a canceled predecessor, delays its start.
+	maxTagCost     = 64 << 10
+	maxMissedBytes = 256 << 10
+)
+
 // Item is a unit of work that waits for admission. It is queued at most once.
 type Item struct {
 	Cost  int
@@ -71,11 +77,13 @@ type flow struct {
 	fifo
 	tenant    *Tenant
 	startTag  float64 // Virtual time of its first item: cost served so far, over weight.
-	finishTag float64 // Of its first item, while inHeap.
+	finishTag float64 // Of the item that was first at the last enqueue into an idle flow, or dequeue.
 	inHeap    bool
 }
 
-func (f *flow) updateFinishTag() { f.finishTag = f.startTag + float64(f.peek().Cost)/f.tenant.weight }
+func (f *flow) updateFinishTag() {
+	f.finishTag = f.startTag + float64(min(f.peek().Cost, maxTagCost))/f.tenant.weight
+}
 
 // fairQueue serves flows in the order of their finish tags, so a small item does not wait for a large one of every other flow.
 // Several fairQueues can share a virtual time.
@@ -132,5 +140,3 @@ func (q *fairQueue) dequeue() *Item {
 	}
 	return item
 }
-
-const maxMissedBytes = 256 << 10

@@ -16,12 +16,17 @@ func newPaymentModel() (m *modelGroup, payer *modelTenant) {
 func TestPaymentsStayFastWhenManyFloodsStartAtOnce(t *testing.T) {
 	for _, flooder := range []modelTenant{{concurrency: 64}, {concurrency: 8, pointCost: 60000}} {
 		m, payer := newPaymentModel()
+		largePayer := m.addTenant(1, modelTenant{pointCost: 30000})
+		m.submit(largePayer)
+		m.runFor(300 * time.Millisecond)
 		for range 70 {
 			m.addTenant(1, flooder)
 		}
+		m.runFor(stepTime)
+		m.submit(largePayer)
 		m.runFor(time.Second)
-		if payer.maxLatency > 20*time.Millisecond {
-			t.Errorf("concurrency %d: payer's maximum latency = %v, expected at most 20ms", flooder.concurrency, payer.maxLatency)
+		if actual := max(payer.maxLatency, largePayer.maxLatency); actual > 20*time.Millisecond {
+			t.Errorf("concurrency %d: payers' maximum latency = %v, expected at most 20ms", flooder.concurrency, actual)
 		}
 	}
 }
@@ -80,9 +85,22 @@ func TestBusyTenantLeavesTheOverShareBandAfterALeaderChange(t *testing.T) {
 	}
 }
 
+func TestFloodDoesNotInheritItsRate(t *testing.T) {
+	m, _ := newPaymentModel()
+	m.scheduler.NeighborFairRate = 1e6
+	for pointRate, expected := range map[float64]float64{1e6: 1e6, 3e6: 0} {
+		tenant := m.addTenant(3, modelTenant{})
+		if tenant.InheritRate(m.now, pointRate); tenant.uncontendedRate.Get(m.now) != expected {
+			t.Errorf("inherited %.0f of pointRate=%.0f, expected %.0f", tenant.uncontendedRate.Get(m.now), pointRate, expected)
+		}
+	}
+}
+
 func TestDrainTimeOfANewBacklogIsNotOverestimated(t *testing.T) {
 	m, tenant := startBusyTenantAtNewLeader(0)
-	tenant.period = 0
+	for tenant.period = 0; tenant.outstandingCount < 2000; {
+		m.submit(tenant)
+	}
 	var longestEstimate time.Duration
 	for tenant.IsBacklogged() {
 		longestEstimate = max(longestEstimate, m.now+tenant.EstimateDrainTime(m.now, tenant.overShare.queuedBytes))

@@ -59,9 +59,11 @@ func (g *Group) AddTenant(share Share) *Tenant {
 	return t
 }
 
-// InheritRate gives the tenant the point rate that it had under the previous leader.
+// InheritRate gives the tenant the point rate that it had under the previous leader, unless that was about the rate of a backlogged tenant.
 func (t *Tenant) InheritRate(now time.Duration, pointRate float64) {
-	t.uncontendedRate = Rate{perSecond: pointRate, updatedAt: now}
+	if fairRate := t.group.scheduler.NeighborFairRate; fairRate == 0 || pointRate*neighborRateFactor < fairRate*t.weight {
+		t.uncontendedRate = Rate{perSecond: pointRate, updatedAt: now}
+	}
 }
 
 // SetShare changes the tenant's share, also for its queued items.
@@ -164,7 +166,10 @@ func (t *Tenant) claimShare(now time.Duration, cost int) bool {
 	isAhead := tag-virtualTime > leadBytes
 	isOverloaded, extraBytes := isAhead || g.hasStandingQueue(now), burstBytes
 	if s.pointBytes > s.pointLimit {
-		isOverloaded, extraBytes, s.surgeUntil = true, surgeBurstBytes-cost, now+overShareMemory
+		isOverloaded, extraBytes, s.surgeUntil = true, surgeBurstBytes, now+overShareMemory
+		if float64(cost) > t.uncontendedRate.Get(now) { // Only a tenant that sends as much in each second may go into debt.
+			extraBytes -= cost
+		}
 	}
 	// After a surge, closed loops would refill the queue as soon as it fell below the limit.
 	if isOverloaded || g.isDelayed(now) || now < s.surgeUntil {

@@ -45,8 +45,9 @@ type tenant struct {
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.
 func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	t := l.tenantsByLog[logID]
+	share := admission.Share{Weight: record.Weight, GuaranteedRate: l.node.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate}
 	if t == nil {
-		t = &tenant{node: l.node, leadership: l, logID: logID, share: l.credits.AddTenant(admission.Share{})}
+		t = &tenant{node: l.node, leadership: l, logID: logID, share: l.credits.AddTenant(share)}
 		if log := l.group.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
 			t.share.InheritRate(l.node.loop.Now(), l.group.state.GetPointRate(log))
@@ -54,7 +55,7 @@ func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant 
 		l.tenants, l.tenantsByLog[logID] = append(l.tenants, t), t
 	}
 	t.record = record
-	t.share.SetShare(admission.Share{Weight: record.Weight, GuaranteedRate: l.node.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate})
+	t.share.SetShare(share)
 	return t
 }
 
