@@ -350,3 +350,18 @@ The old form of `TestThousandLeaderChangesLeaveNoCreditAndFullCapacity` was wron
 | 4% | 5 | 2, seed 1 included |
 | 6% | 6 | 4, seed 1 included |
 | 8% | 6 | 5, seed 1 included |
+
+### Repeat at 71f0a7f
+
+With authentication, all concurrently on one 32-core host. Seeds 780,001 to 790,000 pass, in 166 s. No history violates guarantees 1 to 7, or leaves credit or queue bytes. Guarantee 8 and bounded memory on real processes were not checked.
+
+| `fairlog check`, all faults, 90 s | Seed | Operations | Acknowledged appends, duplicates excluded | Fault events, heals included |
+|---|---|---|---|---|
+| 3 nodes, disk | 9701 | 577,004 | 66,752 | 213 |
+| 3 nodes, disk, `GOGC=5` | 9702 | 317,636 | 37,813 | 190 |
+| 3 nodes, tmpfs, `GOGC=5` | 9703 | 269,769 | 29,270 | 216 |
+| 6 nodes, TLS, tmpfs | 9704 | 617,350 | 80,908 | 260 |
+| 6 nodes, TLS, tmpfs, `GOGC=5` | 9705 | 334,461 | 42,017 | 244 |
+
+No node's log has a panic or a memory fault. The cleanup of `vfs.HugePage` did run: samples of `/proc/PID/smaps` over 75 s show that live nodes unmapped at least 34 to 92 huge pages per run, and the largest sample of a node had 78 MiB of them.
+**The random seeds do not cover huge pages,** which need segments of 8 MiB; theirs have at most 1 MiB. Whether any run reached the surge rules, or the handoff of a leader whose disk is 48 MiB behind, was not established.
