@@ -30,6 +30,9 @@ The two changes of the fifth row were not measured alone.
 A trace of the seventh row showed two kinds of delay. About four times a second the whole device was slow. Between those, one source's event loop had a batch of 10 to 22 ms.
 In the next run, each event over 7 ms had no page fault and no collection, but 3 to 15 preemptions by the kernel. Even 16,000 to 19,000 reads a second, with no further writes, came with a p99 of 25 to 31 ms in one run.
 
+With [contiguous WAL buffers](wal.md#contiguous-buffers), the short workload's worst window was 18.6 ms, and 18.4 with 1 read job, which made the refill 3 s longer and was not kept.
+A full run just before 71f0a7f had two windows of 20.9 and 21.5 ms in the refill. Its five other windows over 20 ms all came with a steal time of over 20%.
+
 ## Why the rule has a second condition
 
 A snapshot takes two checkpoints. With a retention of a few megabytes, the lag after it again exceeds what the group retains, so a rule on size alone would send snapshots forever.

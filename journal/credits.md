@@ -160,3 +160,28 @@ It changed neither the scheduler's model nor three further pairs of runs (12.7, 
 
 Single runs on 32 cores. Just before it (3a25b0b), `hostile-clients.yaml` passed with a worst window of 18.0 ms, though with a worst tenant of 252, and `bursts.yaml` with 14.3.
 On 513680c both failed, with worst windows of 26.6 and 22.5. The code and the host were not separated.
+
+## Slowness that nothing flagged
+
+A trace of every payment over 17 ms, with its band and the scheduler's state (70f6079), explained both failures. [scheduler.md](scheduler.md#surges-and-hot-tenants) has the first.
+
+**`bursts.yaml`.** The slow threshold grows with a flush's bytes, so a disk with 30 ms per fsync lost its flag once it had a backlog. It stayed 900 ms behind, at the limit of 144 MiB that stops proposals,
+and kept two leaderships for the whole fault. Their payments waited 16 ms. The handoff at 48 MiB no longer needs the flag. The worst tenant went from 29.7 to 11.4 ms, in one run each that also differ in the surge rules.
+
+**A zone with 12 ms per fsync** is under the threshold, so its windows stayed at the floor until the baseline had followed, 5 s at a time. Unlimited imports fell from about 500 MB/s to 35.
+A window now adopts a step of 5 ms that lasts 300 ms: about 400 MB/s in one run, and 21.6 against 2.6 MB/s in the scheduler's model. The payments' p99 in those seconds rose from 10 to 16 ms.
+Lowering the threshold was not tried, since the real disk exceeds 10 ms every second.
+
+## Why capacity did not return in `failover.yaml`
+
+One run had a recovery ratio of 0.834. Leader balance, key merges and headroom were suspected. A traced run had 0.921, with a steal time of 1% in the first window and 6% in the second.
+The probe's windows are at their floor, so its rate is 96 KiB for each round trip, and any delay of the host lowers it in proportion. `fairlog bench` now reports the steal time.
+
+A floor that is a rate, 18 MB/s at up to 9 ms, was built against that (70f6079). In a run without faults, 32 threads that are busy 40% of the time started halfway:
+
+| Floor | Probe per second, before; after | Ratio | Payments' p99 in each second before |
+|---|---|---|---|
+| **96 KiB** | 168,000; 124,000 | 0.74 | Mostly 12 to 14 |
+| A rate | 169,000; 135,000 | 0.80 | Mostly 14 to 18 |
+
+It does not reach 0.95, and it overfills a narrow disk. A leader cannot tell a busy host from its own overloaded processors, and then yielding is right.

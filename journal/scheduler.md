@@ -34,6 +34,31 @@ Rule 2 failed on a new workload, `hostile-clients.yaml`: 400 tenants with four w
 virtual time jumps to whichever one is, which gives all the others new room. They stayed in-share, with 1.6 MB outstanding, and the payers' p99 was 29 to 30 ms. With rule 3 it is
 12 to 13 ms after an onset of about 2 s at 22 to 24 ms (one run each, busy host).
 
+## Surges and hot tenants
+
+ff9acae and 70f6079 have each rule behind a setting. "Model" is the scheduler's deterministic test model, with only that rule switched; its latencies are maxima. Other figures are single runs on real processes.
+
+| Problem | Rule | Without | With |
+|---|---|---|---|
+| 200 floods start together, each with a burst of 32 KiB | 8 KiB and no debt during a surge | Model 23 ms, and 40 with writes of 60 KB | 10 and 8 |
+| 400 closed loops refilled the queue whenever it fell under the limit, and those samples raised the limit to 2.9 MB. Nothing was throttled, at a p99 of 24 to 35 ms | The share is enforced for 100 ms more | With both rules off, the first second had 55 to 58 ms for the floods and 21 to 23 for the closed loops | 20 to 22, and 16 to 17 |
+| A new leader knew no rates. It estimated a hot tenant's drain time from its guaranteed rate, which allows about 90 KB of queue. The SDK holds a refused tenant's appends, and sends them as the next burst | No estimate for 50 ms, then one that corrects the average's start from 0 | Model: 426 ms estimated for a backlog of 26 | Within 1.5 times |
+| A tenant with 16 MB/s stayed in the over-share band for 6 s on a healthy node, since the floor carries less | Followers measure rates, and a new leader inherits them | Model 403 ms | 8.2 |
+| | A newly backlogged tenant keeps its rate in-share | 285 | 8.2 |
+| | It is held over-share only if most of its recent writes were | 224 | 8.2 |
+| **A flood that adds 150 writes in flight each second was never throttled**, because the baseline rose with its queue | Under load, the baseline of overload rises only after 5 s of throttling | Model: 62 ms after 50 s, and rising | A peak of 35 ms, then 6 |
+| A small over-share write waited for a 60 KB write of every flood | Finish tags instead of start tags | Worst tenant 30.2 ms | 25.5 |
+
+Not kept:
+
+- **A surge from half the limit.** It gained nothing at the floods' start. On a host with 20% steal time, a run with it and without the hot tenant rules refused 33,330 payments.
+- **Enforcing the share whenever the standing allowance is in use.** It kept the queue from ever counting as standing, so the model stayed at 14 to 16 ms instead of 6.
+- **Unbounded finish tags.** An upload of 16 MiB waited for 1,272 MiB of others, and so did a small one after a canceled large one. A tag now counts at most 64 KiB.
+- **Inheritance for every tenant.** Ten floods then raised a payer's latency from 6.9 to 20.4 ms in the model. A tenant near a neighbor's fair rate inherits nothing.
+- **No debt for any tenant.** An in-share write of 30 KB took 50 ms instead of 23. That remains for a tenant that sends less than one such write a second.
+
+Known costs: after a lasting rise of the path's delay under load, the baseline of overload stays too low, and only the allowance covers it. An idle group's rates do not decay. A full queue gets a hint of 5 ms in its first 50 ms.
+
 ## Still open
 
 - In the same workload, an open-loop flood that ignores retry-after on 125 MB/s disks raised the payers' p99 to 25 to 95 ms per second in one run, against 12 to 25 ms at the server. The generator

@@ -113,6 +113,37 @@ Three further runs were overloaded: the machine's first, with a p99 of 178 ms an
 On tmpfs, fairlog had a p50 of 5.3 and a p99 of 9.6. So the miss is not the hardware's alone: fairlog's own 5 ms ([batching.md](batching.md#fourth-pass-the-scheduler)) leave no room for the stalls.
 Why it meets more of them is not established. It keeps 20 processors busy, against 10, and the virtual disk is served by the same host.
 
+## Contiguous buffers
+
+Huge pages had been rejected three times, but only for the Go heap and only on tmpfs. A direct write from 4 KiB pages is one device segment for each page, 280,000 a second at this load,
+and the virtual device's cost is mostly per segment. Twelve writers of 128 KiB, each write synced, alternating runs of 2.5 s on written blocks:
+
+| Buffers | MB/s |
+|---|---|
+| Scattered 4 KiB pages | 1,054, 1,049, 1,177 |
+| Transparent huge pages | 1,328, 1,579, 1,556 |
+
+`hollowmere.yaml`, one run each, at under 3% steal time. ff9acae has the setting.
+
+| WAL buffers | p99 | Worst tenant | Device's mean write time, ms | Refused |
+|---|---|---|---|---|
+| On the Go heap | 59.1 | refused | 0.4 to 0.6, and 4 in an overload from 75 s | 11,448 |
+| **Huge pages** | 15.0 | 22.0 | 0.2 to 0.4 | 0 |
+| The same, shortened to 30 s | 15.2 | 23.4 | | 0 |
+| The same for 46 s, with all processes kept off the processor that takes the disk's interrupts | 11.6 | 19.2 | 0.2 to 0.4 | 0 |
+
+The pinning was not kept: the stalls remained, and the kernel's completion threads did not wait for a processor during them.
+
+| Where the pages come from | Verdict, by reasoning |
+|---|---|
+| Aligned slabs on the Go heap | One surviving buffer keeps a whole slab, and the cache shrinks from 160 MiB to 16 |
+| `MADV_COLLAPSE` around heap buffers | It would block the event loop's accesses to the neighboring objects |
+| **One mapping for two buffers, unmapped by a cleanup** | Only the allocating job waits for the fault. The peak RSS of `slow-disk.yaml` rose from about 460 to 535 MiB |
+
+The periodic stall remains. Sampled every 3 ms, it is about 20 ms in which the device completes a batch of requests only every 7 ms, so a flush's three serial requests take all of it.
+Wrong guesses: a kernel thread of the guest, page cache eviction, and the size of the writes. The twelve writers, limited to 1 GB/s, had no stall in 33 s with writes of 32, 96 or 384 KiB.
+That suggests that the host's I/O thread loses its processor when this machine keeps many of them busy, which cannot be observed from inside.
+
 ## Restarts on a full disk
 
 Allocating buffers in a job changed the random schedule of `TestFullDiskAllowsReadsRestartAndTrim`, and it failed. With 200 seeds, over half failed: the test had passed by luck.
