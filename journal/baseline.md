@@ -122,3 +122,26 @@ These were the documented figures until 32f49bb, from another machine of the sam
 | `hollowmere-modelled` | 15.3, 14.3, 13.2 | Tenant 16.5, 15.6, 14.1 | 3 of 3 |
 | `slow-disk` | 13.4, 13.6, 11.4 | Window 22.4, 23.9, 26.1 | 0 of 3 |
 | `cpu-limit` | 9.5, 14.5, 22.1 | Tenant 11.9, 17.0, 30.2 | 2 of 3 |
+
+## 32f49bb
+
+These were the documented figures until 71f0a7f.
+
+| Workload | p99 | Worst tenant or window | Other results | Passed |
+|---|---|---|---|---|
+| `imports` | 11.1, 10.9, 12.0 | Tenant 13.4, 14.3, 15.9 | Imports 163, 162, 162 MB/s | 3 of 3 |
+| `hollowmere` | **23.0**, **1.6% refused**, 17.8 | Tenant **30.7**, **refused**, **23.4** | Imports 36, 36, 36 MB/s | 0 of 3 |
+| `hollowmere-modelled` | 16.8, 15.6, 15.7 | Tenant 18.4, 17.0, 17.2; window 18.4, 17.2, 17.7 | Imports 442, 477, 494 MB/s | 3 of 3 |
+| `flood` | 14.5, 12.2, 11.8 | Tenant 18.6, 16.9, 15.9 | Heavy flood **73,000**, 95,000, 105,000/s, split 3.01, 3.01, 3.01 to 1 for weights of 3 to 1 | 2 of 3 |
+| `single-log-import` | 8.9, 8.3, 8.1 | Tenant 9.2, 8.5, 8.3 | Imports 207, 223, 254 MB/s. Without them, 04f4a92 had a p99 of 5.4 | 3 of 3 |
+| `slow-disk` | 14.5, 13.0, 15.8 | Window **21.1**, **24.2**, **32.4** | RSS 463, 468, 455 MiB | 0 of 3 |
+| `failover` | 13.8, 15.4, 13.0 |  | Longest outage 813, 1219, 824 ms; capacity after over before 1.042, **0.834**, 0.972 | 2 of 3 |
+| `cpu-limit` | 15.0, 14.9, 10.4 | Tenant 19.6, 18.7, 12.2 | At 840,000/s, an earlier commit had 211 ms | 3 of 3 |
+
+`bursts` passed 1 of 3 and `hostile-clients` none. On a second machine, alternating runs of `hollowmere-modelled` gave 51.5, 18.2 and 18.7 ms on `baseline`, and 14.8, 14.9 and 15.7 on 32f49bb.
+
+## 71f0a7f
+
+The series was interrupted once, a minute or two into `slow-disk`, because its first runs of `flood` and `hollowmere-modelled` looked like regressions. The device's counters and the steal time explained both, and all finished runs are in the performance page.
+Two adjacent pairs of `hollowmere-modelled` then gave 16.2 and 14.7 ms at 476 and 477 MB/s, against 16.9 and 14.3 at 441 and 465 on 32f49bb.
+`imports` with `--admission none` had a p99 of 22.9 ms, but at 9% steal time, so it did not replace the plot.

@@ -61,6 +61,6 @@ Known costs: after a lasting rise of the path's delay under load, the baseline o
 
 ## Still open
 
-- In the same workload, an open-loop flood that ignores retry-after on 125 MB/s disks raised the payers' p99 to 25 to 95 ms per second in one run, against 12 to 25 ms at the server. The generator
-  was overloaded too, and flushes took up to 18 ms. The cause is not established.
+- In `hostile-clients.yaml`, the flood that ignores retry-after gives single seconds with a p99 of 50 to 180 ms. In three traced runs they came when the balancer moved flooded groups, and few payments were slow
+  between the engine's receipt and their commit. The probable cause is the flood's redirected backlog, on streams that have no penalty yet, ahead of them in the event loop's queue. A fair order of streams there was not built.
 - `distant-zones.yaml` (4 ms disks, 3 ms between zones, floods, imports and a slow zone) gave 21.6 ms. The target does not shrink when the baseline already uses most of 20 ms.
