@@ -142,6 +142,7 @@ These were the documented figures until 71f0a7f.
 
 ## 71f0a7f
 
-The series was interrupted once, a minute or two into `slow-disk`, because its first runs of `flood` and `hollowmere-modelled` looked like regressions. The device's counters and the steal time explained both, and all finished runs are in the performance page.
+The series was interrupted once, during `slow-disk`, because its first runs of `flood` and `hollowmere-modelled` looked like regressions. The device's counters and the steal time point to the host for both, but `flood` was not compared with 32f49bb directly. All finished runs are in the performance page.
+One commit earlier, `flood` failed too, with a p99 of 25.1 ms and a heavy flood of 54,000/s, at 22% steal time.
 Two adjacent pairs of `hollowmere-modelled` then gave 16.2 and 14.7 ms at 476 and 477 MB/s, against 16.9 and 14.3 at 441 and 465 on 32f49bb.
 `imports` with `--admission none` had a p99 of 22.9 ms, but at 9% steal time, so it did not replace the plot.

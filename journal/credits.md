@@ -163,7 +163,7 @@ On 513680c both failed, with worst windows of 26.6 and 22.5. The code and the ho
 
 ## Slowness that nothing flagged
 
-A trace of every payment over 17 ms, with its band and the scheduler's state (70f6079), explained both failures. [scheduler.md](scheduler.md#surges-and-hot-tenants) has the first.
+A trace of every payment over 17 ms, with its band and the scheduler's state (70f6079), found these two cases, and those in [scheduler.md](scheduler.md#surges-and-hot-tenants).
 
 **`bursts.yaml`.** The slow threshold grows with a flush's bytes, so a disk with 30 ms per fsync lost its flag once it had a backlog. It stayed 900 ms behind, at the limit of 144 MiB that stops proposals,
 and kept two leaderships for the whole fault. Their payments waited 16 ms. The handoff at 48 MiB no longer needs the flag. The worst tenant went from 29.7 to 11.4 ms, in one run each that also differ in the surge rules.

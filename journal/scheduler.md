@@ -37,6 +37,7 @@ virtual time jumps to whichever one is, which gives all the others new room. The
 ## Surges and hot tenants
 
 ff9acae and 70f6079 have each rule behind a setting. "Model" is the scheduler's deterministic test model, with only that rule switched; its latencies are maxima. Other figures are single runs on real processes.
+On real processes, the hot tenant's two problems were seen only in the run with a surge from half the limit, which was not kept. The model shows them without it.
 
 | Problem | Rule | Without | With |
 |---|---|---|---|

@@ -82,4 +82,5 @@ as soon as the first is reported as replaced.
 | `d2434dd` | 710,001 to 730,000 | One fails, from the check itself |
 | `6b03095` | 730,001 to 740,000 | One fails, with bug 20 |
 | `0dc961a` | 740,001 to 750,000 | Two fail, with bugs 21 and 22 |
-| `32f49bb` | 750,001 to 760,000 | All pass |
+| `32f49bb` | 750,001 to 780,000 | All pass |
+| `71f0a7f` | 780,001 to 790,000 | All pass |

@@ -120,7 +120,7 @@ and the virtual device's cost is mostly per segment. Twelve writers of 128 KiB, 
 
 | Buffers | MB/s |
 |---|---|
-| Scattered 4 KiB pages | 1,054, 1,049, 1,177 |
+| 4 KiB pages, deliberately scattered, which is the worst case | 1,054, 1,049, 1,177 |
 | Transparent huge pages | 1,328, 1,579, 1,556 |
 
 `hollowmere.yaml`, one run each, at under 3% steal time. ff9acae has the setting.
