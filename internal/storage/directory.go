@@ -16,18 +16,19 @@ import (
 
 // The names in a data directory.
 const (
-	lockName           = "fairlog.lock"
-	identityName       = "identity"
-	bootsName          = "boots"
-	checkpointName     = "checkpoint"
-	metadataPrefix     = "metadata-"
-	reserveName        = "reserve"
-	restartReserveName = "restart-reserve"
-	markerName         = "quarantine-reason"
-	quarantinedName    = "quarantined"
-	walName            = "wal"
-	logsName           = "offset-index"
-	keysName           = "key-index"
+	lockName              = "fairlog.lock"
+	identityName          = "identity"
+	bootsName             = "boots"
+	checkpointName        = "checkpoint"
+	metadataPrefix        = "metadata-"
+	reserveName           = "reserve"
+	restartReserveName    = "restart-reserve"
+	markerName            = "quarantine-reason"
+	quarantinedName       = "quarantined"
+	walName               = "wal"
+	logsName              = "offset-index"
+	keysName              = "key-index"
+	sentinelDirectoryName = "sentinel"
 	// mountPointName exists in the root of an empty ext4 filesystem.
 	mountPointName = "lost+found"
 )
@@ -49,7 +50,7 @@ func isContentName(name string) bool {
 		_, err := strconv.ParseUint(digits, 10, 64)
 		return err == nil
 	}
-	return slices.Contains([]string{identityName, bootsName, checkpointName, walName, logsName, keysName}, name)
+	return slices.Contains([]string{identityName, bootsName, checkpointName, walName, logsName, keysName, sentinelDirectoryName}, name)
 }
 
 func (d dataDirectory) writeFile(name, magic string, body []byte) error {
@@ -129,7 +130,7 @@ func (d dataDirectory) createContent(identity Identity, metadata []byte) (err er
 		return err
 	}
 	var history bootHistory
-	if history.identityInode, err = d.fs.GetInode(d.getPath(identityName)); err != nil {
+	if history.fingerprint, err = d.resetSentinel(); err != nil {
 		return err
 	}
 	return d.writeFile(bootsName, bootsMagic, history.encodeBody())

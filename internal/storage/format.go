@@ -76,13 +76,13 @@ type bootRecord struct {
 
 // bootHistory is the content of the boots file.
 type bootHistory struct {
-	identityInode uint64 // Zero while the directory is an unconfirmed copy.
-	segmentBytes  uint64 // Zero before the first boot.
-	boots         []bootRecord
+	fingerprint  uint64 // Zero while the directory is an unconfirmed copy.
+	segmentBytes uint64 // Zero before the first boot.
+	boots        []bootRecord
 }
 
 func (h *bootHistory) encodeBody() []byte {
-	body := codec.AppendUvarints(nil, h.identityInode, h.segmentBytes)
+	body := codec.AppendUvarints(nil, h.fingerprint, h.segmentBytes)
 	for _, boot := range h.boots {
 		body = codec.AppendUvarints(body, boot.id, boot.number, boot.epoch.Salt, boot.epoch.StartPosition, boot.epoch.EndPosition)
 	}
@@ -90,7 +90,7 @@ func (h *bootHistory) encodeBody() []byte {
 }
 
 func (h *bootHistory) decodeBody(reader *codec.Reader) {
-	h.identityInode, h.segmentBytes = reader.ReadUvarint(), reader.ReadUvarint()
+	h.fingerprint, h.segmentBytes = reader.ReadUvarint(), reader.ReadUvarint()
 	for reader.Len() > 0 {
 		h.boots = append(h.boots, bootRecord{
 			id: reader.ReadUvarint(), number: reader.ReadUvarint(),

@@ -77,7 +77,7 @@ func openContent(options Options, names []string) (*Store, error) {
 		hasQuarantined: slices.Contains(names, quarantinedName),
 	}
 	err := store.loadIdentity(names)
-	for _, step := range []func() error{store.loadFiles, store.openWAL, store.openIndexes, store.recordBoot, store.initializeSpace} {
+	for _, step := range []func() error{store.loadFiles, store.openWAL, store.openIndexes, store.detectCopy, store.recordBoot, store.initializeSpace} {
 		if err == nil {
 			err = step()
 		}
@@ -117,13 +117,6 @@ func (s *Store) loadIdentity(names []string) error {
 func (s *Store) loadFiles() error {
 	if err := s.directory.readFile(bootsName, bootsMagic, s.history.decodeBody); err != nil {
 		return err
-	}
-	inode, err := s.directory.fs.GetInode(s.directory.getPath(identityName))
-	if err != nil {
-		return err
-	}
-	if s.isCopy = inode != s.history.identityInode; s.isCopy {
-		s.history.identityInode = 0
 	}
 	s.history.segmentBytes = cmp.Or(s.history.segmentBytes, s.options.SegmentBytes)
 	if err := s.directory.readFile(checkpointName, checkpointMagic, s.durable.decodeBody); err != nil {

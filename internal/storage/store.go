@@ -78,6 +78,8 @@ type Store struct {
 
 	identity       Identity
 	history        bootHistory
+	fingerprint    uint64 // See computeFingerprint.
+	sentinel       sentinelState
 	isCopy         bool
 	hasQuarantined bool
 
@@ -105,12 +107,9 @@ func (s *Store) ConfirmCopy() {
 	}
 	s.isCopy = false
 	history := s.history
+	history.fingerprint = s.fingerprint
 	var err error
-	s.loop.Go(func() {
-		if history.identityInode, err = s.directory.fs.GetInode(s.directory.getPath(identityName)); err == nil {
-			err = s.directory.writeFile(bootsName, bootsMagic, history.encodeBody())
-		}
-	}, func() {
+	s.loop.Go(func() { err = s.directory.writeFile(bootsName, bootsMagic, history.encodeBody()) }, func() {
 		if err != nil && !vfs.IsNoSpace(err) { // Without space, the next boot confirms again.
 			s.stopWithError(err)
 		}
@@ -152,12 +151,13 @@ func (s *Store) Start(source Source) {
 	s.runTick()
 }
 
-// runTick polls the free space and the reasons for a checkpoint.
+// runTick polls the free space, the WAL position and the reasons for a checkpoint.
 func (s *Store) runTick() {
 	if s.isStopped {
 		return
 	}
 	s.refreshSpace()
+	s.advanceSentinel()
 	s.startCheckpointIfDue()
 	s.loop.After(min(maxTickInterval, s.options.CheckpointInterval/4), s.runTick)
 }
