@@ -137,6 +137,30 @@ func TestStreamStopsReadingAtItsLimitAndReleasesEverything(t *testing.T) {
 	f.waitUntilReleased()
 }
 
+func TestBusyEventLoopLeavesAStreamsBacklogUnread(t *testing.T) {
+	f := startFixture(t)
+	stream := must(f.leader.log.AppendStream(f.admin))
+	batch := new(fairlogv1.AppendBatch)
+	for index := range 8 * maxPostedAppends {
+		batch.Appends = append(batch.Appends, newAppend("alpha", fmt.Sprintf("%04d", index), "x"))
+	}
+	resume := make(chan struct{})
+	f.loop.Post(func() { <-resume })
+	sendErr := stream.Send(batch)
+	// One event is posted, and the next is decoded.
+	expectedBytes := int64(2 * maxPostedAppends * (batch.Appends[0].SizeVT() + resultBytes))
+	f.waitUntil("two events are read", func() bool { return f.leader.streamBytes.Load() >= expectedBytes })
+	time.Sleep(100 * time.Millisecond) // A stream without a limit would be read meanwhile.
+	if actual := f.leader.streamBytes.Load(); actual != expectedBytes || sendErr != nil {
+		t.Errorf("outstanding bytes = %d with send error %v, expected %d and nil", actual, sendErr, expectedBytes)
+	}
+	close(resume)
+	for resultCount := 0; resultCount < len(batch.Appends); {
+		resultCount += len(must(stream.Recv()).Results)
+	}
+	f.waitUntilReleased()
+}
+
 func TestShutdownAndHalfCloseAnswerAppendsInFlight(t *testing.T) {
 	f := startFixture(t)
 	held := make(chan *nodeapi.Append, 2)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -17,9 +18,9 @@ import (
 )
 
 const (
-	// maxAppendsPerEvent splits a message of tiny appends, so that it cannot hold the event loop
-	// or bypass the stream's limit.
-	maxAppendsPerEvent = 1024
+	// maxPostedAppends limits a stream's appends that wait for the event loop. The loop then serves the streams
+	// in turn, and a flood's backlog stays in its own connection. See journal/scheduler.md.
+	maxPostedAppends = 256
 	// maxPinnedBytes limits the received messages that unfinished appends alias. One queued append
 	// keeps its whole message in memory, so above the limit each append is copied instead.
 	maxPinnedBytes = 64 << 20
@@ -34,6 +35,7 @@ type batchReader struct {
 	ctx    context.Context
 	server *Server
 	stream *appendStream
+	posted *semaphore.Weighted // Counts toward maxPostedAppends.
 
 	// mutex orders the submissions of readMessages and retryParked.
 	mutex       sync.Mutex
@@ -72,7 +74,7 @@ type submission struct {
 
 func newBatchReader(ctx context.Context, stream *appendStream) *batchReader {
 	return &batchReader{
-		ctx: ctx, server: stream.server, stream: stream,
+		ctx: ctx, server: stream.server, stream: stream, posted: semaphore.NewWeighted(maxPostedAppends),
 		tenants: map[string]*streamTenant{}, parkedNames: map[string]bool{},
 		penalty: readPenalty{compliantTime: readClock()},
 	}
@@ -111,9 +113,9 @@ func (r *batchReader) readMessages() error {
 	}
 }
 
-// splitBatch adds up to maxAppendsPerEvent appends of an encoded AppendBatch to appends, and returns the rest.
+// splitBatch adds up to maxPostedAppends appends of an encoded AppendBatch to appends, and returns the rest.
 func splitBatch(appends []encodedAppend, data []byte) (_ []encodedAppend, rest []byte, ok bool) {
-	for len(data) > 0 && len(appends) < maxAppendsPerEvent {
+	for len(data) > 0 && len(appends) < maxPostedAppends {
 		number, wireType, fieldBytes := protowire.ConsumeField(data)
 		if fieldBytes < 0 || number == appendsField && wireType != protowire.BytesType {
 			return nil, nil, false
@@ -174,7 +176,15 @@ func (r *batchReader) postSubmission(batch *submission) {
 		batch.message.referenceCount.Store(int32(len(appends)))
 		r.server.pinnedBytes.Add(batch.message.sizeBytes)
 	}
-	r.server.loop.Post(func() { engine.SubmitAppends(appends...) })
+	postedCount := int64(min(len(appends), maxPostedAppends)) // Parked appends can exceed the limit.
+	// The appends of an ended stream are posted too, because their completion releases their memory.
+	isCounted := r.posted.Acquire(r.ctx, postedCount) == nil
+	r.server.loop.Post(func() {
+		if isCounted {
+			r.posted.Release(postedCount)
+		}
+		engine.SubmitAppends(appends...)
+	})
 }
 
 // addAppend adds an append to batch, parks it or refuses it.
