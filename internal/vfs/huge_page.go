@@ -23,7 +23,7 @@ func AllocateHugePage() *HugePage {
 		panic(fmt.Sprintf("map %d bytes of memory: %v", 2*hugePageBytes, err))
 	}
 	page := &HugePage{Data: sliceAligned(mapping, hugePageBytes, hugePageBytes)}
-	adviseHugePage(page.Data)
+	populateHugePage(page.Data)
 	runtime.AddCleanup(page, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	return page
 }

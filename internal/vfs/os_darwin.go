@@ -35,4 +35,4 @@ func statInode(path string) (number uint64, creationNanoseconds int64, err error
 
 func sleepLikeRead(duration time.Duration) { sleepThread(duration) }
 
-func adviseHugePage([]byte) {}
+func populateHugePage([]byte) {}

@@ -35,5 +35,9 @@ func statInode(path string) (number uint64, creationNanoseconds int64, err error
 	return stat.Ino, time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano(), err
 }
 
-// adviseHugePage ignores the error of a kernel without transparent huge pages, which backs data with small pages.
-func adviseHugePage(data []byte) { _ = unix.Madvise(data, unix.MADV_HUGEPAGE) }
+// populateHugePage faults data in from a system call. A goroutine in a page fault, which can take 20 ms for a huge page
+// in a virtual machine, would extend the runtime's stop-the-world pauses. Both calls are hints, so their errors are ignored.
+func populateHugePage(data []byte) {
+	_ = unix.Madvise(data, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(data, unix.MADV_POPULATE_WRITE)
+}

@@ -60,6 +60,7 @@ type cache struct {
 
 	pool         []bufferMemory
 	unusedCount  int // Minimum of len(pool) since the last trim.
+	keptCount    int // Unused buffers that the next trim keeps.
 	hasTrimTimer bool
 	isRefilling  bool
 }
@@ -91,6 +92,7 @@ func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
 	added := &buffer{bufferMemory: memory, position: position, limit: min(position+uint64(len(memory.data)), segmentLimit)}
 	c.buffers = append(c.buffers, added)
 	c.sizeBytes += len(memory.data)
+	c.keptCount = poolReserveCount
 	c.refillPool()
 	return added
 }
@@ -152,10 +154,10 @@ func (c *cache) scheduleTrim() {
 	if c.hasTrimTimer || len(c.pool) <= 1 {
 		return
 	}
-	c.hasTrimTimer, c.unusedCount = true, len(c.pool)
+	c.hasTrimTimer, c.unusedCount, c.keptCount = true, len(c.pool), 1
 	c.loop.After(poolTrimInterval, func() {
 		c.hasTrimTimer = false
-		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-1, 0))
+		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-c.keptCount, 0))
 		c.scheduleTrim()
 	})
 }

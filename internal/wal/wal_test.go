@@ -272,6 +272,25 @@ func TestGrowingCacheTakesBuffersFromTheReserve(t *testing.T) {
 	}
 }
 
+func TestSteadyWritesAllocateNoBuffers(t *testing.T) {
+	f := newFixture(t, 1, 2<<20)
+	addresses := map[*byte]bool{}
+	countBuffersAfterWrites := func() int {
+		for range 40 {
+			f.commitRecords(1, int(f.cache.bufferBytes*3/4))
+			f.loop.Advance(poolTrimInterval / 10)
+			for _, memory := range f.cache.pool {
+				addresses[&memory.data[0]] = true
+			}
+		}
+		return len(addresses)
+	}
+	expected := countBuffersAfterWrites()
+	if actual := countBuffersAfterWrites(); actual != expected {
+		t.Fatalf("allocated buffer count = %d, expected it to stay at %d", actual, expected)
+	}
+}
+
 func TestReaderKeepsTheHugePagesOfEvictedBuffersMapped(t *testing.T) {
 	f := newFixture(t, 1, 8*maxBufferBytes)
 	f.commitRecords(16, maxBufferBytes/2)
