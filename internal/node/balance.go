@@ -30,6 +30,8 @@ type balancer struct {
 	stableAt  time.Duration // From when it may be given leaderships for balance.
 	changedAt time.Duration
 	failedAt  time.Duration
+	// hasNewStablePeer makes all the peers of a node plan in their next tick. The first transfer that it receives ends its stability.
+	hasNewStablePeer bool
 
 	delays           delayMeter
 	slowness         placement.SlownessDetector
@@ -92,11 +94,12 @@ func (n *Node) tickBalance(now time.Duration) {
 		b.plannedTransfers = placement.PlanEvacuation(n.describeGroups(now, leaderships, func(_ *leadership, p *peer) bool {
 			return p.getCommitDelay() > 0 && placement.IsMuchSlower(n.self.getCommitDelay(), p.getCommitDelay())
 		}))
-	case n.isTickDue(ticksPerSecond, n.id) && now-b.changedAt > settleTime:
+	case (b.hasNewStablePeer || n.isTickDue(ticksPerSecond, n.id)) && now-b.changedAt > settleTime:
 		b.plannedTransfers = placement.PlanLeaderTransfers(n.self.describeLoad(), n.describeGroups(now, leaderships, func(l *leadership, p *peer) bool {
 			return p.status.Stable && now-l.startedAt > returnTime && !b.delays.isAcknowledgingLate(now, p)
 		}))
 	}
+	b.hasNewStablePeer = false
 	n.startPlannedTransfer(now)
 	if !hasFailed {
 		for _, l := range leaderships {

@@ -43,6 +43,7 @@ func (n *Node) sendStatus(p *peer, needsReply bool) {
 
 func (n *Node) handleStatus(p *peer, status *peerpb.Status) {
 	now := n.loop.Now()
+	n.balance.hasNewStablePeer = n.balance.hasNewStablePeer || p.sharesGroup && status.Stable && !p.status.Stable
 	p.setStatus(now, status)
 	markReader, witnessedReader := codec.NewReader(status.Mark), codec.NewReader(status.WitnessedMark)
 	n.marks.Record(p.id, witness.DecodeMark(&markReader))
