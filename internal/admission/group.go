@@ -254,7 +254,8 @@ func (g *Group) tick(now, period time.Duration) (weight float64) {
 		weight += tenant.weight
 		// The fair queue usually gives it more. Only the shortfall passes the window.
 		shortfall := int((tenant.guaranteedRate - tenant.drainRate.Get(now)) * period.Seconds())
-		for ; shortfall > 0 && !backlogged.isEmpty() && !g.isCongested(now); shortfall -= g.inShare.items[len(g.inShare.items)-1].Cost {
+		for shortfall > 0 && !backlogged.isEmpty() && !g.isCongested(now) {
+			shortfall -= backlogged.peek().Cost
 			g.pushInShare(backlogged.pop())
 		}
 	}

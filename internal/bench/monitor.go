@@ -2,8 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -186,13 +184,12 @@ func (m *monitor) finish(ctx context.Context) {
 
 // readRSSBytes returns the current resident memory of a process. It fails without Linux's /proc.
 func readRSSBytes(pid int) (uint64, error) {
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0, err
 	}
-	var virtualPageCount, residentPageCount uint64
-	_, err = fmt.Sscan(string(data), &virtualPageCount, &residentPageCount)
-	return residentPageCount * uint64(os.Getpagesize()), err
+	stat, err := process.Stat()
+	return uint64(stat.ResidentMemory()), err
 }
 
 // readStealTime returns the mean steal time of this machine's processors since its boot. It fails without Linux's /proc.

@@ -108,8 +108,8 @@ func New() *State {
 // ListLogIDs returns the sorted IDs of the logs.
 func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
 
-// GetPointRate returns the cost per second of log's point appends, as of the group's last commit.
-func (s *State) GetPointRate(log *Log) float64 { return log.pointRate.Get(time.Duration(s.LastTime)) }
+// GetPointRate returns the cost per second of the log's point appends at unixNano, which must not precede its last commit time.
+func (l *Log) GetPointRate(unixNano int64) float64 { return l.pointRate.Get(time.Duration(unixNano)) }
 
 // CountRetainedBytes returns the stored size of all appends that are not trimmed.
 func (s *State) CountRetainedBytes() (totalBytes uint64) {

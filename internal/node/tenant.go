@@ -50,12 +50,13 @@ func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant 
 		t = &tenant{node: l.node, leadership: l, logID: logID, share: l.credits.AddTenant(share)}
 		if log := l.group.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
-			t.share.InheritRate(l.node.loop.Now(), l.group.state.GetPointRate(log))
+			t.share.InheritRate(l.node.loop.Now(), log.GetPointRate(l.group.state.LastTime))
 		}
 		l.tenants, l.tenantsByLog[logID] = append(l.tenants, t), t
+	} else {
+		t.share.SetShare(share)
 	}
 	t.record = record
-	t.share.SetShare(share)
 	return t
 }
 
