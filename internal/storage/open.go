@@ -179,13 +179,5 @@ func (s *Store) recordBoot() error {
 		boots = boots[1:]
 	}
 	s.history.boots = boots
-	err := s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody())
-	for _, name := range []string{restartReserveName, reserveName} {
-		if vfs.IsNoSpace(err) {
-			if err = s.directory.fs.Remove(s.directory.getPath(name)); err == nil {
-				err = s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody())
-			}
-		}
-	}
-	return err
+	return s.directory.retryWithoutReserves(func() error { return s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody()) })
 }

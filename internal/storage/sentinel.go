@@ -12,6 +12,7 @@ import (
 
 const (
 	initialSentinelName = "initial"
+	sentinelNameFormat  = "%x-%x" // Boot ID and durable WAL position.
 	// sentinelSyncInterval bounds the renames that a power loss can undo.
 	sentinelSyncInterval = time.Second
 )
@@ -64,7 +65,11 @@ func (s *Store) detectCopy() error {
 	s.isCopy, s.sentinel.name = fingerprint != s.history.fingerprint, initialSentinelName
 	if len(sentinelNames) == 1 {
 		s.sentinel.name = sentinelNames[0]
-	} else if fingerprint, err = s.directory.resetSentinel(); err != nil {
+		s.isCopy = s.isCopy || s.isSentinelAheadOfWAL()
+	} else if err := s.directory.retryWithoutReserves(func() (err error) {
+		fingerprint, err = s.directory.resetSentinel()
+		return err
+	}); err != nil {
 		return err
 	}
 	s.fingerprint, s.history.fingerprint = fingerprint, fingerprint
@@ -74,10 +79,18 @@ func (s *Store) detectCopy() error {
 	return nil
 }
 
-// advanceSentinel renames the sentinel after the boot ID and the durable WAL position, in a job.
+// isSentinelAheadOfWAL detects the restore of a backup without a sentinel, which was renamed while the backup ran.
+func (s *Store) isSentinelAheadOfWAL() bool {
+	var bootID, position uint64
+	_, _ = fmt.Sscanf(s.sentinel.name, sentinelNameFormat, &bootID, &position) // initialSentinelName leaves position at 0.
+	epochs := s.WAL.GetEpochs()
+	return position > 0 && (len(epochs) == 1 || position > epochs[len(epochs)-2].EndPosition)
+}
+
+// advanceSentinel gives the sentinel its current name, in a job.
 func (s *Store) advanceSentinel() {
 	state, directory, now := &s.sentinel, s.directory, s.loop.Now()
-	oldName, newName := state.name, fmt.Sprintf("%x-%x", s.history.boots[len(s.history.boots)-1].id, s.WAL.GetDurablePosition())
+	oldName, newName := state.name, fmt.Sprintf(sentinelNameFormat, s.history.boots[len(s.history.boots)-1].id, s.WAL.GetDurablePosition())
 	if state.isRenaming || newName == oldName {
 		return
 	}

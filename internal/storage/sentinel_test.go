@@ -32,16 +32,19 @@ func (f *fixture) restoreInPlace(backup *vfs.Memory, removesOtherFiles bool) {
 }
 
 func TestRestoreOverExistingFilesIsDetected(t *testing.T) {
-	for _, removesOtherFiles := range []bool{false, true} {
-		t.Run(fmt.Sprintf("removesOtherFiles=%t", removesOtherFiles), func(t *testing.T) {
+	for _, test := range []struct{ removesOtherFiles, lacksSentinel bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			f := startFixture(t)
 			f.writeAppends(1)
 			f.loop.Advance(2 * sentinelSyncInterval)
 			backup := f.disk.Clone()
+			if test.lacksSentinel {
+				disktest.Check(backup.Remove(f.directory.getPath(sentinelDirectoryName)))
+			}
 			f.writeAppends(1)
 			f.loop.Advance(testInterval / 2)
 			f.disk.Crash()
-			f.restoreInPlace(backup, removesOtherFiles)
+			f.restoreInPlace(backup, test.removesOtherFiles)
 			for range 2 {
 				if f.restartStore(); !f.IsCopy() || f.Logs.GetEndOffset(testLogID) != 1 {
 					t.Fatalf("IsCopy = %t with end offset %d, expected true and 1", f.IsCopy(), f.Logs.GetEndOffset(testLogID))

@@ -75,6 +75,19 @@ func (d dataDirectory) ensureRestartReserve(segmentBytes uint64) (isLacking bool
 	return false, err
 }
 
+// retryWithoutReserves calls write. After each ENOSPC, it removes a reserve file and calls write again. It blocks.
+func (d dataDirectory) retryWithoutReserves(write func() error) error {
+	err := write()
+	for _, name := range []string{restartReserveName, reserveName} {
+		if vfs.IsNoSpace(err) {
+			if err = d.fs.Remove(d.getPath(name)); err == nil {
+				err = write()
+			}
+		}
+	}
+	return err
+}
+
 func (s *Store) recreateRestartReserve() {
 	s.space.lacksRestartReserve = false
 	segmentBytes := s.history.segmentBytes
