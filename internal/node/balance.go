@@ -17,10 +17,7 @@ const (
 	returnTime = 8 * time.Second
 	readyTime  = 2 * time.Second
 	// settleTime is the wait after a change of leaderships or a failed transfer, in which loads are measured anew.
-	settleTime      = 1500 * time.Millisecond
-	shutdownTimeout = 5 * time.Second
-	// shutdownGrace leaves time for the last votes and redirects after the last handoff.
-	shutdownGrace = 200 * time.Millisecond
+	settleTime = 1500 * time.Millisecond
 )
 
 // balancer decides when this node gives leaderships away: at once when it is unfit, within seconds
@@ -44,17 +41,6 @@ type balancer struct {
 func (n *Node) isUnfitToLead() bool {
 	return n.self.status.Stopping || n.store.WAL.GetSlowDuration() > slowHandoffTime || n.isDiskFallingBehind() ||
 		n.self.getSpaceLevel() == storage.SpaceFull
-}
-
-// Shutdown implements nodeapi.Engine.
-func (n *Node) Shutdown(done func()) {
-	if n.failed {
-		done()
-		return
-	}
-	n.self.status.Stopping = true
-	n.balance.shutdownDeadline = n.loop.Now() + shutdownTimeout
-	n.balance.shutdownDone = append(n.balance.shutdownDone, done)
 }
 
 func (n *Node) listLeaderships() []*leadership {
@@ -154,24 +140,4 @@ func (n *Node) startPlannedTransfer(now time.Duration) {
 		n.logger.Info("handing off leadership for balance", "group", next.GroupID, "to", next.NodeID,
 			"slow_commits", b.slowness.IsExcluded(now), "commit_delay", n.self.getCommitDelay())
 	}
-}
-
-func (n *Node) finishShutdown(now time.Duration, leaderships []*leadership) {
-	b := &n.balance
-	// A group whose followers are gone or stopping too has nobody to hand off to.
-	canHandOff := slices.ContainsFunc(leaderships, func(l *leadership) bool {
-		for _, follower := range l.group.replica.GetFollowers() {
-			if follower.IsReachable() && !n.getPeer(metadata.GetNodeID(follower.ID)).status.Stopping {
-				return true
-			}
-		}
-		return false
-	})
-	if canHandOff && now < b.shutdownDeadline {
-		return
-	}
-	for _, done := range b.shutdownDone {
-		n.loop.After(shutdownGrace, done)
-	}
-	b.shutdownDone = nil
 }

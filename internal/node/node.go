@@ -2,8 +2,8 @@
 // the peer transport, and serves nodeapi.Engine.
 //
 // All of it runs on one event loop and is deterministic. Events only queue work; finishBatch then
-// admits, proposes, sends and flushes once for all of them. An append passes through append.go,
-// package admission, leadership.go, package replica and package groupstate, in that order.
+// admits, proposes, sends and flushes once for all of them. An append passes through append.go and operation.go
+// (its key lock and checks), package admission, leadership.go, package replica and package groupstate, in that order.
 package node
 
 import (
