@@ -114,7 +114,7 @@ func (n *Node) rankTenants(now time.Duration) []*fairlogv1.TenantUsage {
 	var ranking []ranked
 	for _, l := range n.listLeaderships() {
 		for _, t := range l.tenants {
-			if rate := t.getPointRate() + t.usage.bulkRate.Get(now); rate >= 1 || t.isThrottled(now) {
+			if rate := t.usage.pointRate.Get(now) + t.usage.bulkRate.Get(now); rate >= 1 || t.isThrottled(now) {
 				ranking = append(ranking, ranked{t, rate})
 			}
 		}
@@ -133,7 +133,7 @@ func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
 	log := t.getApplied()
 	return &fairlogv1.TenantUsage{
 		Tenant: t.record.Name, StartOffset: log.Start.Offset, EndOffset: log.EndOffset, StoredBytes: log.EndByte - log.Start.Byte,
-		PointRate: uint64(t.getPointRate()), BulkRate: uint64(t.usage.bulkRate.Get(now)),
+		PointRate: uint64(t.usage.pointRate.Get(now)), BulkRate: uint64(t.usage.bulkRate.Get(now)),
 		P99Ms: t.usage.latency.getQuantileMilliseconds(now, 0.99), QueuedBytes: uint64(t.pendingBytes),
 		Throttled: t.isThrottled(now), RefusalCounts: t.usage.refusals.describe(),
 	}

@@ -76,17 +76,12 @@ type statistics struct {
 	refusals                                          refusalCounts
 }
 
-// usage holds a leader's measurements of one tenant.
+// usage holds a leader's measurements of one tenant. Unlike groupstate.Log.GetPointRate, its rates do not depend on any wall clock.
 type usage struct {
-	bulkRate    admission.Rate
-	latency     latencyWindow
-	refusals    refusalCounts
-	throttledAt time.Duration // 0 if never.
-}
-
-// getPointRate returns the current cost per second of the tenant's point appends.
-func (t *tenant) getPointRate() float64 {
-	return t.getApplied().GetPointRate(max(t.node.loop.UnixNano(), t.leadership.group.state.LastTime))
+	pointRate, bulkRate admission.Rate
+	latency             latencyWindow
+	refusals            refusalCounts
+	throttledAt         time.Duration // 0 if never.
 }
 
 // countRefusal counts a failed append of t, which may be nil.
@@ -108,6 +103,7 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 		return
 	}
 	statistics.pointBytes += uint64(cost)
+	t.usage.pointRate.Add(now, cost)
 	t.usage.latency.record(now, latency)
 	if op.item.GetBand() == admission.InShare {
 		statistics.inShareLatency.record(now, latency)
