@@ -119,7 +119,7 @@ func (c *Client) dispatchCall(call *call) {
 	switch call.class {
 	case classPoint:
 		c.enqueueAppend(node, call)
-		c.unblockSuccessor(call)
+		c.unblockCall(call.findDependent())
 	case classLocate:
 		c.finishCall(call, nil, nil)
 	default:

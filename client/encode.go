@@ -37,7 +37,7 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) (grpccodec.
 	for index, call := range calls {
 		cpucache.PrefetchSlice(call.request.Records[0])
 		request := e.messages[index].setRequest(&call.request, call.tenantID, call.sendDeadline-now)
-		request.RequestId = call.requestID
+		request.RequestId, request.AfterRequestId = call.requestID, call.afterRequestID
 		e.batch.Appends = append(e.batch.Appends, request)
 	}
 	data, err := grpccodec.Codec{}.Marshal(&e.batch)

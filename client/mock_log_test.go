@@ -84,6 +84,7 @@ func (n *mockNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) 
 	if refusal != nil {
 		return newStatusError(refusal)
 	}
+	storingIDs := map[uint64]bool{0: true}
 	err := stream.SendHeader(nil)
 	for err == nil {
 		var batch *fairlogv1.AppendBatch
@@ -101,7 +102,12 @@ func (n *mockNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) 
 			}
 			for _, request := range batch.Appends {
 				injected := n.admitAppend(request)
-				if result := n.completeAppend(request, injected); !injected.dropResult {
+				if !injected.skipStore && !storingIDs[request.AfterRequestId] && m.tenants[request.Tenant].appends[request.IdempotencyKey] == nil {
+					injected = refuseWith(fairlogv1.Reason_PREDECESSOR_MISSING, 0)
+				}
+				result := n.completeAppend(request, injected)
+				storingIDs[request.RequestId] = result.RecordCount > 0 && !result.Duplicate
+				if !injected.dropResult {
 					results.Results = append(results.Results, result)
 				}
 				if injected.resetStream {

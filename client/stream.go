@@ -201,6 +201,9 @@ func (s *appendStream) takeBatch(batch []*call) []*call {
 	for batchBytes := 0; s.queue.first != nil && batchBytes < fullBatchBytes; {
 		call := s.queue.first
 		s.queue.removeCall(call)
+		if call.writer != nil && !call.namePredecessor(s) {
+			continue
+		}
 		call.state, call.stream = stateInFlight, s
 		call.sendDeadline = call.getDeadline()
 		s.inFlight.addCall(call)

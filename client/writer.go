@@ -11,8 +11,8 @@ const defaultMaxPendingAppends = 1024
 
 // Writer pipelines appends to one tenant, and stores them in the order in which they were issued.
 //
-// Each append names its unacknowledged predecessor in after_key, so the server enforces the order
-// whatever is lost, refused or resent. Once an append fails, nothing more is sent: unsent and later
+// Each append names its unacknowledged predecessor in after_key and after_request_id, so the server enforces the order
+// whatever is lost, refused, resent or a duplicate. Once an append fails, nothing more is sent: unsent and later
 // appends fail with PREDECESSOR_MISSING, and those in flight report their own outcomes.
 //
 // It is safe for concurrent use, although concurrent calls have no defined order.
@@ -33,9 +33,11 @@ type Writer struct {
 
 // writerLink is the part of a call that orders it within its Writer.
 type writerLink struct {
-	writer      *Writer
-	predecessor *call // Nil once it has finished.
-	successor   *call
+	writer *Writer
+	// predecessor is the nearest earlier append that is not a finished duplicate, or nil once that is stored.
+	predecessor    *call
+	afterRequestID uint64 // Of the last send.
+	successor      *call
 	// predecessorSendCount is predecessor.sendCount as of this call's last send. refusedSendCount is
 	// its value at the last PREDECESSOR_MISSING: a resend is useless until the predecessor's next send.
 	predecessorSendCount int
@@ -131,14 +133,14 @@ func (w *Writer) linkCall(call *call) {
 		w.first = call
 	} else {
 		w.last.successor = call
-		if w.last.state != stateFinished {
-			call.predecessor = w.last
+		for call.predecessor = w.last; call.predecessor != nil && call.predecessor.state == stateFinished; {
+			call.predecessor = call.predecessor.predecessor
 		}
 	}
 	w.last = call
 }
 
-// orderCall sets the after_key of a Writer's detached call and returns true, or blocks or fails the call.
+// orderCall reports whether a Writer's detached call may be sent, and otherwise blocks or fails it.
 //
 // A point append may follow a point append that is ahead of it on the leader's stream. Any other
 // append waits until its predecessor is stored, because two connections have no common order.
@@ -155,37 +157,67 @@ func (c *Client) orderCall(call *call) bool {
 	group := call.tenant.group
 	canFollow := call.class == classPoint && (predecessor.state == stateQueued || predecessor.state == stateInFlight) &&
 		group != nil && group.leader == predecessor.node && !group.leader.isDown && getHold(call) == nil &&
-		predecessor.sendCount != call.refusedSendCount && predecessor.request.Key != call.request.Key
+		predecessor.sendCount != call.refusedSendCount
 	if !canFollow {
-		call.state, call.attemptDeadline = stateBlocked, never
-		return false
+		call.waitForPredecessor()
 	}
-	call.request.AfterKey, call.predecessorSendCount = predecessor.request.Key, predecessor.sendCount
+	return canFollow
+}
+
+func (c *call) waitForPredecessor() { c.state, c.attemptDeadline = stateBlocked, never }
+
+// namePredecessor sets the after_key and after_request_id of a detached call that stream is about to send. It blocks
+// the call and returns false unless its predecessor, if any, is in flight on stream with another key.
+func (c *call) namePredecessor(stream *appendStream) bool {
+	switch predecessor := c.predecessor; {
+	case predecessor == nil:
+		c.request.AfterKey, c.afterRequestID = "", 0
+	case predecessor.state != stateInFlight || predecessor.stream != stream || predecessor.request.Key == c.request.Key:
+		c.waitForPredecessor()
+		return false
+	default:
+		c.request.AfterKey, c.afterRequestID, c.predecessorSendCount = predecessor.request.Key, predecessor.requestID, predecessor.sendCount
+	}
 	return true
 }
 
-// unblockSuccessor dispatches the successor of a call that was sent or stored, if it waits for that.
-func (c *Client) unblockSuccessor(call *call) {
-	if successor := call.successor; successor != nil && successor.state == stateBlocked {
-		successor.detach()
-		c.dispatchCall(successor)
+// findDependent returns the unfinished call whose predecessor is c, or nil.
+func (c *call) findDependent() *call {
+	next := c.successor
+	for next != nil && next.state == stateFinished {
+		next = next.successor
+	}
+	if next == nil || next.predecessor != c {
+		return nil
+	}
+	return next
+}
+
+// unblockCall dispatches call, which may be nil, if it was waiting for its predecessor to be sent or stored.
+func (c *Client) unblockCall(call *call) {
+	if call != nil && call.state == stateBlocked {
+		call.detach()
+		c.dispatchCall(call)
 	}
 }
 
 // finishWriterCall passes the outcome of a finished call to its successors, and schedules the delivery of results.
 func (c *Client) finishWriterCall(call *call) {
 	w := call.writer
-	call.predecessor = nil
+	if call.err != nil || !call.result.Duplicate { // A duplicate does not show that the earlier appends are stored.
+		call.predecessor = nil
+	}
 	if call == w.first && !w.isDelivering {
 		w.isDelivering = true
 		c.finishedCalls.pushCall(call)
 	}
 	if call.err == nil {
 		w.tenantID = call.tenantID
-		if successor := call.successor; successor != nil && successor.state != stateFinished {
-			successor.predecessor = nil
-			successor.startTotalTimeout(c.now)
-			c.unblockSuccessor(call)
+		if dependent := call.findDependent(); dependent != nil {
+			if dependent.predecessor = call.predecessor; dependent.predecessor == nil {
+				dependent.startTotalTimeout(c.now)
+			}
+			c.unblockCall(dependent)
 		}
 		return
 	}
@@ -228,7 +260,7 @@ func (w *Writer) deliverResults() {
 			if call.deliveredSignal != nil {
 				close(call.deliveredSignal)
 			}
-			if w.first, call.successor = call.successor, nil; w.first == nil {
+			if w.first, call.successor, call.predecessor = call.successor, nil, nil; w.first == nil {
 				w.last = nil
 			}
 		}

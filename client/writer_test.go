@@ -12,7 +12,7 @@ import (
 )
 
 func TestWriterKeepsOrderUnderFaults(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			cluster, random := startCluster(t), rand.New(rand.NewPCG(seed, 0))
@@ -34,6 +34,7 @@ func TestWriterKeepsOrderUnderFaults(t *testing.T) {
 			options := client.WriterOptions{MaxPendingAppends: 32, Retry: &client.RetryPolicy{Timeout: 100 * time.Millisecond}}
 			writer, ctx := cluster.newClient(client.Config{}).NewWriter("a", options), newContext(t)
 			var issuedKeys, deliveredKeys []string
+			repeats := rand.New(rand.NewPCG(seed, 1))
 			for index := range 600 {
 				request := newRequest("", fmt.Sprint("key-", index))
 				request.Bulk = index%50 > 47
@@ -43,6 +44,9 @@ func TestWriterKeepsOrderUnderFaults(t *testing.T) {
 						t.Errorf("offset of %s = %d, expected %d", result.Key, result.FirstOffset, index)
 					}
 				})
+				for seed >= 8 && repeats.IntN(3) == 0 {
+					writer.AppendAsync(ctx, newRequest("", issuedKeys[max(0, index-repeats.IntN(64))]), nil)
+				}
 			}
 			requireNoError(t, writer.Flush(ctx))
 			requireEqual(t, "order of callbacks", deliveredKeys, issuedKeys)

@@ -97,6 +97,11 @@ type pendingAppend struct {
 	pieces   [1]wal.Location
 }
 
+// ComputeAppendCost returns the cost of an encoded append, whose body has a length prefix of at least one byte for each record.
+func ComputeAppendCost(bodyBytes, recordCount uint32, headers []byte) int {
+	return fairlogv1.ComputeCost(int(bodyBytes-recordCount)+len(headers), int(recordCount))
+}
+
 // applyPendingAppends applies consecutive appends together, so that their cache misses overlap.
 func (s *State) applyPendingAppends(indexes *Indexes) {
 	appends := indexes.pendingAppends
@@ -112,7 +117,7 @@ func (s *State) applyPendingAppends(indexes *Indexes) {
 	for index, logID := range logIDs {
 		log, envelope := s.getLog(logID), &appends[index].envelope
 		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(log.TenantID, envelope.Key)})
-		log.pointRate.Add(time.Duration(envelope.CommitTime), fairlogv1.ComputeCost(int(envelope.BodyBytes), int(envelope.RecordCount)))
+		log.pointRate.Add(time.Duration(envelope.CommitTime), ComputeAppendCost(envelope.BodyBytes, envelope.RecordCount, envelope.Headers))
 	}
 	indexes.Keys.PrefetchPuts(keys)
 	for index, logID := range logIDs {

@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/cpucache"
+	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/keyindex"
 	"github.com/hollowmere/fairlog/internal/nodeapi"
 	"github.com/hollowmere/fairlog/internal/record"
@@ -56,8 +57,7 @@ func (n *Node) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpuc
 
 func (n *Node) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
 	op := &operation{node: n, request: request, key: prepared.key, arrivedAt: now, deadline: now + maxQueueTime}
-	// The body has a length prefix of at least one byte for each record.
-	op.item.Owner, op.item.Cost = op, fairlogv1.ComputeCost(int(request.BodyBytes-request.RecordCount)+len(request.Headers), int(request.RecordCount))
+	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
 	if request.Records == nil {
 		op.upload, op.deadline = &upload{}, now+maxUploadQueueTime
 		n.uploads.byRequest[request] = op
@@ -82,6 +82,9 @@ func (op *operation) reportResult(result nodeapi.AppendResult) {
 	request := op.request
 	if op.upload != nil {
 		delete(op.node.uploads.byRequest, request)
+	}
+	if pipeline := request.Pipeline; pipeline != nil && (result.Failure != nil || result.Duplicate) {
+		pipeline.MarkIneffective(request.RequestID)
 	}
 	request.Sink.CompleteAppend(request, result)
 }
@@ -162,7 +165,7 @@ func (op *operation) checkPredecessor() {
 	}
 	key := t.node.indexes.Hasher.MakeKey(t.record.Id, op.request.AfterKey)
 	if predecessor := t.leadership.locks[key.Hash]; predecessor != nil && predecessor != op {
-		if predecessor.stage == stageProposed && predecessor.request != nil {
+		if predecessor.stage == stageProposed && op.canFollowAttempt(predecessor.request) {
 			op.enqueue()
 		} else {
 			predecessor.successors = appendLive(predecessor.successors, op)
@@ -176,12 +179,23 @@ func (op *operation) checkPredecessor() {
 	}
 }
 
+// canFollowAttempt reports whether attempt, which has the key after_key and is nil for ResolveKey, satisfies after_request_id.
+func (op *operation) canFollowAttempt(attempt *nodeapi.Append) bool {
+	request := op.request
+	return attempt != nil && (request.AfterRequestID == 0 || attempt.Pipeline == request.Pipeline && attempt.RequestID == request.AfterRequestID)
+}
+
+// handlePredecessorState runs once every earlier attempt of after_key has been answered. If the attempt after_request_id
+// did not store that key, the key says nothing about the appends that precede the attempt. See journal/pipelines.md.
 func (op *operation) handlePredecessorState(value keyindex.Value, found bool) {
-	if found && value.RecordCount > 0 {
+	switch request := op.request; {
+	case !found || value.RecordCount == 0:
+		op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_key is neither stored nor queued ahead of the append"))
+	case request.AfterRequestID != 0 && request.AfterRequestID <= request.Pipeline.LastIneffectiveID:
+		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_request_id or a later request failed or was a duplicate"))
+	default:
 		op.enqueue()
-		return
 	}
-	op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_key is neither stored nor queued ahead of the append"))
 }
 
 func (op *operation) enqueue() {

@@ -72,6 +72,11 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 		op.refuse(failure)
 		return
 	}
+	if request := op.request; request != nil && request.Pipeline != nil && request.Pipeline.LogID != t.logID {
+		// Earlier appends may still wait for another log's group.
+		request.Pipeline.LogID = t.logID
+		request.Pipeline.MarkIneffective(max(request.RequestID, 1) - 1)
+	}
 	op.tenant, op.stage, op.previous = t, stageChecking, t.lastPending
 	if t.lastPending == nil {
 		t.firstPending = op

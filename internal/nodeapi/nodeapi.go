@@ -56,7 +56,7 @@ type Engine interface {
 // Append is one attempt of an append.
 type Append struct {
 	TenantID  uint64
-	RequestID uint64 // For the caller's use.
+	RequestID uint64
 	Key       []byte
 	AfterKey  []byte
 	Headers   []byte // The result of record.EncodeHeaders.
@@ -73,7 +73,24 @@ type Append struct {
 	FirstSentTime     int64         // Unix nanoseconds; 0 if unknown.
 	Timeout           time.Duration // The append is not proposed later than this; 0 for the default.
 
+	// AfterRequestID, if not 0, is the earlier append of Pipeline that must itself store AfterKey.
+	AfterRequestID uint64
+	Pipeline       *Pipeline // Required with AfterRequestID.
+
 	Sink AppendSink
+}
+
+// Pipeline is shared by the appends of one tenant on one stream, which are submitted in the order of their RequestID.
+// Only the engine accesses it. A zero value can replace it at any time.
+type Pipeline struct {
+	// LastIneffectiveID is the highest RequestID that may have failed or been a duplicate.
+	LastIneffectiveID uint64
+	LogID             uint64 // That the last append was routed to.
+}
+
+// MarkIneffective raises LastIneffectiveID to requestID.
+func (p *Pipeline) MarkIneffective(requestID uint64) {
+	p.LastIneffectiveID = max(p.LastIneffectiveID, requestID)
 }
 
 // AppendSink receives the progress of appends.

@@ -67,6 +67,13 @@ type pinnedMessage struct {
 	sizeBytes      int64
 }
 
+// retain adds references, and sizeBytes of memory that stays until the last release. Only the stream's reader calls it.
+func (m *pinnedMessage) retain(s *Server, referenceCount, sizeBytes int) {
+	m.sizeBytes += int64(sizeBytes)
+	m.referenceCount.Add(int32(referenceCount))
+	s.pinnedBytes.Add(int64(sizeBytes))
+}
+
 func (m *pinnedMessage) release(s *Server) {
 	if m != nil && m.referenceCount.Add(-1) == 0 {
 		s.pinnedBytes.Add(-m.sizeBytes)

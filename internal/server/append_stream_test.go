@@ -51,6 +51,16 @@ func TestBadAppendFailsAlone(t *testing.T) {
 	}
 }
 
+func TestSuccessorOfAnInvalidAppendIsRefusedAlthoughItsKeyIsStored(t *testing.T) {
+	f := startFixture(t)
+	stream := must(f.leader.log.AppendStream(f.admin))
+	successor, invalidSuccessor := newAppend("alpha", "second", "x"), newAppend("alpha", "third", "x")
+	successor.AfterKey, successor.AfterRequestId, invalidSuccessor.AfterRequestId = "first", 1, 1
+	results := sendBatch(stream, newAppend("alpha", "first", "x"), newAppend("alpha", "first"), successor, invalidSuccessor)
+	f.expectFailure("successor", results[2].Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_PREDECESSOR_MISSING)
+	f.expectFailure("no after_key", results[3].Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_INVALID_ARGUMENT)
+}
+
 func TestStreamPassesEveryField(t *testing.T) {
 	f := startFixture(t)
 	received := make(chan nodeapi.Append, 2)
@@ -265,11 +275,9 @@ func BenchmarkSubmitBatch(b *testing.B) {
 	data := must(batch.MarshalVT())
 	stream := &appendStream{server: f.leader.Server, caller: &caller{Claims: must(f.leader.verifier.Verify(f.adminToken))}, closed: true}
 	reader := newBatchReader(f.admin, stream)
-	var appends []encodedAppend
 	b.ReportAllocs()
 	for b.Loop() {
-		appends, _, _ = splitBatch(appends[:0], data)
-		reader.submitAppends(appends, len(data))
+		must(reader.submitMessage(data))
 	}
 	f.runOnLoop(func() {})
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(completedCount.Load()), "ns/append")

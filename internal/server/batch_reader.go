@@ -32,21 +32,23 @@ const (
 
 // batchReader reads the messages of an appendStream, and validates, authorizes and submits their appends.
 type batchReader struct {
-	ctx    context.Context
-	server *Server
-	stream *appendStream
-	posted *semaphore.Weighted // Counts toward maxPostedAppends.
+	ctx     context.Context
+	server  *Server
+	stream  *appendStream
+	posted  *semaphore.Weighted // Counts toward maxPostedAppends.
+	appends []encodedAppend     // Scratch space of submitMessage.
 
 	// mutex orders the submissions of readMessages and retryParked.
-	mutex       sync.Mutex
-	tenants     map[string]*streamTenant
-	parked      []encodedAppend // Appends of unknown tenants, in arrival order.
-	parkedNames map[string]bool
-	parkedBytes int
-	isSyncing   bool
-	penalty     readPenalty
-	request     fairlogv1.AppendRequest // Reused for decoding, as is timestamp.
-	timestamp   timestamppb.Timestamp
+	mutex         sync.Mutex
+	tenants       map[string]*streamTenant
+	parked        []encodedAppend // Appends of unknown tenants, in arrival order.
+	parkedNames   map[string]bool
+	parkedBytes   int
+	isSyncing     bool
+	lastRefusedID uint64 // The highest request ID that was answered without the engine.
+	penalty       readPenalty
+	request       fairlogv1.AppendRequest // Reused for decoding, as is timestamp.
+	timestamp     timestamppb.Timestamp
 }
 
 // streamTenant is a tenant that the stream's token covers.
@@ -54,6 +56,7 @@ type streamTenant struct {
 	id              uint64
 	metadataVersion uint64 // At which id was looked up.
 	hint            retryHint
+	pipeline        nodeapi.Pipeline
 }
 
 type encodedAppend struct {
@@ -83,7 +86,6 @@ func newBatchReader(ctx context.Context, stream *appendStream) *batchReader {
 // readMessages returns nil when the client closes its side, or the error that ends the stream.
 func (r *batchReader) readMessages() error {
 	messages := newMessageReader(r.ctx)
-	var appends []encodedAppend
 	for {
 		data, err := messages.readMessage(maxRequestBytes)
 		if errors.Is(err, io.EOF) {
@@ -91,26 +93,40 @@ func (r *batchReader) readMessages() error {
 		} else if err != nil {
 			return err
 		}
-		for messageBytes := len(data); len(data) > 0; {
-			var ok bool
-			if appends, data, ok = splitBatch(appends[:0], data); !ok {
-				return newStatusError(newInvalidArgument("malformed AppendBatch"))
-			}
-			encodedBytes := 0
-			for _, encoded := range appends {
-				encodedBytes += len(encoded.data)
-			}
-			if !r.stream.acceptAppends(r.ctx, len(appends), encodedBytes) {
-				return r.ctx.Err()
-			}
-			delay := r.submitAppends(appends, messageBytes)
-			clear(appends)
-			if delay > 0 && r.stream.caller.NodeID == 0 {
-				r.server.counters.readPenaltySeconds.Add(delay.Seconds())
-				time.Sleep(delay)
-			}
+		if isOpen, err := r.submitMessage(data); !isOpen {
+			return err
 		}
 	}
+}
+
+// submitMessage handles an encoded AppendBatch. If the stream must end, it returns false and the stream's status.
+func (r *batchReader) submitMessage(data []byte) (isOpen bool, err error) {
+	var message *pinnedMessage
+	if r.server.pinnedBytes.Load() < maxPinnedBytes {
+		message = new(pinnedMessage)
+		message.retain(r.server, 1, len(data))
+		defer message.release(r.server)
+	}
+	for len(data) > 0 {
+		var ok bool
+		if r.appends, data, ok = splitBatch(r.appends[:0], data); !ok {
+			return false, newStatusError(newInvalidArgument("malformed AppendBatch"))
+		}
+		encodedBytes := 0
+		for _, encoded := range r.appends {
+			encodedBytes += len(encoded.data)
+		}
+		if !r.stream.acceptAppends(r.ctx, len(r.appends), encodedBytes) {
+			return false, r.ctx.Err()
+		}
+		delay := r.submitAppends(r.appends, message)
+		clear(r.appends)
+		if delay > 0 && r.stream.caller.NodeID == 0 {
+			r.server.counters.readPenaltySeconds.Add(delay.Seconds())
+			time.Sleep(delay)
+		}
+	}
+	return true, nil
 }
 
 // splitBatch adds up to maxPostedAppends appends of an encoded AppendBatch to appends, and returns the rest.
@@ -136,19 +152,18 @@ func splitBatch(appends []encodedAppend, data []byte) (_ []encodedAppend, rest [
 
 // submitAppends passes the valid appends to the engine in one event, and answers the others. It
 // returns the delay before the next read.
-func (r *batchReader) submitAppends(appends []encodedAppend, messageBytes int) time.Duration {
+func (r *batchReader) submitAppends(appends []encodedAppend, message *pinnedMessage) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if failure := r.server.checkToken(r.stream.caller); failure != nil {
 		for _, encoded := range appends {
 			r.refuseAppend(encoded, failure)
 		}
 		return 0
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	batch := r.newSubmission(len(appends))
-	if r.server.pinnedBytes.Load() < maxPinnedBytes {
-		batch.message = &pinnedMessage{sizeBytes: int64(messageBytes + len(appends)*resultBytes)}
-		batch.slab = make([]streamAppend, len(appends))
+	if message != nil {
+		batch.message, batch.slab = message, make([]streamAppend, len(appends))
 	}
 	for _, encoded := range appends {
 		if batch.message == nil {
@@ -173,8 +188,7 @@ func (r *batchReader) postSubmission(batch *submission) {
 		return
 	}
 	if batch.message != nil {
-		batch.message.referenceCount.Store(int32(len(appends)))
-		r.server.pinnedBytes.Add(batch.message.sizeBytes)
+		batch.message.retain(r.server, len(appends), cap(appends)*resultBytes)
 	}
 	postedCount := int64(min(len(appends), maxPostedAppends)) // Parked appends can exceed the limit.
 	// The appends of an ended stream are posted too, because their completion releases their memory.
@@ -220,17 +234,35 @@ func (r *batchReader) addAppend(batch *submission, encoded encodedAppend) {
 			failure = newTooLarge("AppendStream takes point appends, which cost at most %d: use Upload or Append", fairlogv1.MaxPointCost)
 		}
 	}
+	if failure == nil {
+		failure = r.checkAfterRequestID(pending)
+	}
 	if failure != nil {
 		r.refuseAppend(encoded, failure)
 		return
 	}
+	pending.AfterRequestID, pending.Pipeline = r.request.AfterRequestId, &tenant.pipeline
 	r.penalty.recordAppend(&tenant.hint, batch.now)
 	pending.TenantID, pending.Sink = tenant.id, pending
 	pending.stream, pending.tenant, pending.message, pending.encodedBytes = r.stream, tenant, batch.message, len(encoded.data)
 	batch.appends = append(batch.appends, &pending.Append)
 }
 
+// checkAfterRequestID refuses an append whose after_request_id is invalid, or may not have reached the engine.
+func (r *batchReader) checkAfterRequestID(pending *streamAppend) *fairlogv1.Failure {
+	switch afterID := r.request.AfterRequestId; {
+	case afterID == 0:
+	case afterID >= pending.RequestID || pending.AfterKey == nil:
+		return newInvalidArgument("after_request_id is %d: it requires after_key, and must be below request_id %d", afterID, pending.RequestID)
+	case afterID <= r.lastRefusedID:
+		return fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_request_id or a later request was refused")
+	}
+	return nil
+}
+
+// refuseAppend requires r.mutex.
 func (r *batchReader) refuseAppend(encoded encodedAppend, failure *fairlogv1.Failure) {
+	r.lastRefusedID = max(r.lastRefusedID, encoded.requestID)
 	r.stream.addResult(encoded.requestID, len(encoded.data), nodeapi.AppendResult{Failure: failure})
 }
 

@@ -95,7 +95,7 @@ const (
 	Reason_KEY_EXPIRED Reason = 8
 	// expected_offset differs from end_offset.
 	Reason_OFFSET_MISMATCH Reason = 9
-	// after_key is neither stored nor queued ahead of the append.
+	// after_key is neither stored nor queued ahead of the append, or after_request_id may not have stored it.
 	Reason_PREDECESSOR_MISSING Reason = 10
 	// The offset is below start_offset.
 	Reason_OFFSET_TRIMMED Reason = 11

@@ -37,6 +37,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.TenantId = m.TenantId
 	r.RequestId = m.RequestId
 	r.TimeoutMs = m.TimeoutMs
+	r.AfterRequestId = m.AfterRequestId
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -487,6 +488,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterRequestId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterRequestId))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
@@ -1619,6 +1625,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
+	if m.AfterRequestId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterRequestId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2499,6 +2508,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterRequestId", wireType)
+			}
+			m.AfterRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterRequestId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5415,6 +5443,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterRequestId", wireType)
+			}
+			m.AfterRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterRequestId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,14 +3,11 @@ package server
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
@@ -82,50 +79,4 @@ func convertReceiveError(err error) *fairlogv1.Failure {
 		return failure
 	}
 	return fairlogv1.NewRefusal(fairlogv1.Reason_CONNECTION_LOST, "the request was not received completely: %s", formatError(err))
-}
-
-// trackedMessage is an encoded message that reports when gRPC has written it. It is its own mem.BufferPool.
-type trackedMessage struct {
-	data    []byte
-	written chan struct{}
-}
-
-// Get implements mem.BufferPool.
-func (m *trackedMessage) Get(sizeBytes int) *[]byte { return new(make([]byte, sizeBytes)) }
-
-// Put implements mem.BufferPool.
-func (m *trackedMessage) Put(*[]byte) { signalWakeup(m.written) }
-
-// maxFieldCount limits the top-level fields of a request, because a 2-byte element of a repeated
-// field can decode to over 100 bytes.
-const maxFieldCount = 2 * max(maxRouteCount, maxPositionsPerTail)
-
-// serverCodec adds trackedMessage and maxFieldCount to a codec.
-type serverCodec struct{ encoding.CodecV2 }
-
-func (c serverCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	if data.Len() > maxFieldCount {
-		for rest, fieldCount := data.Materialize(), 0; len(rest) > 0; fieldCount++ {
-			_, _, fieldBytes := protowire.ConsumeField(rest)
-			if fieldBytes < 0 {
-				return protowire.ParseError(fieldBytes)
-			}
-			if fieldCount == maxFieldCount {
-				return fmt.Errorf("the request has more than %d fields", maxFieldCount)
-			}
-			rest = rest[fieldBytes:]
-		}
-	}
-	return c.CodecV2.Unmarshal(data, message)
-}
-
-func (c serverCodec) Marshal(message any) (mem.BufferSlice, error) {
-	tracked, ok := message.(*trackedMessage)
-	if !ok {
-		return c.CodecV2.Marshal(message)
-	}
-	if mem.IsBelowBufferPoolingThreshold(cap(tracked.data)) {
-		signalWakeup(tracked.written) // gRPC does not return small buffers.
-	}
-	return mem.BufferSlice{mem.NewBuffer(&tracked.data, tracked)}, nil
 }
