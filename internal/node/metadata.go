@@ -15,6 +15,7 @@ const (
 	metadataChangeTimeout = 5 * time.Second
 	metadataSyncTimeout   = 450 * time.Millisecond // Of one round; a caller waits for at most two.
 	metadataFetchTimeout  = 2 * time.Second
+	laterSyncTicks        = 2
 	// maxHistoryBytes bounds the recent commands that are kept. A node that lacks an older one gets the whole metadata.
 	maxHistoryBytes    = 2 << 20
 	historyChangeBytes = 100 // Overhead of one command.
@@ -31,8 +32,9 @@ type metadataCache struct {
 	savedVersion uint64 // A checkpoint holds at least this version.
 	waiters      []versionWaiter
 
-	syncing     bool
-	syncWaiters []func(*fairlogv1.Failure) // For the round after the running one.
+	syncing      bool
+	syncWaiters  []func(*fairlogv1.Failure) // For the round after the running one.
+	laterWaiters []func(*fairlogv1.Failure) // See syncMetadataLater.
 }
 
 type versionWaiter struct {
@@ -124,6 +126,10 @@ func (n *Node) waitForMetadata(sourceID uint32, version uint64, deadline time.Du
 }
 
 func (n *Node) tickMetadata(now time.Duration) {
+	if n.isTickDue(laterSyncTicks, n.id) {
+		n.cache.syncWaiters, n.cache.laterWaiters = append(n.cache.syncWaiters, n.cache.laterWaiters...), nil
+		n.startMetadataSync()
+	}
 	waiters := n.cache.waiters
 	n.cache.waiters = nil
 	for _, waiter := range waiters {
@@ -160,6 +166,11 @@ func (n *Node) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1
 func (n *Node) SyncMetadata(done func(*fairlogv1.Failure)) {
 	n.cache.syncWaiters = append(n.cache.syncWaiters, done)
 	n.startMetadataSync()
+}
+
+// syncMetadataLater is SyncMetadata for background work, whose calls share one round in each laterSyncTicks.
+func (n *Node) syncMetadataLater(done func(*fairlogv1.Failure)) {
+	n.cache.laterWaiters = append(n.cache.laterWaiters, done)
 }
 
 func (n *Node) startMetadataSync() {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/groupstate"
 	"github.com/hollowmere/fairlog/internal/logstore"
 	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/metadata/metadatapb"
 )
 
 // horizonStep is the least advance of a key horizon that is worth an entry.
@@ -25,26 +27,40 @@ func (n *Node) Trim(tenantID, offset uint64, done func(startOffset uint64, failu
 			case offset <= log.Start.Offset:
 				done(log.Start.Offset, nil)
 			default:
-				t.trimTo(logstore.BoundaryLimit{Offset: offset}, func(failure *fairlogv1.Failure) { done(t.getApplied().Start.Offset, failure) })
+				t.trimTo(logstore.BoundaryLimit{Offset: offset}, nil, func(failure *fairlogv1.Failure) { done(t.getApplied().Start.Offset, failure) })
 			}
 		})
 	})
 }
 
-// trimTo drops the whole appends that limit selects.
-func (t *tenant) trimTo(limit logstore.BoundaryLimit, done func(*fairlogv1.Failure)) {
+// trimTo drops the whole appends that limit selects. settings, if not nil, is the record whose retention gave limit.
+func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenant, done func(*fairlogv1.Failure)) {
 	t.node.store.Logs.FindBoundary(t.logID, limit, func(start logstore.Boundary, err error) {
-		l := t.leadership
-		failure := t.checkStorageResult(err)
-		if failure == nil {
-			failure = l.checkCommitting()
+		proposeTrim := func(failure *fairlogv1.Failure) {
+			l := t.leadership
+			if failure = cmp.Or(failure, l.checkCommitting()); failure != nil || start.Offset <= t.getApplied().Start.Offset {
+				done(failure)
+				return
+			}
+			l.batch = l.batch.Trim(t.logID, start)
+			l.whenBatchApplied(done)
 		}
-		if failure != nil || start.Offset <= t.getApplied().Start.Offset {
-			done(failure)
-			return
+		if failure := t.checkStorageResult(err); failure == nil && settings != nil && start.Offset > t.getApplied().Start.Offset {
+			t.confirmSettings(settings, proposeTrim)
+		} else {
+			proposeTrim(failure)
 		}
-		l.batch = l.batch.Trim(t.logID, start)
-		l.whenBatchApplied(done)
+	})
+}
+
+// confirmSettings calls done with nil once settings is known to have been the tenant's record at some time after
+// this call. The node's own metadata can be stale, and a limit that has been raised must not delete anything.
+func (t *tenant) confirmSettings(settings *metadatapb.Tenant, done func(*fairlogv1.Failure)) {
+	t.node.syncMetadataLater(func(failure *fairlogv1.Failure) {
+		if failure = cmp.Or(failure, t.closed); failure == nil && t.node.metadata.GetTenant(settings.Id) != settings {
+			failure = fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the settings of tenant %q have changed", settings.Name)
+		}
+		done(failure)
 	})
 }
 
@@ -80,7 +96,7 @@ func (l *leadership) maintainLogs() {
 			l.dropLog(t.logID, t.record.Id)
 		}
 	}
-	totalBytes, wallTime := state.CountRetainedBytes(), l.getAgreedTime()
+	largeLogBytes, wallTime := n.findLargeLogBytes(), l.getAgreedTime()
 	for _, logID := range state.ListLogIDs() {
 		log, record := state.Logs[logID], n.metadata.GetTenantByLog(logID)
 		switch {
@@ -88,11 +104,23 @@ func (l *leadership) maintainLogs() {
 			l.dropLog(logID, log.TenantID)
 		case record != nil && log.Phase == groupstate.Active:
 			if t := l.getTenant(record, logID); t.closed == nil {
-				t.isLargest = (log.EndByte-log.Start.Byte)*uint64(len(state.Logs)) > totalBytes*3/2
+				t.isLargest = log.EndByte-log.Start.Byte >= largeLogBytes
 				t.applyRetention(log, wallTime)
 			}
 		}
 	}
+}
+
+// findLargeLogBytes returns the size from which a log is among the largest on this node's disk: 1.5 times the mean, or the maximum.
+func (n *Node) findLargeLogBytes() uint64 {
+	var totalBytes, maxBytes, logCount uint64
+	for _, g := range n.groups {
+		for _, log := range g.state.Logs {
+			sizeBytes := log.EndByte - log.Start.Byte
+			totalBytes, maxBytes, logCount = totalBytes+sizeBytes, max(maxBytes, sizeBytes), logCount+1
+		}
+	}
+	return max(min(totalBytes*3/2/max(logCount, 1), maxBytes), 1)
 }
 
 // dropLog deletes the log of a tenant that has been deleted or has moved away.
@@ -120,7 +148,11 @@ func (t *tenant) applyRetention(log *groupstate.Log, wallTime int64) {
 	horizon := min(wallTime-t.record.KeyRetentionNs-int64(clockSkewMargin), maxHorizon)
 	expiresAllKeys := horizon > log.LastTime && horizon > log.KeyHorizon
 	if (expiresAllKeys || horizon >= log.KeyHorizon+int64(horizonStep)) && (log.KeyHorizon > 0 || horizon > log.FirstTime) {
-		t.leadership.batch = t.leadership.batch.SetHorizon(t.logID, horizon)
+		t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {
+			if failure == nil {
+				t.leadership.batch = t.leadership.batch.SetHorizon(t.logID, horizon)
+			}
+		})
 	}
 
 	var limit logstore.BoundaryLimit
@@ -132,6 +164,6 @@ func (t *tenant) applyRetention(log *groupstate.Log, wallTime int64) {
 	}
 	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !t.trimming {
 		t.trimming = true
-		t.trimTo(limit, func(*fairlogv1.Failure) { t.trimming = false })
+		t.trimTo(limit, t.record, func(*fairlogv1.Failure) { t.trimming = false })
 	}
 }
