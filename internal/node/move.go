@@ -17,7 +17,9 @@ import (
 
 const (
 	maxGroupMoves = 2
-	// A move seals its source after a round that took less than shortRoundTime, or after maxMoveRounds.
+	// A move seals its source after a round that took less than shortRoundTime, or less than longRoundTime after
+	// maxMoveRounds. The tenant is unavailable for about as long as that round took.
+	longRoundTime  = 2 * time.Second
 	shortRoundTime = 200 * time.Millisecond
 	maxMoveRounds  = 8
 	moveRetryDelay = 200 * time.Millisecond
@@ -92,6 +94,7 @@ func (m *move) runRound() {
 			m.retryRound()
 			return
 		}
+		m.seal = m.seal || source.Phase == groupstate.Sealed // By an earlier leader.
 		startedAt := n.loop.Now()
 		(&logCopy{
 			node: n, groupID: m.source.GroupId, replicaID: response.ReplicaId, logID: m.source.LogId, target: source,
@@ -112,7 +115,7 @@ func (m *move) finishRound(source *groupstate.Log, elapsed time.Duration) {
 	m.copiedTime = source.LastTime
 	if source.Phase != groupstate.Sealed {
 		m.roundCount++
-		m.seal = elapsed < shortRoundTime || m.roundCount >= maxMoveRounds
+		m.seal = elapsed < shortRoundTime || m.roundCount >= maxMoveRounds && elapsed < longRoundTime
 		m.runRound()
 		return
 	}
@@ -157,7 +160,10 @@ func (s *moveStep) addToBatch() bool {
 
 // propose queues steps, and calls done once the last is applied. If the leadership ends first, it may never call done.
 func (m *move) propose(steps []*moveStep, done func(ok bool)) {
-	if !m.isActive() || m.target.leadership.spaceLevel != storage.SpaceAvailable {
+	// Low space must not keep a sealed tenant unavailable, or stop the steps without data, which trim the copy.
+	spaceLevel := m.target.leadership.spaceLevel
+	hasSpace := spaceLevel == storage.SpaceAvailable || spaceLevel == storage.SpaceLow && m.seal || steps[0].item.Cost == 0
+	if !m.isActive() || !hasSpace {
 		done(false)
 		return
 	}

@@ -169,7 +169,10 @@ func (op *operation) releaseUpload() {
 
 func (n *Node) tickUploads(now time.Duration) {
 	for _, op := range slices.Clone(n.uploads.active) {
-		if len(op.upload.chunks) == 0 && now-op.upload.advancedAt > uploadIdleTimeout {
+		// Its first chunk keeps all later WAL segments from being reclaimed.
+		if failure := op.tenant.checkSpace(op); failure != nil {
+			op.refuse(failure)
+		} else if len(op.upload.chunks) == 0 && now-op.upload.advancedAt > uploadIdleTimeout {
 			op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the upload sent less than %d bytes in %v", minChunkBytes, uploadIdleTimeout))
 		}
 	}
