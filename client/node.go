@@ -114,14 +114,23 @@ func (c *Client) getDialOptions() []grpc.DialOption {
 	}, c.config.DialOptions...)
 }
 
+func (c *Config) getCurrentToken() string {
+	if c.GetToken != nil {
+		return c.GetToken()
+	}
+	return c.Token
+}
+
+// isTokenReplaced reports whether failure refuses streamToken, and a new stream would have another token.
+func (c *Client) isTokenReplaced(failure *fairlogv1.Failure, streamToken string) bool {
+	return failure.GetReason() == fairlogv1.Reason_UNAUTHENTICATED && c.config.getCurrentToken() != streamToken
+}
+
 // tokenCredentials adds the bearer token to each RPC.
 type tokenCredentials struct{ config *Config }
 
 func (t tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	token := t.config.Token
-	if t.config.GetToken != nil {
-		token = t.config.GetToken()
-	}
+	token := t.config.getCurrentToken()
 	if token == "" {
 		return map[string]string{}, nil
 	}

@@ -35,7 +35,8 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 		if !call.isAnyNode && call.tenant.id == call.tenantID {
 			call.tenant.group = nil
 		}
-		if isRedirect = !call.isAnyNode && call.request.TenantID == 0 && !call.isUnknown && call.redirectCount == 0 && call.writer == nil; isRedirect {
+		isPinned := call.request.TenantID != 0 || call.writer != nil && call.writer.tenantID != 0
+		if isRedirect = !call.isAnyNode && !isPinned && !call.isUnknown && call.redirectCount == 0; isRedirect {
 			call.tenantID = 0
 		}
 	case fairlogv1.Reason_PREDECESSOR_MISSING:

@@ -82,6 +82,7 @@ func (s *appendStream) wakeSender() {
 func (s *appendStream) runStream() {
 	ctx, cancel := context.WithCancel(s.client.ctx)
 	defer cancel()
+	token := s.client.config.getCurrentToken()
 	rpc, err := s.startRPC(ctx)
 	if err != nil {
 		s.closeStream(GetFailure(err))
@@ -89,7 +90,7 @@ func (s *appendStream) runStream() {
 	}
 	receiveError := make(chan error, 1)
 	go func() {
-		receiveError <- s.receiveResults(rpc)
+		receiveError <- s.receiveResults(rpc, token)
 		cancel()
 	}()
 	s.sendBatches(ctx, rpc)
@@ -213,12 +214,18 @@ func (s *appendStream) takeBatch(batch []*call) []*call {
 	return batch
 }
 
-func (s *appendStream) receiveResults(rpc grpc.ClientStream) error {
+// receiveResults returns the error that ends the stream, which was opened with token.
+func (s *appendStream) receiveResults(rpc grpc.ClientStream, token string) error {
 	c := s.client
 	var batch resultBatch
 	for {
 		if err := rpc.RecvMsg(&batch); err != nil {
 			return err
+		}
+		for _, result := range batch.Results {
+			if c.isTokenReplaced(result.Failure, token) {
+				return NewError(result.Failure)
+			}
 		}
 		c.lock()
 		s.node.responseTime = c.now

@@ -30,9 +30,12 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(Tail
 		located: make(chan *call, len(request.Offsets)),
 		events:  make(chan tailEvent),
 	}
+	c.lock()
 	for tenant, offset := range request.Offsets {
+		c.tenants.forgetRoute(tenant) // A cursor keeps its first tenant ID, which must not be that of a deleted tenant.
 		t.cursors[tenant] = &tailCursor{position: &fairlogv1.TailPosition{Tenant: tenant, Offset: offset}}
 	}
+	c.mutex.Unlock()
 	for _, cursor := range t.cursors {
 		c.submitCall(t.newLocateCall(cursor))
 	}
@@ -62,6 +65,7 @@ type tailCursor struct {
 
 type tailStream struct {
 	node   *node
+	token  string
 	cancel context.CancelFunc
 }
 
@@ -147,7 +151,7 @@ func (t *tail) restartStreams() {
 			previous.cancel()
 		}
 		ctx, cancel := context.WithCancel(withoutForwarding(t.ctx))
-		stream := &tailStream{node: node, cancel: cancel}
+		stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel}
 		request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
 		for _, cursor := range t.cursors {
 			if cursor.node == node {
@@ -212,6 +216,9 @@ func (t *tail) endStream(stream *tailStream, err error) {
 	stream.cancel()
 	delete(t.streams, stream.node)
 	failure := GetFailure(err)
+	if t.client.isTokenReplaced(failure, stream.token) {
+		failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "%s", failure.Message)
+	}
 	for _, cursor := range t.cursors {
 		if cursor.stream == stream {
 			t.relocateCursor(cursor, failure)

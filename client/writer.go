@@ -128,7 +128,6 @@ func (w *Writer) submitAppend(call *call) {
 
 func (w *Writer) linkCall(call *call) {
 	call.writer, call.isOrphaned = w, w.refusal != nil
-	call.tenantID = cmp.Or(call.tenantID, w.tenantID)
 	if w.last == nil {
 		w.first = call
 	} else {
@@ -146,6 +145,7 @@ func (w *Writer) linkCall(call *call) {
 // append waits until its predecessor is stored, because two connections have no common order.
 func (c *Client) orderCall(call *call) bool {
 	predecessor := call.predecessor
+	call.tenantID = cmp.Or(call.tenantID, call.writer.tenantID)
 	switch {
 	case call.isOrphaned:
 		c.finishCall(call, call.writer.refusal, nil)

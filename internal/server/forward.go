@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -102,7 +103,11 @@ func forwardRequest[Request, Response any](
 	}
 	s.counters.forwardedRequests.Inc()
 	response, err := method(sdk, ctx, request)
-	return response, client.GetFailure(err)
+	if failure = client.GetFailure(err); isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+		// This node resolved the name from stale metadata, and another tenant may have it now.
+		failure = cmp.Or(s.syncMetadata(ctx), newUnavailable("node %d had stale metadata: %s", s.options.NodeID, failure.Message))
+	}
+	return response, failure
 }
 
 // callLeader calls the hinted leader of a group and then its replicas, until one of them leads it.
