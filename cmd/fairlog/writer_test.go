@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
@@ -19,6 +21,8 @@ func TestWritersKeepOrderAcrossDuplicatesAndRefusals(t *testing.T) {
 	runner.requireNoError(err)
 	defer func() { _ = sdk.Close() }()
 	_, err = sdk.Cluster().CreateTenant(ctx, &fairlogv1.CreateTenantRequest{Name: "payments", LimitRate: 100_000})
+	runner.requireNoError(err)
+	_, err = sdk.Cluster().CreateTenant(ctx, &fairlogv1.CreateTenantRequest{Name: "unlimited"})
 	runner.requireNoError(err)
 
 	var expectedKeys []string
@@ -62,4 +66,66 @@ func TestWritersKeepOrderAcrossDuplicatesAndRefusals(t *testing.T) {
 	if !slices.Equal(storedKeys, expectedKeys) {
 		t.Errorf("stored keys = %v, expected 000 to 599 in order", storedKeys)
 	}
+
+	// Another caller stores the key that lies between a failed append and its successor.
+	for round := range 20 {
+		records, middleKey := [][]byte{nil}, fmt.Sprint("middle-", round)
+		writer := sdk.NewWriter("unlimited", client.WriterOptions{})
+		writer.AppendAsync(ctx, client.AppendRequest{Records: records, ExpectedOffset: new(uint64(1 << 40))}, nil)
+		writer.AppendAsync(ctx, client.AppendRequest{Records: records, Key: middleKey}, nil)
+		sdk.AppendAsync(ctx, client.AppendRequest{Tenant: "unlimited", Records: records, Key: middleKey}, func(client.AppendResult, error) {})
+		if _, err := writer.Append(ctx, client.AppendRequest{Records: records}); err == nil {
+			t.Fatal("the successor of a failed append was stored")
+		}
+	}
+}
+
+func TestWriterAndTailSurviveTokenRotationOnARecreatedTenant(t *testing.T) {
+	cluster, runner := startLocalCluster(t), newCommandRunner(t)
+	ctx := runner.newContext()
+	var token atomic.Value
+	token.Store(cluster.GetAdminToken())
+	sdk, err := client.New(ctx, client.Config{Endpoints: cluster.GetEndpoints(), GetToken: func() string { return token.Load().(string) }})
+	runner.requireNoError(err)
+	defer func() { _ = sdk.Close() }()
+	checkResult := func(_ any, err error) { t.Helper(); runner.requireNoError(err) }
+	oldToken, err := sdk.Cluster().CreateToken(ctx, &fairlogv1.CreateTokenRequest{Scopes: []string{"admin", "append", "read"}})
+	runner.requireNoError(err)
+	token.Store(oldToken.Token)
+	for _, name := range []string{"written", "tailed"} {
+		checkResult(sdk.Cluster().CreateTenant(ctx, &fairlogv1.CreateTenantRequest{Name: name, GroupId: 1}))
+		checkResult(sdk.AppendRecord(ctx, name, []byte("deleted")))
+		checkResult(sdk.Cluster().DeleteTenant(ctx, &fairlogv1.DeleteTenantRequest{Name: name}))
+		checkResult(sdk.Cluster().CreateTenant(ctx, &fairlogv1.CreateTenantRequest{Name: name, GroupId: 1}))
+	}
+	syncAllNodes := func() {
+		for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+			service, err := cluster.GetClusterService(nodeID)
+			runner.requireNoError(err)
+			checkResult(service.ListTenants(ctx, &fairlogv1.ListTenantsRequest{}))
+		}
+	}
+	syncAllNodes()
+
+	tailResults := make(chan error, 3)
+	go func() {
+		tailResults <- sdk.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"tailed": 0}}, func(batch client.TailBatch) error {
+			tailResults <- batch.Err
+			return nil
+		})
+	}()
+	writer := sdk.NewWriter("written", client.WriterOptions{})
+	appendToWriter := func() { checkResult(writer.Append(ctx, client.AppendRequest{Records: [][]byte{nil}})) }
+	appendToTail := func() {
+		checkResult(sdk.AppendRecord(ctx, "tailed", nil))
+		runner.requireNoError(<-tailResults)
+	}
+	appendToWriter()
+	appendToTail()
+	token.Store(cluster.GetAdminToken())
+	checkResult(sdk.Cluster().RevokeToken(ctx, &fairlogv1.RevokeTokenRequest{TokenId: oldToken.TokenId}))
+	syncAllNodes()
+	appendToWriter()
+	time.Sleep(time.Second) // Until the node has ended the stream of the tail.
+	appendToTail()
 }

@@ -83,8 +83,8 @@ func (op *operation) reportResult(result nodeapi.AppendResult) {
 	if op.upload != nil {
 		delete(op.node.uploads.byRequest, request)
 	}
-	if pipeline := request.Pipeline; pipeline != nil && (result.Failure != nil || result.Duplicate) {
-		pipeline.MarkIneffective(request.RequestID)
+	if result.Failure != nil || result.Duplicate {
+		op.markIneffective()
 	}
 	request.Sink.CompleteAppend(request, result)
 }
@@ -148,54 +148,6 @@ func (op *operation) checkLimits() *fairlogv1.Failure {
 		t.pendingUploadCount++
 	}
 	return nil
-}
-
-// checkPredecessor queues the append for admission once its after_key is proposed or stored.
-func (op *operation) checkPredecessor() {
-	t := op.tenant
-	switch {
-	case op.stage != stageWaiting:
-		return
-	case t.closed != nil:
-		op.refuse(t.closed)
-		return
-	case len(op.request.AfterKey) == 0:
-		op.enqueue()
-		return
-	}
-	key := t.node.indexes.Hasher.MakeKey(t.record.Id, op.request.AfterKey)
-	if predecessor := t.leadership.locks[key.Hash]; predecessor != nil && predecessor != op {
-		if predecessor.stage == stageProposed && op.canFollowAttempt(predecessor.request) {
-			op.enqueue()
-		} else {
-			predecessor.successors = appendLive(predecessor.successors, op)
-		}
-		return
-	}
-	if value, found, final := t.node.store.Keys.Get(t.logID, key); final {
-		op.handlePredecessorState(value, found)
-	} else {
-		op.loadKey(key, op.handlePredecessorState)
-	}
-}
-
-// canFollowAttempt reports whether attempt, which has the key after_key and is nil for ResolveKey, satisfies after_request_id.
-func (op *operation) canFollowAttempt(attempt *nodeapi.Append) bool {
-	request := op.request
-	return attempt != nil && (request.AfterRequestID == 0 || attempt.Pipeline == request.Pipeline && attempt.RequestID == request.AfterRequestID)
-}
-
-// handlePredecessorState runs once every earlier attempt of after_key has been answered. If the attempt after_request_id
-// did not store that key, the key says nothing about the appends that precede the attempt. See journal/pipelines.md.
-func (op *operation) handlePredecessorState(value keyindex.Value, found bool) {
-	switch request := op.request; {
-	case !found || value.RecordCount == 0:
-		op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_key is neither stored nor queued ahead of the append"))
-	case request.AfterRequestID != 0 && request.AfterRequestID <= request.Pipeline.LastIneffectiveID:
-		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_request_id or a later request failed or was a duplicate"))
-	default:
-		op.enqueue()
-	}
 }
 
 func (op *operation) enqueue() {

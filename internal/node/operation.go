@@ -72,11 +72,7 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 		op.refuse(failure)
 		return
 	}
-	if request := op.request; request != nil && request.Pipeline != nil && request.Pipeline.LogID != t.logID {
-		// Earlier appends may still wait for another log's group.
-		request.Pipeline.LogID = t.logID
-		request.Pipeline.MarkIneffective(max(request.RequestID, 1) - 1)
-	}
+	op.routePipeline(t.logID)
 	op.tenant, op.stage, op.previous = t, stageChecking, t.lastPending
 	if t.lastPending == nil {
 		t.firstPending = op
@@ -222,6 +218,7 @@ func (op *operation) endConfirmed(answer func()) {
 		return
 	}
 	op.stage = stageConfirming
+	op.markIneffective() // Another attempt can store the key before this one is answered.
 	op.tenant.leadership.confirmProposals(func(failure *fairlogv1.Failure) {
 		if failure != nil {
 			op.refuse(failure)
