@@ -58,8 +58,8 @@ atomic append of at most 16 MiB and 65,536 records.`,
 	flags.StringVar(&options.key, "key", "", "idempotency key of the append")
 	flags.BoolVar(&options.binary, "binary", false, "store the whole input, unchanged, as one record")
 	flags.StringArrayVar(&options.headers, "header", nil, "NAME=VALUE header of the append; repeatable")
-	flags.Uint64Var(&options.expectedOffset, "expected-offset", 0, "append only if the log ends at this offset")
-	flags.Uint64Var(&options.fenceToken, "fence-token", 0, "token that 'fairlog resolve' returned for --key")
+	flags.Var((*decimalValue)(&options.expectedOffset), "expected-offset", "append only if the log ends at this offset")
+	flags.Var((*decimalValue)(&options.fenceToken), "fence-token", "token that 'fairlog resolve' returned for --key")
 	command.MarkFlagsMutuallyExclusive("import-id", "new-import")
 	for _, name := range atomicAppendFlagNames {
 		command.MarkFlagsMutuallyExclusive("import-id", name)
@@ -117,8 +117,12 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 	if result.Duplicate {
 		verb = "duplicate: the key already has"
 	}
-	return printResult(command, &fairlogv1.AppendResponse{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate},
+	err = printResult(command, &fairlogv1.AppendResponse{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate},
 		"%s %s %s", verb, formatCount(result.RecordCount, "record"), formatOffsets(result.FirstOffset, result.FirstOffset+uint64(result.RecordCount)-1))
+	if err != nil {
+		return fmt.Errorf("%w\nThe append is stored at offset %d, with --key %q", err, result.FirstOffset, result.Key)
+	}
+	return nil
 }
 
 func formatOffsets(firstOffset, lastOffset uint64) string {

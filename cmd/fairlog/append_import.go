@@ -42,6 +42,7 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 		if err := importer.ValidateID(options.ID); err != nil {
 			return newUsageError("--import-id: %w", err)
 		}
+		options.RequireFinalNewline = options.Stream
 	case input != os.Stdin && !options.Stream && !flags.newImport:
 		stopProgress := startProgress(func() string {
 			position, _ := input.Seek(0, io.SeekCurrent)
@@ -81,10 +82,13 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 	}
 	err = job.ImportLines(command.Context(), input)
 	stopProgress()
+	if err == nil {
+		err = printImportResult(command, options.ID, job.GetProgress())
+	}
 	if err != nil {
 		return explainImportError(command, err, options.ID, job.GetProgress())
 	}
-	return printImportResult(command, options.ID, job.GetProgress())
+	return nil
 }
 
 func formatInputPosition(positionBytes, totalBytes int64) string {

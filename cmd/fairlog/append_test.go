@@ -79,7 +79,7 @@ func TestUnknownOutcomeHasItsOwnExitCode(t *testing.T) {
 		return &fairlogv1.AppendResult{Failure: fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "the leader changed")}
 	}})
 	runner.checkCommand("append payments --key k --timeout 1s", "a", exitOutcomeUnknown, `--key "k"`)
-	runner.checkCommand("append payments --import-id i --timeout 1s", "a", exitOutcomeUnknown, "--import-id i")
+	runner.checkCommand("append payments --import-id i --timeout 1s", "a\n", exitOutcomeUnknown, "--import-id i")
 }
 
 func TestReadAndTailSelectOffsets(t *testing.T) {
@@ -101,4 +101,17 @@ func TestReadAndTailSelectOffsets(t *testing.T) {
 	if err := process.Wait(); err != nil || stdout.String() != "e\nf\n" {
 		t.Errorf("tail = %q, %v, expected %q", &stdout, err, "e\nf\n")
 	}
+}
+
+func TestTruncatedPipeStoresNoPartialLineAndResumes(t *testing.T) {
+	_, runner := startMockCluster(t, mocknode.Options{})
+	runner.checkCommand("append payments --import-id daily", "one\ntw", exitFailure, "line 2 was not appended")
+	runner.checkCommand("append payments --import-id daily", "one\ntwo\n", 0, "appended 1 record and skipped 1")
+}
+
+func TestZeroPaddedOffsetIsDecimal(t *testing.T) {
+	_, runner := startMockCluster(t, mocknode.Options{})
+	runner.checkCommand("append payments", strings.Repeat("earlier\n", 10), 0, "at offsets 0 to 9")
+	runner.checkCommand("append payments --expected-offset 010", "last\n", 0, "at offset 10")
+	runner.checkCommand("read payments --offset 010 --limit 1", "", 0, "last")
 }

@@ -18,11 +18,24 @@ func (v *byteCountValue) String() string { return strconv.FormatUint(uint64(*v),
 
 func (v *byteCountValue) Set(text string) error {
 	byteCount, err := humanize.ParseBytes(strings.TrimSuffix(text, "/s"))
-	if err != nil {
+	// ParseBytes reads 1,5GB as 15GB, and rounds 0.5 down to 0, which would remove a limit.
+	if err != nil || strings.Contains(text, ",") || byteCount == 0 && strings.ContainsAny(text, "123456789") {
 		return errors.New("expected a size such as 4096, 10MB or 1GiB")
 	}
 	*v = byteCountValue(byteCount)
 	return nil
+}
+
+// decimalValue is an unsigned flag value. The flag library would read a zero-padded number as octal.
+type decimalValue uint64
+
+func (v *decimalValue) Type() string   { return "uint" }
+func (v *decimalValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
+
+func (v *decimalValue) Set(text string) error {
+	value, err := strconv.ParseUint(text, 10, 64)
+	*v = decimalValue(value)
+	return err
 }
 
 // longDurationValue is a flag value in the syntax of time.ParseDuration, or in whole days such as 30d.

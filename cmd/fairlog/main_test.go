@@ -98,6 +98,8 @@ func TestInvalidCommandLinesExitWithUsageCode(t *testing.T) {
 		"tenant update payments":                    "at least one of the flags",
 		"tenant create a --weight 0":                "--weight is 0",
 		"tenant create a --limit-rate fast":         "expected a size",
+		"tenant create a --retention-bytes 1,5GB":   "expected a size",
+		"tenant create a --retention-bytes 0.5":     "expected a size",
 		"tenant create a --retention-age 9999999d":  "expected a duration",
 		"token create --tenant=":                    "--all-tenants is required",
 		"token create --all-tenants --scopes write": "write",

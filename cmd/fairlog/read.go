@@ -33,7 +33,8 @@ func newReadCommand() *cobra.Command {
   fairlog read images --offset 0 --limit 1 --binary > logo.png`,
 		Args: cobra.ExactArgs(1),
 	}
-	offset := command.Flags().Uint64("offset", 0, "first offset (default: the log's start offset)")
+	offset := new(uint64)
+	command.Flags().Var((*decimalValue)(offset), "offset", "first offset (default: the log's start offset)")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)

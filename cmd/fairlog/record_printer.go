@@ -27,7 +27,7 @@ type recordPrinter struct {
 // addRecordPrinterFlags returns a recordPrinter that command's flags configure.
 func addRecordPrinterFlags(command *cobra.Command) *recordPrinter {
 	printer := &recordPrinter{output: bufio.NewWriterSize(os.Stdout, 256<<10), escape: term.IsTerminal(int(os.Stdout.Fd()))}
-	command.Flags().Uint64VarP(&printer.limit, "limit", "n", 0, "stop after this many records; 0 for no limit")
+	command.Flags().VarP((*decimalValue)(&printer.limit), "limit", "n", "stop after this many records; 0 for no limit")
 	command.Flags().BoolVar(&printer.binary, "binary", false, "print the records unchanged, with no newline after each")
 	return printer
 }

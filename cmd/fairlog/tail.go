@@ -21,7 +21,8 @@ func newTailCommand() *cobra.Command {
 		Example: "  fairlog tail payments refunds\n  fairlog tail payments --offset 100 --json",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	offset := command.Flags().Uint64("offset", 0, "first offset (default: the log's end offset)")
+	offset := new(uint64)
+	command.Flags().Var((*decimalValue)(offset), "offset", "first offset (default: the log's end offset)")
 	fromStart := command.Flags().Bool("from-start", false, "begin at the log's start offset")
 	command.MarkFlagsMutuallyExclusive("offset", "from-start")
 	printer := addRecordPrinterFlags(command)

@@ -47,6 +47,8 @@ type Options struct {
 	ID string
 	// Stream is set for an input whose reads can block indefinitely, such as a pipe.
 	Stream bool
+	// RequireFinalNewline makes an unterminated last line an error, since a failed producer may have truncated it.
+	RequireFinalNewline bool
 	// OnLongInput, if set, is called before the first append of a run, unless that append holds the rest of the input.
 	OnLongInput func()
 }
@@ -98,7 +100,7 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m.reader = startLineReader(ctx, input)
+	m.reader = startLineReader(ctx, input, m.options.RequireFinalNewline)
 	err := m.acquireRun(ctx)
 	if err == nil {
 		err = m.appendRemainder(ctx)

@@ -38,16 +38,16 @@ type lineReader struct {
 }
 
 // startLineReader reads input until its end, or until ctx is canceled and the pending read returns.
-func startLineReader(ctx context.Context, input io.Reader) *lineReader {
+func startLineReader(ctx context.Context, input io.Reader, requireFinalNewline bool) *lineReader {
 	reader := &lineReader{blocks: make(chan block, queuedBlockCount)}
 	go func() {
-		reader.readErr = reader.readBlocks(ctx, input)
+		reader.readErr = reader.readBlocks(ctx, input, requireFinalNewline)
 		close(reader.blocks)
 	}()
 	return reader
 }
 
-func (r *lineReader) readBlocks(ctx context.Context, input io.Reader) error {
+func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, requireFinalNewline bool) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, readBufferBytes), maxLineBytes)
 	scanner.Split(splitAfterLastNewline)
@@ -65,6 +65,9 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader) error {
 				return errors.New("the input starts with a UTF-16 byte order mark; convert it to UTF-8")
 			}
 			data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+		}
+		if requireFinalNewline && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
+			return fmt.Errorf("line %d was not appended: it has no newline, so the pipe may have been truncated; if it is complete, add the newline", lineCount+1)
 		}
 		inputBytes += int64(len(scanner.Bytes()))
 		var records [][]byte
@@ -181,7 +184,7 @@ func (r *lineReader) pushBack(records [][]byte) {
 func ReadLines(ctx context.Context, input io.Reader) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader := startLineReader(ctx, input)
+	reader := startLineReader(ctx, input, false)
 	records, err := reader.readBatch(ctx, batchLimits{recordCount: fairlogv1.MaxRecordCount, payloadBytes: fairlogv1.MaxPayloadBytes})
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("the input has no record")

@@ -13,7 +13,7 @@ import (
 )
 
 func readAllRecords(t *testing.T, input io.Reader) (records []string, err error) {
-	reader := startLineReader(t.Context(), input)
+	reader := startLineReader(t.Context(), input, false)
 	for {
 		batch, err := reader.readBatch(t.Context(), batchLimits{recordCount: 3, payloadBytes: 10})
 		if err != nil {
