@@ -35,7 +35,7 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 		if !call.isAnyNode && call.tenant.id == call.tenantID {
 			call.tenant.group = nil
 		}
-		isPinned := call.request.TenantID != 0 || call.writer != nil && call.writer.tenantID != 0
+		isPinned := call.request.TenantID != 0 || call.writer != nil && call.writer.tenantID != 0 && call.writer.tenantID == call.tenantID
 		if isRedirect = !call.isAnyNode && !isPinned && !call.isUnknown && call.redirectCount == 0; isRedirect {
 			call.tenantID = 0
 		}

@@ -145,7 +145,7 @@ func (w *Writer) linkCall(call *call) {
 // append waits until its predecessor is stored, because two connections have no common order.
 func (c *Client) orderCall(call *call) bool {
 	predecessor := call.predecessor
-	call.tenantID = cmp.Or(call.tenantID, call.writer.tenantID)
+	call.tenantID = cmp.Or(call.request.TenantID, call.writer.tenantID, call.tenantID)
 	switch {
 	case call.isOrphaned:
 		c.finishCall(call, call.writer.refusal, nil)

@@ -104,6 +104,21 @@ func TestWriterFailureFailsSuccessors(t *testing.T) {
 	}
 }
 
+func TestWriterKeepsTheTenantOfItsFirstStoredAppend(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	c := cluster.newClient(client.Config{})
+	requireAppend(t, c, "a", "deleted")
+	cluster.createTenant("a", 1)
+	writer := c.NewWriter("a", client.WriterOptions{})
+	for index := range 2000 {
+		writer.AppendAsync(ctx, newRequest("a", fmt.Sprint(index)), nil)
+	}
+	requireNoError(t, writer.Flush(ctx))
+	cluster.createTenant("a", 1)
+	_, err := writer.Append(ctx, newRequest("a", "late"))
+	requireFailure(t, err, client.ErrNotStored, fairlogv1.Reason_TENANT_NOT_FOUND)
+}
+
 func TestClosedWriterRefusesAppends(t *testing.T) {
 	cluster, ctx := startCluster(t), newContext(t)
 	writer := cluster.newClient(client.Config{}).NewWriter("a", client.WriterOptions{})
