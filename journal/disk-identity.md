@@ -43,3 +43,25 @@ and their intact directories were quarantined on their return: the group never h
 A block-level restore keeps the inode. If the only witness of the lost writes is down, a majority confirms the old copy. Damage to an index on one node, together with
 the loss of another node's disk, leaves one replica, and no command recovers a group from it. A node with one group that is not refilling another node, which can be the metadata group, registers an
 empty directory whatever that costs its other groups. All three are listed in the guarantees.
+
+## A restore over the existing files
+
+"A file-level copy is recognized" was wrong for the usual restore. `rsync` skips the unchanged identity file, and `cp -a backup/. data/` overwrites it in place, so its inode stays. Every test had replaced the whole directory.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Add the identity's change time | Misses `rsync`. A recursive `chown`, which some volume managers run at each mount, would make every restart wait for all zones |
+| A modification time before the creation time | Misses `cp -a` and `rsync --inplace`, and depends on the clock |
+| A file whose modification and change times the node keeps equal | The same false alarm from `chown` |
+| **An empty file that the node renames as the WAL advances** | Any tool must create the old name, which has a new inode. It costs up to 10 renames and one directory sync a second |
+
+The first version missed a backup of a running node: `rsync` lists the sentinel, finds it renamed, and omits it. A restore that deletes nothing then keeps the live one. Its name now counts too: a position beyond the recovered WAL shows the rollback.
+
+On real processes: back up B while it runs, stop C, commit 20 appends, kill A and B, restore B, start B and C, and later A. `cp -a`, `rsync -a --delete` and `rsync -a --inplace --delete` gave the same result, one run each.
+
+| Build | Without A | With A |
+|---|---|---|
+| 71f0a7f | Serves the old log | **20 acknowledged appends are lost** |
+| d6a892e | Answers nothing | All are present, and B refills |
+
+A backup from after the last rename is still missed: the node's last 100 ms, or its last second before a power loss. The simulator and `fairlog check` do not restore in place; `TestRestoreOverExistingFilesIsDetected` does.

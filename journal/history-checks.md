@@ -365,3 +365,25 @@ With authentication, all concurrently on one 32-core host. Seeds 780,001 to 790,
 
 No node's log has a panic or a memory fault. The cleanup of `vfs.HugePage` did run: samples of `/proc/PID/smaps` over 75 s show that live nodes unmapped at least 34 to 92 huge pages per run, and the largest sample of a node had 78 MiB of them.
 **The random seeds do not cover huge pages,** which need segments of 8 MiB; theirs have at most 1 MiB. Whether any run reached the surge rules, or the handoff of a leader whose disk is 48 MiB behind, was not established.
+
+## What the generators never produced
+
+The checks of 71f0a7f passed, and yet it broke guarantees 1 and 3. Reviews that looked for combinations of features which no generator produces found these. Each was reproduced before its fix.
+
+| Defect | Effect | Fix |
+|---|---|---|
+| A duplicate inside a pipeline | **Appends out of order** | [pipelines.md](pipelines.md) |
+| A backup restored over the existing files | **Acknowledged appends lost** | [disk-identity.md](disk-identity.md#a-restore-over-the-existing-files) |
+| `retention_bytes` removed with one node down, then an append, then a kill of all nodes | **The append was trimmed,** in 5 of 5 runs: the nodes restarted with the previous metadata for 2 s | Retention confirms the settings with the metadata leader after it has chosen the boundary. It pauses without a metadata quorum. Writing the settings to the data group's log would avoid that, but needs a new command and a second commit for each update |
+| A token rotated through `GetToken` | Appends failed for 500 ms, and a Writer and a Tail for good | A stream whose token is refused and has been replaced is opened again |
+| A tenant created again under its name | `TENANT_NOT_FOUND` for a new Writer, a new Tail, and a request that a stale node forwarded | The SDK looks it up again; the node updates its metadata and answers `UNAVAILABLE` |
+| A slow upload | It kept all later WAL segments, and half of another tenant's appends got `DISK_FULL` | Low space ends it |
+| A move at low space | The tenant stayed sealed, or its copy ignored trims | Steps without data always proceed, and those after the seal until the disk is full |
+| A move of a flooding tenant | It sealed with a backlog of any size | It seals only after a round under 2 s. No test covers this |
+| A tenant alone in its group | It was never among the largest, so a 1 KB tenant was refused before an 83 MiB one | Sizes are compared across the node |
+| A pipe that ends inside a line, with `--import-id` | The fragment was stored, and the import could not resume | An error |
+| `--offset 0100`, `--retention-bytes 1,5GB` or `0.5` | Read as 64, 15 GB and no limit | Decimal, and two errors |
+
+One was left. A leader whose clock is ahead raises its group's commit times, which delays `retention_age` by as much. Capping it by the followers' clocks would let two slow clocks delete records early.
+
+The scripts were also run at seeds 1 to 8. Four of them failed at one or two seeds each: three on the same symptoms as in the earlier note on the random sequence, and `TestImportsThatSaturateALinkCauseNoElection` with 8.4 MB stored of the required 10, which was not traced.

@@ -51,6 +51,9 @@ Without noise no margin has a late transfer. 1.125 is optimal for 16 equal group
 would cause transfers again, so the caller must smooth the loads. Below 1 MiB/s nodes balance leader counts, and
 reach 5 or 6 each in the minimum of 40 transfers.
 
+`TestRestartedNodeRegainsItsLeadershipsWithinSeconds` had passed by luck: 45 of 96 seeds failed it. Each sender plans half of what the receiver needs, but the first transfer ended the receiver's stability before the other sender's turn came.
+Both now plan in the tick after the receiver becomes stable, and all 96 seeds pass.
+
 ## Cost of the metadata
 96 nodes, 1,024 groups and 30,000 tenants encode to 1.0 MB. Three runs of
 `go test ./internal/metadata -bench . -benchtime 10x` on a shared AMD EPYC virtual machine; with so few

@@ -60,8 +60,21 @@ Not kept:
 
 Known costs: after a lasting rise of the path's delay under load, the baseline of overload stays too low, and only the allowance covers it. An idle group's rates do not decay. A full queue gets a hint of 5 ms in its first 50 ms.
 
+## A flood's refusals filled the event loop
+
+When a group changed its leader under a flood that ignores `retry_after`, payments had a p99 of up to 180 ms. The guess was the redirected backlog. A trace showed that the transfer itself took 20 ms, and that the delay began
+400 to 650 ms later: the flood's queue at the new leader was full, each refusal came back at once, and the read penalty starts only after a second. The loop's batches grew from 8 to 73 ms, because a stream could have 96 MiB waiting for it.
+
+A stream may now have 256 appends waiting, so the loop serves streams in turn. The payments and flood of `hostile-clients.yaml`, with a transfer in each of eight seconds, in alternating runs with tracing:
+
+| Build | Highest p99 of a second, ms | Flood, appends/s | Steal time |
+|---|---|---|---|
+| c36940f | 218.1, 135.2, 101.9 | 34,000, 44,000, 40,000 | 7.3, 3.0, 2.4% |
+| **e7051a3** | 14.9, 13.6, 14.5 | 44,000, 56,000, 53,000 | 4.3, 1.4, 1.0% |
+
+e7051a3 also has the [page fault change](wal.md#faults-of-huge-pages). With the limit alone, two earlier runs had 39.2 and 34.0 ms, the second at 15% steal time, after 212.0 without it. No other limit than 256 was tried.
+A tick that expires a flood's queue still takes up to 10 ms.
+
 ## Still open
 
-- In `hostile-clients.yaml`, the flood that ignores retry-after gives single seconds with a p99 of 50 to 180 ms. In three traced runs they came when the balancer moved flooded groups, and few payments were slow
-  between the engine's receipt and their commit. The probable cause is the flood's redirected backlog, on streams that have no penalty yet, ahead of them in the event loop's queue. A fair order of streams there was not built.
 - `distant-zones.yaml` (4 ms disks, 3 ms between zones, floods, imports and a slow zone) gave 21.6 ms. The target does not shrink when the baseline already uses most of 20 ms.

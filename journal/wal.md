@@ -144,6 +144,18 @@ The periodic stall remains. Sampled every 3 ms, it is about 20 ms in which the d
 Wrong guesses: a kernel thread of the guest, page cache eviction, and the size of the writes. The twelve writers, limited to 1 GB/s, had no stall in 33 s with writes of 32, 96 or 384 KiB.
 That suggests that the host's I/O thread loses its processor when this machine keeps many of them busy, which cannot be observed from inside.
 
+## Faults of huge pages
+
+"Only the allocating job waits for the fault" was wrong. A first touch takes 8 to 20 ms if the hypervisor has reclaimed the memory, and a goroutine in a page fault cannot be stopped, so a garbage collection makes the whole process wait for it.
+A program that allocates pages and collects garbage every 20 ms, in alternating runs of 2.5 s:
+
+| Fault by | Sum of another goroutine's stalls over 1 ms |
+|---|---|
+| A store | 576, 581, 595 ms |
+| **`MADV_POPULATE_WRITE`** | 106, 98, 88 ms |
+
+The pool also released its reserve every 2 s and allocated it again, so a busy node never stopped faulting. It now keeps the reserve while it is written. Neither change was measured alone on a cluster.
+
 ## Restarts on a full disk
 
 Allocating buffers in a job changed the random schedule of `TestFullDiskAllowsReadsRestartAndTrim`, and it failed. With 200 seeds, over half failed: the test had passed by luck.
