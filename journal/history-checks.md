@@ -387,3 +387,18 @@ The checks of 71f0a7f passed, and yet it broke guarantees 1 and 3. Reviews that 
 One was left. A leader whose clock is ahead raises its group's commit times, which delays `retention_age` by as much. Capping it by the followers' clocks would let two slow clocks delete records early.
 
 The scripts were also run at seeds 1 to 8. Four of them failed at one or two seeds each: three on the same symptoms as in the earlier note on the random sequence, and `TestImportsThatSaturateALinkCauseNoElection` with 8.4 MB stored of the required 10, which was not traced.
+
+### Repeat at fc9ed1f and 9142559
+
+With authentication, concurrently on one 32-core host. No run has a violation. A separate recorder, which is not in the repository, ran 16 Writers with overlapping and repeated keys and two Tails, under kills of one and all nodes, pauses, transfers, moves
+and token rotation. On c36940f it finds 48,583 violations of issue order. One altered payload fails `fairlog check file`.
+
+| Commit | Run | Seeds | Operations |
+|---|---|---|---|
+| fc9ed1f | `fairlog check`, 90 s: 3 nodes on disk, 3, 6, and 6 with TLS | 660101, 660202, 660303, 660404 | 453,152; 568,274; 464,122; 487,304 |
+| fc9ed1f | Recorder: 3 nodes, 6, and 3 on disk | 6601 to 6603 | 644,211; 864,573; 649,672 |
+| 9142559 | `fairlog check`, 60 s: 3 nodes on disk, and 6 with TLS | 660505, 660606 | About 237,000 and 436,000 |
+| 9142559 | Recorder: 3 and 6 nodes | 6611, 6612 | 2,001,498; 2,229,274 |
+
+None of 64 tenants was trimmed by a removed limit, and all 128 with a limit were. At fc9ed1f, 22 of 160 pipelined Writers on a recreated tenant failed midway, in order; 9142559 changes two lines of the SDK, and 0 of 60 fail.
+One test's input gained a final newline for the new import rule. A review found no weakened test. Latency, memory bounds and the loss of unsynced writes were not checked on real processes.

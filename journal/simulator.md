@@ -84,3 +84,4 @@ as soon as the first is reported as replaced.
 | `0dc961a` | 740,001 to 750,000 | Two fail, with bugs 21 and 22 |
 | `32f49bb` | 750,001 to 780,000 | All pass |
 | `71f0a7f` | 780,001 to 790,000 | All pass |
+| `fc9ed1f` | 790,001 to 800,000 | All pass |
