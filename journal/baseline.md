@@ -146,3 +146,16 @@ The series was interrupted once, during `slow-disk`, because its first runs of `
 One commit earlier, `flood` failed too, with a p99 of 25.1 ms and a heavy flood of 54,000/s, at 22% steal time.
 Two adjacent pairs of `hollowmere-modelled` then gave 16.2 and 14.7 ms at 476 and 477 MB/s, against 16.9 and 14.3 at 441 and 465 on 32f49bb.
 `imports` with `--admission none` had a p99 of 22.9 ms, but at 9% steal time, so it did not replace the plot.
+
+These were the documented figures until 9142559. The two series did not alternate, so they do not compare the commits.
+
+| Workload | p99, ms | Other results | Passed |
+|---|---|---|---|
+| `imports` | 9.8, 10.2, 9.7 | | 3 of 3 |
+| `hollowmere` | **3.1% refused**, **3.9% refused**, 13.9 | Worst tenant **20.2** in the third | 0 of 3 |
+| `hollowmere-modelled` | **20.9**, 16.2, 14.7 | | 2 of 3 |
+| `flood` | **152.6**, 13.6, 17.4 | Worst tenant **21.9** in the third | 1 of 3 |
+| `single-log-import` | 8.6, 9.0, 8.3 | | 3 of 3 |
+| `slow-disk` | 11.8, 14.1, 16.4 | Window 19.7, **47.6**, **85.0**; RSS 527 to 539 MiB | 1 of 3 |
+| `failover` | 13.4, 13.1, 13.1 | Capacity 0.997, 0.958, **0.880** | 2 of 3 |
+| `cpu-limit` | 15.9, 14.0, 11.3 | Worst tenant **25.6** in the first | 2 of 3 |
