@@ -10,7 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/grpccodec"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
 // sinkNode acknowledges every append at once. Node N leads group N, and tenant "N" is in that group.

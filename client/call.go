@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/batchpool"
+	"github.com/hollowmere/fairlog/internal/platform/batchpool"
 )
 
 // never is a time that is not reached. Adding a timeout to it does not overflow.

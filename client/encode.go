@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/cpucache"
-	"github.com/hollowmere/fairlog/internal/grpccodec"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
 // batchEncoder encodes point appends through reusable messages.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/cpucache"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // inbox collects new point appends without Client.mutex, for a stream's sender to dispatch in one

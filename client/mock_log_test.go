@@ -15,7 +15,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/record"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // mockPageRecords is the number of records after which a response ends at the next append boundary.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/grpccodec"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/cpucache"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/grpccodec"
-	"github.com/hollowmere/fairlog/internal/record"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // chunkFieldNumber is that of UploadRequest.chunk.

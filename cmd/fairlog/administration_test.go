@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/auth"
-	"github.com/hollowmere/fairlog/internal/clusterkey"
-	"github.com/hollowmere/fairlog/internal/mocknode"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
 func TestAdministrationCommandsSendTheirRequests(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/importer"
+	"github.com/hollowmere/fairlog/internal/serving/importer"
 )
 
 func init() { rootCommand.AddCommand(newAppendCommand()) }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/importer"
+	"github.com/hollowmere/fairlog/internal/serving/importer"
 )
 
 // importResult is the JSON output of an import. Its offsets are strings, as in the HTTP API.

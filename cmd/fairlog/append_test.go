@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/mocknode"
+	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
 func TestAppendSkipsOnlyARepeatedFile(t *testing.T) {

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/bench"
-	"github.com/hollowmere/fairlog/internal/bench/report"
-	"github.com/hollowmere/fairlog/internal/bench/workload"
-	"github.com/hollowmere/fairlog/internal/gctuner"
+	"github.com/hollowmere/fairlog/internal/platform/gctuner"
+	"github.com/hollowmere/fairlog/internal/tools/bench"
+	"github.com/hollowmere/fairlog/internal/tools/bench/report"
+	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
 )
 
 // The generator allocates generatorGarbageBytesPerCore, and at least minGeneratorGarbageBytes, between two

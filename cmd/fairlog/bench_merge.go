@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/hollowmere/fairlog/internal/bench/report"
+	"github.com/hollowmere/fairlog/internal/tools/bench/report"
 )
 
 func newBenchMergeCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowmere/fairlog/internal/bench/report"
+	"github.com/hollowmere/fairlog/internal/tools/bench/report"
 )
 
 func newBenchPlotCommand() *cobra.Command {

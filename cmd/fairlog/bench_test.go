@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/bench/report"
-	"github.com/hollowmere/fairlog/internal/mocknode"
+	"github.com/hollowmere/fairlog/internal/tools/bench/report"
+	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
 const benchPopulations = `

@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowmere/fairlog/internal/checker"
-	"github.com/hollowmere/fairlog/internal/checker/history"
+	"github.com/hollowmere/fairlog/internal/tools/checker"
+	"github.com/hollowmere/fairlog/internal/tools/checker/history"
 )
 
 func init() { rootCommand.AddCommand(newCheckCommand()) }

@@ -11,7 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/localcluster"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 const smallCheck = "check --seed 1 --clients 6 --tenants 3 --recovery-timeout 45s "

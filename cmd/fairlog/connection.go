@@ -17,8 +17,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/certs"
-	"github.com/hollowmere/fairlog/internal/localcluster"
+	"github.com/hollowmere/fairlog/internal/serving/certs"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 // connectTimeout limits the first request, so that a wrong address is reported promptly.

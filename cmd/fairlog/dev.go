@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowmere/fairlog/internal/localcluster"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 const defaultDevBasePort = 7400

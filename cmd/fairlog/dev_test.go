@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/localcluster"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 // startDevCluster runs `fairlog dev` on free ports until the cluster is ready.

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/hollowmere/fairlog/internal/clusterkey"
-	"github.com/hollowmere/fairlog/internal/daemon"
-	"github.com/hollowmere/fairlog/internal/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/daemon"
 )
 
 func init() { rootCommand.AddCommand(newInitCommand()) }

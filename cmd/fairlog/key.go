@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/hollowmere/fairlog/internal/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
 )
 
 func init() {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/mocknode"
+	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
 // TestMain lets a test run its own executable as the fairlog command.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/gctuner"
+	"github.com/hollowmere/fairlog/internal/platform/gctuner"
 )
 
 func init() { rootCommand.AddCommand(newReadCommand()) }

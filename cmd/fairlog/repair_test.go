@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/localcluster"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 func (r *commandRunner) waitUntil(ctx context.Context, description string, isTrue func() bool) {

@@ -10,8 +10,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/auth"
-	"github.com/hollowmere/fairlog/internal/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
 )
 
 func init() {

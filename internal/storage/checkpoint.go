@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/pacer"
-	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/disktest"
-	"github.com/hollowmere/fairlog/internal/logstore"
-	"github.com/hollowmere/fairlog/internal/vfs"
-	"github.com/hollowmere/fairlog/internal/wal"
+	"github.com/hollowmere/fairlog/internal/storage/disktest"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 func TestCrashesKeepDurableAppendsKeysAndBoots(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/disktest"
-	"github.com/hollowmere/fairlog/internal/keyindex"
-	"github.com/hollowmere/fairlog/internal/logstore"
-	"github.com/hollowmere/fairlog/internal/record"
-	"github.com/hollowmere/fairlog/internal/vfs"
-	"github.com/hollowmere/fairlog/internal/wal"
+	"github.com/hollowmere/fairlog/internal/storage/disktest"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (

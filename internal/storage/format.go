@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/hollowmere/fairlog/internal/codec"
-	"github.com/hollowmere/fairlog/internal/vfs"
-	"github.com/hollowmere/fairlog/internal/wal"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (

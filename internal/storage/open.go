@@ -8,12 +8,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/codec"
-	"github.com/hollowmere/fairlog/internal/keyindex"
-	"github.com/hollowmere/fairlog/internal/logstore"
-	"github.com/hollowmere/fairlog/internal/pacer"
-	"github.com/hollowmere/fairlog/internal/vfs"
-	"github.com/hollowmere/fairlog/internal/wal"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/hollowmere/fairlog/internal/pacer"
-	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // Quarantine durably marks directory, so that the next Open moves its content aside and continues

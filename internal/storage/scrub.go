@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 const (

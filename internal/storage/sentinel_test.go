@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/disktest"
-	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/disktest"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // restoreInPlace overwrites the fixture's files with those of backup, and keeps the inode of each file that exists.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // SpaceLevel says which writes the free space allows.

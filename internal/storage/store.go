@@ -19,12 +19,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/eventloop"
-	"github.com/hollowmere/fairlog/internal/keyindex"
-	"github.com/hollowmere/fairlog/internal/logstore"
-	"github.com/hollowmere/fairlog/internal/pacer"
-	"github.com/hollowmere/fairlog/internal/vfs"
-	"github.com/hollowmere/fairlog/internal/wal"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 // Options configures Open. Loop, FS, Directory, Random and OnFatal are required. Zero sizes and

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/codec"
-	"github.com/hollowmere/fairlog/internal/disktest"
-	"github.com/hollowmere/fairlog/internal/vfs"
-	"github.com/hollowmere/fairlog/internal/wal"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/disktest"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 func TestOpenNamesWrongDirectoryAndLeavesItUnchanged(t *testing.T) {

@@ -1,0 +1,206 @@
+package groupstate
+
+import (
+	"fmt"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// Indexes is where all groups of a node record what they apply.
+type Indexes struct {
+	Logs   *logstore.Store
+	Keys   *keyindex.Index
+	Hasher keyindex.Hasher
+	// ApplyMetadata applies an encoded metadatapb.Command, which was committed at index.
+	ApplyMetadata func(index uint64, command []byte)
+	// ObserveAppend, if set, receives the envelope of each applied append.
+	ObserveAppend func(tenantID uint64, envelope record.Append)
+
+	pendingAppends []pendingAppend // Scratch space of State.Apply.
+}
+
+// DropLog frees the records and keys of a log.
+func (x *Indexes) DropLog(logID uint64) {
+	x.Logs.Drop(logID)
+	x.Keys.Drop(logID)
+}
+
+// Apply applies the payload of the committed entry at index. location is that of its WAL record,
+// which ends with payload.
+func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, location wal.Location) {
+	if term != s.stagedTerm { // The uploads of an earlier leader can no longer be published.
+		s.stagedTerm = term
+		clear(s.staged)
+	}
+	reader := codec.NewReader(payload)
+	// locateLast returns the location of the size bytes that were read last.
+	locateLast := func(size int) wal.Location { return location.Slice(int(location.Length)-reader.Len()-size, size) }
+	for reader.Len() > 0 {
+		kind, subject := reader.ReadUvarint(), reader.ReadUvarint()
+		if kind != commandAppend || len(indexes.pendingAppends) == cpucache.BatchSize {
+			s.applyPendingAppends(indexes)
+		}
+		switch kind {
+		case commandAppend:
+			envelope, envelopeBytes := readEnvelope(&reader)
+			reader.ReadRaw(uint64(envelope.BodyBytes))
+			piece := locateLast(envelopeBytes + int(envelope.BodyBytes))
+			indexes.pendingAppends = append(indexes.pendingAppends, pendingAppend{subject, envelope, [1]wal.Location{piece}})
+		case commandChunk:
+			piece := locateLast(len(reader.ReadBytes()))
+			s.staged[subject] = append(s.staged[subject], Chunk{Record: location, Offset: uint32(piece.Position - location.Position), Length: piece.Length})
+		case commandPublish:
+			uploadID := reader.ReadUvarint()
+			envelope, envelopeBytes := readEnvelope(&reader)
+			pieces := append(make([]wal.Location, 0, 1+len(s.staged[uploadID])), locateLast(envelopeBytes))
+			for _, chunk := range s.staged[uploadID] {
+				pieces = append(pieces, chunk.GetLocation())
+			}
+			if storedBytes := sumLengths(pieces); storedBytes != envelopeBytes+int(envelope.BodyBytes) {
+				panic(fmt.Sprintf("log %d: upload %d has storedBytes=%d, but bodyBytes=%d", subject, uploadID, storedBytes, envelope.BodyBytes))
+			}
+			s.applyAppend(indexes, subject, indexes.Hasher.MakeKey(s.getLog(subject).TenantID, envelope.Key), &envelope, pieces)
+			delete(s.staged, uploadID)
+		case commandAbort:
+			delete(s.staged, subject)
+		case commandCreateLog:
+			s.Logs[subject] = &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())}
+		case commandDropLog:
+			delete(s.Logs, subject)
+			indexes.DropLog(subject)
+		case commandRequireMetadata:
+			s.MetadataVersion = max(s.MetadataVersion, subject)
+		case commandMetadata:
+			s.MetadataVersion = index
+			indexes.ApplyMetadata(index, reader.ReadBytes())
+		default:
+			s.applyLogCommand(indexes, kind, subject, &reader)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		panic(fmt.Sprintf("committed entry at index=%d, term=%d: %v", index, term, err))
+	}
+	s.applyPendingAppends(indexes)
+}
+
+// pendingAppend is a decoded append of the entry that is being applied.
+type pendingAppend struct {
+	logID    uint64
+	envelope record.Append
+	pieces   [1]wal.Location
+}
+
+// ComputeAppendCost returns the cost of an encoded append, whose body has a length prefix of at least one byte for each record.
+func ComputeAppendCost(bodyBytes, recordCount uint32, headers []byte) int {
+	return fairlogv1.ComputeCost(int(bodyBytes-recordCount)+len(headers), int(recordCount))
+}
+
+// applyPendingAppends applies consecutive appends together, so that their cache misses overlap.
+func (s *State) applyPendingAppends(indexes *Indexes) {
+	appends := indexes.pendingAppends
+	if len(appends) == 0 {
+		return
+	}
+	logIDs, keys := make([]uint64, 0, cpucache.BatchSize), make([]keyindex.LogKey, 0, cpucache.BatchSize)
+	for index := range appends {
+		logIDs = append(logIDs, appends[index].logID)
+		cpucache.PrefetchValue(s.Logs[appends[index].logID])
+	}
+	indexes.Logs.PrefetchAdds(logIDs)
+	for index, logID := range logIDs {
+		log, envelope := s.getLog(logID), &appends[index].envelope
+		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(log.TenantID, envelope.Key)})
+		log.pointRate.Add(time.Duration(envelope.CommitTime), ComputeAppendCost(envelope.BodyBytes, envelope.RecordCount, envelope.Headers))
+	}
+	indexes.Keys.PrefetchPuts(keys)
+	for index, logID := range logIDs {
+		s.applyAppend(indexes, logID, keys[index].Key, &appends[index].envelope, appends[index].pieces[:])
+	}
+	clear(appends)
+	indexes.pendingAppends = appends[:0]
+}
+
+func sumLengths(pieces []wal.Location) (sizeBytes int) {
+	for _, piece := range pieces {
+		sizeBytes += int(piece.Length)
+	}
+	return sizeBytes
+}
+
+func readEnvelope(reader *codec.Reader) (record.Append, int) {
+	envelope, size, err := record.DecodeEnvelope(reader.PeekRest())
+	if err != nil {
+		panic(fmt.Sprintf("committed append: %v", err))
+	}
+	reader.ReadRaw(uint64(size))
+	return envelope, size
+}
+
+func (s *State) getLog(logID uint64) *Log {
+	log := s.Logs[logID]
+	if log == nil {
+		panic(fmt.Sprintf("committed command for logID=%d, which does not exist", logID))
+	}
+	return log
+}
+
+func (s *State) advanceTime(log *Log, commitTime int64) {
+	if log.FirstTime == 0 {
+		log.FirstTime = commitTime
+	}
+	log.LastTime, s.LastTime = max(log.LastTime, commitTime), max(s.LastTime, commitTime)
+}
+
+func (s *State) applyAppend(indexes *Indexes, logID uint64, key keyindex.Key, envelope *record.Append, pieces []wal.Location) {
+	log := s.getLog(logID)
+	if envelope.FirstOffset != log.EndOffset || envelope.FirstByte != log.EndByte || log.Phase == Sealed {
+		panic(fmt.Sprintf("log %d: append with firstOffset=%d, firstByte=%d does not continue %+v", logID, envelope.FirstOffset, envelope.FirstByte, *log))
+	}
+	log.EndOffset, log.EndByte = envelope.GetEndOffset(), log.EndByte+uint64(sumLengths(pieces))
+	s.advanceTime(log, envelope.CommitTime)
+	if indexes.ObserveAppend != nil {
+		indexes.ObserveAppend(log.TenantID, *envelope)
+	}
+	indexes.Logs.Add(logID, envelope, pieces)
+	indexes.Keys.Put(logID, key, keyindex.Value{
+		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.Digest, RecordCount: envelope.RecordCount,
+	})
+}
+
+func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *codec.Reader) {
+	log := s.getLog(logID)
+	switch kind {
+	case commandFence:
+		commitTime := int64(reader.ReadUvarint())
+		s.advanceTime(log, commitTime)
+		indexes.Keys.Put(logID, indexes.Hasher.MakeKey(log.TenantID, reader.ReadBytes()), keyindex.Value{CommitTime: commitTime})
+	case commandTrim:
+		if start := readBoundary(reader); start.Offset > log.Start.Offset {
+			log.Start, log.EndOffset, log.EndByte = start, max(log.EndOffset, start.Offset), max(log.EndByte, start.Byte)
+			indexes.Logs.Trim(logID, start.Offset)
+		}
+	case commandSetHorizon:
+		log.KeyHorizon = max(log.KeyHorizon, int64(reader.ReadUvarint()))
+		indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+	case commandSeal:
+		log.Phase = Sealed
+	case commandImportKeys:
+		if err := indexes.Keys.Import(logID, reader.ReadBytes()); err != nil {
+			panic(fmt.Sprintf("log %d: committed page of keys: %v", logID, err))
+		}
+	case commandActivate:
+		log.FirstTime = int64(reader.ReadUvarint())
+		s.advanceTime(log, int64(reader.ReadUvarint()))
+		log.Phase, log.KeyHorizon = Active, int64(reader.ReadUvarint())
+		indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+	default:
+		panic(fmt.Sprintf("log %d: committed command of unknown kind=%d", logID, kind))
+	}
+}

@@ -1,0 +1,99 @@
+package groupstate
+
+import (
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// The kinds of command, each with its subject and further fields.
+const (
+	commandCreateLog       = 1  // log ID: tenant ID, phase
+	commandAppend          = 2  // log ID: a stored append
+	commandChunk           = 3  // upload ID: sized bytes
+	commandPublish         = 4  // log ID: upload ID, the envelope of a stored append
+	commandAbort           = 5  // upload ID
+	commandFence           = 6  // log ID: commit time, sized key
+	commandTrim            = 7  // log ID: offset, byte, previous commit time
+	commandSetHorizon      = 8  // log ID: commit time
+	commandSeal            = 9  // log ID
+	commandDropLog         = 10 // log ID
+	commandRequireMetadata = 11 // metadata version
+	commandImportKeys      = 12 // log ID: sized page of keys
+	commandActivate        = 13 // log ID: first and last commit time, key horizon
+	commandMetadata        = 14 // 0: sized metadatapb.Command
+)
+
+// Batch is the payload of an entry under construction. Each method returns it with one more command.
+type Batch []byte
+
+func (b Batch) addFields(fields ...uint64) Batch { return codec.AppendUvarints(b, fields...) }
+
+// CreateLog creates an empty log. It precedes every other command for logID.
+func (b Batch) CreateLog(logID, tenantID uint64, phase Phase) Batch {
+	return b.addFields(commandCreateLog, logID, tenantID, uint64(phase))
+}
+
+// AppendRecords stores the append with envelope whose body holds records.
+func (b Batch) AppendRecords(logID uint64, envelope *record.Append, records [][]byte) Batch {
+	return record.EncodeBody(envelope.EncodeEnvelope(b.addFields(commandAppend, logID)), records)
+}
+
+// AppendStored stores an append that has its body.
+func (b Batch) AppendStored(logID uint64, stored *record.Append) Batch {
+	return append(b.AppendRecords(logID, stored, nil), stored.Body...)
+}
+
+// StageChunk adds chunk to the body of an upload. An upload ID is unique within a term.
+func (b Batch) StageChunk(uploadID uint64, chunk []byte) Batch {
+	return codec.AppendBytes(b.addFields(commandChunk, uploadID), chunk)
+}
+
+// Publish stores the append with envelope whose body is the upload's chunks.
+func (b Batch) Publish(logID, uploadID uint64, envelope *record.Append) Batch {
+	return envelope.EncodeEnvelope(b.addFields(commandPublish, logID, uploadID))
+}
+
+// AbortUpload discards an upload's chunks.
+func (b Batch) AbortUpload(uploadID uint64) Batch { return b.addFields(commandAbort, uploadID) }
+
+// Fence fences key. commitTime is the fence token.
+func (b Batch) Fence(logID uint64, key []byte, commitTime int64) Batch {
+	return codec.AppendBytes(b.addFields(commandFence, logID, uint64(commitTime)), key)
+}
+
+// Trim drops the appends below start. Above the end of an importing log, it skips to start.
+func (b Batch) Trim(logID uint64, start logstore.Boundary) Batch {
+	return b.addFields(commandTrim, logID, start.Offset, start.Byte, uint64(start.PreviousCommitTime))
+}
+
+// SetHorizon allows keys older than commitTime to be forgotten.
+func (b Batch) SetHorizon(logID uint64, commitTime int64) Batch {
+	return b.addFields(commandSetHorizon, logID, uint64(commitTime))
+}
+
+// Seal ends a log in this group, for the last step of a move.
+func (b Batch) Seal(logID uint64) Batch { return b.addFields(commandSeal, logID) }
+
+// DropLog deletes a log.
+func (b Batch) DropLog(logID uint64) Batch { return b.addFields(commandDropLog, logID) }
+
+// RequireMetadata keeps later leaders from acting on metadata older than version.
+func (b Batch) RequireMetadata(version uint64) Batch {
+	return b.addFields(commandRequireMetadata, version)
+}
+
+// ImportKeys stores a page of keys that another group exported.
+func (b Batch) ImportKeys(logID uint64, page []byte) Batch {
+	return codec.AppendBytes(b.addFields(commandImportKeys, logID), page)
+}
+
+// Activate ends an import from the sealed log source.
+func (b Batch) Activate(logID uint64, source *Log) Batch {
+	return b.addFields(commandActivate, logID, uint64(source.FirstTime), uint64(source.LastTime), uint64(source.KeyHorizon))
+}
+
+// ChangeMetadata carries an encoded metadatapb.Command. It is the only command of its entry.
+func (b Batch) ChangeMetadata(command []byte) Batch {
+	return codec.AppendBytes(b.addFields(commandMetadata, 0), command)
+}

@@ -1,0 +1,180 @@
+// Package groupstate is the replicated state machine of a group: its commands, and the small state
+// that names the group's records and keys.
+//
+// An entry's payload is a sequence of commands. In format version 1 a command is its kind, its
+// subject and its further fields, as listed in command.go. Numbers are unsigned varints, and sized
+// bytes are a varint size and then the bytes. The WAL and the transport supply the checksums.
+//
+// The leader has made every decision before it proposes, so applying a command cannot fail.
+package groupstate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// Phase is the stage of a log's life in its group.
+type Phase uint8
+
+// The phases.
+const (
+	Active    Phase = iota
+	Importing       // A move is filling the log.
+	Sealed          // A move is about to replace the log.
+)
+
+// Log describes one tenant's log. Nothing in it depends on a Raft index, so it can move between groups.
+type Log struct {
+	TenantID   uint64
+	Phase      Phase
+	Start      logstore.Boundary
+	EndOffset  uint64
+	EndByte    uint64
+	FirstTime  int64 // Commit time of the first append or fence; 0 before it.
+	LastTime   int64 // Commit time of the last append or fence.
+	KeyHorizon int64 // Keys older than this may be forgotten.
+
+	// pointRate has commit times as its clock. It is not encoded, so replicas can differ in it.
+	pointRate admission.Rate
+}
+
+// Encode appends the log's description to buffer.
+func (l *Log) Encode(buffer []byte) []byte {
+	return codec.AppendUvarints(buffer, l.TenantID, uint64(l.Phase), l.Start.Offset, l.Start.Byte,
+		uint64(l.Start.PreviousCommitTime), l.EndOffset, l.EndByte, uint64(l.FirstTime), uint64(l.LastTime), uint64(l.KeyHorizon))
+}
+
+// DecodeLog is the inverse of Log.Encode. The caller checks reader.Err.
+func DecodeLog(reader *codec.Reader) *Log {
+	return &Log{
+		TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint()), Start: readBoundary(reader),
+		EndOffset: reader.ReadUvarint(), EndByte: reader.ReadUvarint(),
+		FirstTime: int64(reader.ReadUvarint()), LastTime: int64(reader.ReadUvarint()), KeyHorizon: int64(reader.ReadUvarint()),
+	}
+}
+
+func readBoundary(reader *codec.Reader) logstore.Boundary {
+	return logstore.Boundary{Offset: reader.ReadUvarint(), Byte: reader.ReadUvarint(), PreviousCommitTime: int64(reader.ReadUvarint())}
+}
+
+// State is a group's applied state.
+type State struct {
+	Logs     map[uint64]*Log
+	LastTime int64 // Highest commit time of any log.
+	// MetadataVersion is the oldest metadata that a leader may act on. In the metadata group it is
+	// also the index of the last command.
+	MetadataVersion uint64
+
+	stagedTerm uint64
+	staged     map[uint64][]Chunk // Of the unpublished uploads of stagedTerm.
+}
+
+// Chunk is a staged part of an upload. It is the only state that refers to one node's WAL, so the
+// receiver of a snapshot replaces it by its own copy.
+type Chunk struct {
+	Record wal.Location // The whole WAL record, which has the checksum.
+	Offset uint32       // Of the chunk in Record.
+	Length uint32
+}
+
+// GetLocation returns the location of the chunk's bytes.
+func (c Chunk) GetLocation() wal.Location { return c.Record.Slice(int(c.Offset), int(c.Length)) }
+
+// Encode appends the chunk's description to buffer.
+func (c Chunk) Encode(buffer []byte) []byte {
+	return codec.AppendUvarints(buffer, c.Record.Position, uint64(c.Record.Length), uint64(c.Offset), uint64(c.Length))
+}
+
+// DecodeChunk is the inverse of Chunk.Encode. The caller checks reader.Err.
+func DecodeChunk(reader *codec.Reader) Chunk {
+	return Chunk{
+		Record: wal.Location{Position: reader.ReadUvarint(), Length: uint32(reader.ReadUvarint())},
+		Offset: uint32(reader.ReadUvarint()), Length: uint32(reader.ReadUvarint()),
+	}
+}
+
+// New returns the state of a group without logs.
+func New() *State {
+	return &State{Logs: map[uint64]*Log{}, staged: map[uint64][]Chunk{}}
+}
+
+// ListLogIDs returns the sorted IDs of the logs.
+func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
+
+// GetPointRate returns the cost per second of the log's point appends at unixNano, which must not precede its last commit time.
+func (l *Log) GetPointRate(unixNano int64) float64 { return l.pointRate.Get(time.Duration(unixNano)) }
+
+// CountRetainedBytes returns the stored size of all appends that are not trimmed.
+func (s *State) CountRetainedBytes() (totalBytes uint64) {
+	for _, log := range s.Logs {
+		totalBytes += log.EndByte - log.Start.Byte
+	}
+	return totalBytes
+}
+
+// ListStagedChunks returns the staged chunks, ordered by upload and then by position in the upload.
+func (s *State) ListStagedChunks() (chunks []*Chunk) {
+	for _, uploadID := range slices.Sorted(maps.Keys(s.staged)) {
+		for index := range s.staged[uploadID] {
+			chunks = append(chunks, &s.staged[uploadID][index])
+		}
+	}
+	return chunks
+}
+
+// HasStagedChunks reports whether an upload is neither published nor aborted.
+func (s *State) HasStagedChunks() bool { return len(s.staged) > 0 }
+
+// LimitToStaged returns the lower of position and the position of the oldest staged chunk.
+func (s *State) LimitToStaged(position uint64) uint64 {
+	for _, chunks := range s.staged {
+		for _, chunk := range chunks { // After an interrupted rewrite of entries, positions need not ascend.
+			position = min(position, chunk.Record.Position)
+		}
+	}
+	return position
+}
+
+// Encode returns the state for a checkpoint or snapshot.
+func (s *State) Encode() []byte {
+	buffer := codec.AppendUvarints(nil, uint64(s.LastTime), s.MetadataVersion, s.stagedTerm, uint64(len(s.Logs)))
+	for _, logID := range s.ListLogIDs() {
+		buffer = s.Logs[logID].Encode(codec.AppendUvarints(buffer, logID))
+	}
+	buffer = codec.AppendUvarints(buffer, uint64(len(s.staged)))
+	for _, uploadID := range slices.Sorted(maps.Keys(s.staged)) {
+		buffer = codec.AppendUvarints(buffer, uploadID, uint64(len(s.staged[uploadID])))
+		for _, chunk := range s.staged[uploadID] {
+			buffer = chunk.Encode(buffer)
+		}
+	}
+	return buffer
+}
+
+// Decode is the inverse of State.Encode.
+func Decode(data []byte) (*State, error) {
+	reader := codec.NewReader(data)
+	s := New()
+	s.LastTime, s.MetadataVersion, s.stagedTerm = int64(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint()
+	for range reader.ReadCount() {
+		logID := reader.ReadUvarint()
+		s.Logs[logID] = DecodeLog(&reader)
+	}
+	for range reader.ReadCount() {
+		uploadID := reader.ReadUvarint()
+		for range reader.ReadCount() {
+			s.staged[uploadID] = append(s.staged[uploadID], DecodeChunk(&reader))
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode group state: %w", err)
+	}
+	return s, nil
+}

@@ -1,0 +1,150 @@
+package metadata
+
+import (
+	"math"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// demand is a sum over tenants.
+type demand struct {
+	weight       int64
+	reservedRate int64
+}
+
+func getDemand(tenant *metadatapb.Tenant, sign int64) demand {
+	return demand{sign * int64(tenant.Weight), sign * int64(tenant.ReservedRate)}
+}
+
+func (d *demand) addDemand(other demand) {
+	d.weight += other.weight
+	d.reservedRate += other.reservedRate
+}
+
+// nodeShare counts the tenants with a desired replica on a node. A moving tenant counts once on
+// each node of its two groups.
+type nodeShare struct {
+	demand
+	nodeID          uint32
+	groupCount      int64
+	meanGroupWeight int64 // In units of 1/1024. An integer, so that all architectures agree.
+}
+
+func (n *nodeShare) addTenants(tenants demand) {
+	n.addDemand(tenants)
+	n.meanGroupWeight = n.weight << 10 / n.groupCount
+}
+
+type groupShare struct {
+	demand
+	nodes []*nodeShare
+}
+
+// shareTable is derived from the groups and tenants, and indexed by group ID.
+type shareTable []groupShare
+
+// rebuild returns the table for a new list of groups.
+func (t shareTable) rebuild(groups []*metadatapb.Group, movingTenants []*metadatapb.Tenant) shareTable {
+	table := make(shareTable, len(groups))
+	nodes := map[uint32]*nodeShare{}
+	for groupID := GroupID + 1; groupID < len(groups); groupID++ {
+		group := &table[groupID]
+		if groupID < len(t) {
+			group.demand = t[groupID].demand
+		}
+		group.nodes = make([]*nodeShare, len(groups[groupID].DesiredReplicas))
+		for index, replicaID := range groups[groupID].DesiredReplicas {
+			nodeID := GetNodeID(replicaID)
+			node := nodes[nodeID]
+			if node == nil {
+				node = &nodeShare{nodeID: nodeID}
+				nodes[nodeID] = node
+			}
+			node.groupCount++
+			node.addTenants(group.demand)
+			group.nodes[index] = node
+		}
+	}
+	for _, tenant := range movingTenants {
+		for _, node := range table.listTargetNodes(tenant) {
+			node.addTenants(getDemand(tenant, 1))
+		}
+	}
+	return table
+}
+
+// listTargetNodes returns the nodes that hold the tenant's target group and not its current one.
+func (t shareTable) listTargetNodes(tenant *metadatapb.Tenant) (nodes []*nodeShare) {
+	for _, node := range t[tenant.TargetGroupId].nodes {
+		if !slices.Contains(t[tenant.GroupId].nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (t shareTable) listNodes(tenant *metadatapb.Tenant) []*nodeShare {
+	return append(slices.Clip(t[tenant.GroupId].nodes), t.listTargetNodes(tenant)...)
+}
+
+// countTenant adds the tenant to the sums if sign is 1, and subtracts it if sign is -1.
+func (t shareTable) countTenant(tenant *metadatapb.Tenant, sign int64) {
+	t[tenant.GroupId].addDemand(getDemand(tenant, sign))
+	for _, node := range t.listNodes(tenant) {
+		node.addTenants(getDemand(tenant, sign))
+	}
+}
+
+// findOverbookedNode returns one of nodes whose reservations plus extraRate exceed capacity, or nil.
+func findOverbookedNode(nodes []*nodeShare, extraRate, capacity uint64) *nodeShare {
+	for _, node := range nodes {
+		if uint64(node.reservedRate)+extraRate > capacity {
+			return node
+		}
+	}
+	return nil
+}
+
+// chooseGroup returns the data group with the least weight among those that can honor
+// reservedRate, or 0. Ties go to the least loaded nodes, which rotates between the cells.
+func (t shareTable) chooseGroup(reservedRate, capacity uint64) (bestGroupID uint32) {
+	bestWeight, bestNodeWeight := int64(math.MaxInt64), int64(0)
+	for groupID := GroupID + 1; groupID < len(t); groupID++ {
+		group := &t[groupID]
+		if group.weight > bestWeight {
+			continue
+		}
+		var nodeWeight int64
+		for _, node := range group.nodes {
+			nodeWeight += node.meanGroupWeight
+		}
+		if (group.weight < bestWeight || nodeWeight < bestNodeWeight) &&
+			(reservedRate == 0 || findOverbookedNode(group.nodes, reservedRate, capacity) == nil) {
+			bestGroupID, bestWeight, bestNodeWeight = uint32(groupID), group.weight, nodeWeight
+		}
+	}
+	return bestGroupID
+}
+
+// GetGuaranteedRate returns the floor of a tenant's share in cost per second: the larger of its
+// reservation and its weight's part of the unreserved capacity on the most loaded node of its
+// group, and at most its limit.
+func (s *State) GetGuaranteedRate(tenant *metadatapb.Tenant) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if int(tenant.GroupId) >= len(s.shares) {
+		return 0
+	}
+	capacity, weight := int64(s.pointCapacity), int64(tenant.Weight)
+	share := capacity
+	for _, node := range s.shares[tenant.GroupId].nodes {
+		// The sums omit a tenant that was deleted after the caller obtained it.
+		share = min(share, max(capacity-node.reservedRate, 0)*weight/max(node.weight, weight, 1))
+	}
+	rate := max(uint64(share), tenant.ReservedRate)
+	if tenant.LimitRate != 0 {
+		return min(rate, tenant.LimitRate)
+	}
+	return rate
+}

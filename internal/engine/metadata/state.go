@@ -1,0 +1,256 @@
+// Package metadata is the state machine of the metadata group: nodes, groups, tenants and revoked
+// tokens. It is deterministic, and its serialized form is metadatapb.Cluster.
+package metadata
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+const (
+	// GroupID is the ID of the metadata group.
+	GroupID = 0
+	// InitialDiskID is the disk ID of every founding node.
+	InitialDiskID = 1
+
+	nodeIDBits  = 16
+	btreeDegree = 32
+)
+
+// GetNodeID returns the node that holds a replica.
+func GetNodeID(replicaID uint64) uint32 { return uint32(replicaID & MaxNodeID) }
+
+// State is one node's copy of the metadata. One goroutine calls Restore and Apply; any goroutine
+// may call the other methods. Returned messages and slices are immutable.
+type State struct {
+	version         atomic.Uint64
+	topologyVersion atomic.Uint64
+
+	mutex           sync.RWMutex
+	nextID          uint64
+	pointCapacity   uint64
+	nodes           []*metadatapb.Node  // Sorted by ID. Copied on write.
+	groups          []*metadatapb.Group // Indexed by ID. Copied on write.
+	orderedTenants  *btree.BTreeG[*metadatapb.Tenant]
+	tenantsByID     map[uint64]*metadatapb.Tenant
+	tenantsByName   map[string]*metadatapb.Tenant
+	tenantsByLog    map[uint64]*metadatapb.Tenant
+	movingTenants   []*metadatapb.Tenant // Sorted by ID. Copied on write.
+	revokedTokenIDs *btree.BTreeG[string]
+	shares          shareTable
+}
+
+// NewState returns an empty State at version 0.
+func NewState() *State {
+	s := &State{}
+	s.Restore(&metadatapb.Cluster{})
+	s.topologyVersion.Store(0)
+	return s
+}
+
+// Restore replaces the state with a result of Snapshot or NewCluster, whose messages it retains.
+func (s *State) Restore(cluster *metadatapb.Cluster) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.nextID, s.pointCapacity = cluster.NextId, cluster.PointCapacity
+	s.orderedTenants = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool { return a.Name < b.Name })
+	s.tenantsByID = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
+	s.tenantsByName = make(map[string]*metadatapb.Tenant, len(cluster.Tenants))
+	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
+	s.movingTenants, s.shares = nil, shareTable{}
+	s.nodes = cluster.Nodes
+	s.setGroups(cluster.Groups)
+	for _, tenant := range cluster.Tenants {
+		s.insertTenant(tenant)
+	}
+	s.revokedTokenIDs = btree.NewOrderedG[string](btreeDegree)
+	for _, tokenID := range cluster.RevokedTokenIds {
+		s.revokedTokenIDs.ReplaceOrInsert(tokenID)
+	}
+	s.version.Store(cluster.Version)
+}
+
+// Snapshot returns the whole state, with nodes and groups sorted by ID and tenants by name.
+// It shares their messages with s.
+func (s *State) Snapshot() *metadatapb.Cluster {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	cluster := &metadatapb.Cluster{
+		Version: s.version.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
+		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups),
+		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
+	}
+	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
+		cluster.Tenants = append(cluster.Tenants, tenant)
+		return true
+	})
+	s.revokedTokenIDs.Ascend(func(tokenID string) bool {
+		cluster.RevokedTokenIds = append(cluster.RevokedTokenIds, tokenID)
+		return true
+	})
+	return cluster
+}
+
+// Apply executes the command at Raft index version. A refused command changes only the version.
+func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Failure {
+	failure := ValidateCommand(command)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.version.Store(version)
+	if failure != nil {
+		return failure
+	}
+	switch operation := command.Operation.(type) {
+	case *metadatapb.Command_CreateTenants:
+		return s.createTenants(operation.CreateTenants.Tenants)
+	case *metadatapb.Command_UpdateTenant:
+		return s.updateTenant(operation.UpdateTenant)
+	case *metadatapb.Command_DeleteTenant:
+		return s.deleteTenant(operation.DeleteTenant.Name)
+	case *metadatapb.Command_MoveTenant:
+		return s.moveTenant(operation.MoveTenant)
+	case *metadatapb.Command_CompleteMove:
+		return s.completeMove(operation.CompleteMove)
+	case *metadatapb.Command_AddNode:
+		return s.addNode(operation.AddNode, 0)
+	case *metadatapb.Command_DrainNode:
+		return s.retireNode(operation.DrainNode.NodeId, metadatapb.Node_DRAINING)
+	case *metadatapb.Command_RemoveNode:
+		return s.retireNode(operation.RemoveNode.NodeId, metadatapb.Node_REMOVED)
+	case *metadatapb.Command_RegisterDisk:
+		return s.registerDisk(operation.RegisterDisk)
+	case *metadatapb.Command_SettleGroup:
+		return s.settleGroup(operation.SettleGroup)
+	case *metadatapb.Command_AddGroups:
+		return s.addGroups(int(operation.AddGroups.Count))
+	case *metadatapb.Command_RevokeToken:
+		return s.revokeToken(operation.RevokeToken.TokenId)
+	default:
+		panic("metadata: ValidateCommand accepted an operation that Apply does not handle")
+	}
+}
+
+func (s *State) allocateID() uint64 {
+	s.nextID++
+	return s.nextID - 1
+}
+
+func (s *State) revokeToken(tokenID string) *fairlogv1.Failure {
+	if s.revokedTokenIDs.Len() >= maxRevokedTokenCount && !s.revokedTokenIDs.Has(tokenID) {
+		return newPreconditionFailure("the cluster has reached its limit of %d revoked tokens", maxRevokedTokenCount)
+	}
+	s.revokedTokenIDs.ReplaceOrInsert(tokenID)
+	return nil
+}
+
+// GetVersion returns the Raft index of the last applied command.
+func (s *State) GetVersion() uint64 { return s.version.Load() }
+
+// GetTopologyVersion returns a counter that grows when nodes or groups change. It is local to s.
+func (s *State) GetTopologyVersion() uint64 { return s.topologyVersion.Load() }
+
+// GetNextID returns the next value of the ID counter. Every lower tenant or log ID was allocated.
+func (s *State) GetNextID() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.nextID
+}
+
+// GetPointCapacity returns the point cost per second that each node is rated for.
+func (s *State) GetPointCapacity() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.pointCapacity
+}
+
+// GetNodes returns every node, removed ones included, sorted by ID.
+func (s *State) GetNodes() []*metadatapb.Node {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clip(s.nodes)
+}
+
+// GetNode returns a node, or nil.
+func (s *State) GetNode(id uint32) *metadatapb.Node { return findNode(s.GetNodes(), id) }
+
+func searchNodes(nodes []*metadatapb.Node, id uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(nodes, id, func(node *metadatapb.Node, id uint32) int { return cmp.Compare(node.Id, id) })
+}
+
+func findNode(nodes []*metadatapb.Node, id uint32) *metadatapb.Node {
+	if index, found := searchNodes(nodes, id); found {
+		return nodes[index]
+	}
+	return nil
+}
+
+// GetGroups returns every group, indexed by ID. The first is the metadata group.
+func (s *State) GetGroups() []*metadatapb.Group {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clip(s.groups)
+}
+
+// GetGroup returns a group, or nil.
+func (s *State) GetGroup(id uint32) *metadatapb.Group {
+	if groups := s.GetGroups(); uint64(id) < uint64(len(groups)) {
+		return groups[id]
+	}
+	return nil
+}
+
+// GetTenant returns a tenant, or nil.
+func (s *State) GetTenant(id uint64) *metadatapb.Tenant {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tenantsByID[id]
+}
+
+// GetTenantByName returns a tenant, or nil.
+func (s *State) GetTenantByName(name string) *metadatapb.Tenant {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tenantsByName[name]
+}
+
+// GetTenantByLog returns the tenant whose current or target log is logID, or nil.
+func (s *State) GetTenantByLog(logID uint64) *metadatapb.Tenant {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tenantsByLog[logID]
+}
+
+// ListTenants returns, in name order, at most limit tenants whose names are above afterName.
+func (s *State) ListTenants(afterName string, limit int) []*metadatapb.Tenant {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var tenants []*metadatapb.Tenant
+	s.orderedTenants.AscendGreaterOrEqual(&metadatapb.Tenant{Name: afterName}, func(tenant *metadatapb.Tenant) bool {
+		if len(tenants) < limit && tenant.Name != afterName {
+			tenants = append(tenants, tenant)
+		}
+		return len(tenants) < limit
+	})
+	return tenants
+}
+
+// GetMovingTenants returns the tenants that have a target group, sorted by ID.
+func (s *State) GetMovingTenants() []*metadatapb.Tenant {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clip(s.movingTenants)
+}
+
+// IsTokenRevoked reports whether a RevokeToken command has named id.
+func (s *State) IsTokenRevoked(id string) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.revokedTokenIDs.Has(id)
+}

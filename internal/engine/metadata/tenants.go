@@ -1,0 +1,200 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// DescribeTenant returns a new message with the public form of tenant, without its usage.
+func (s *State) DescribeTenant(tenant *metadatapb.Tenant) *fairlogv1.Tenant {
+	return &fairlogv1.Tenant{
+		Name: tenant.Name, TenantId: tenant.Id, GroupId: tenant.GroupId, TargetGroupId: tenant.TargetGroupId,
+		Weight: tenant.Weight, ReservedRate: tenant.ReservedRate, LimitRate: tenant.LimitRate,
+		GuaranteedRate: s.GetGuaranteedRate(tenant), StorageQuota: tenant.StorageQuota,
+		RetentionAge:   durationpb.New(time.Duration(tenant.RetentionAgeNs)),
+		RetentionBytes: tenant.RetentionBytes,
+		KeyRetention:   durationpb.New(time.Duration(tenant.KeyRetentionNs)),
+	}
+}
+
+func (s *State) insertTenant(tenant *metadatapb.Tenant) {
+	s.orderedTenants.ReplaceOrInsert(tenant)
+	s.tenantsByID[tenant.Id], s.tenantsByName[tenant.Name], s.tenantsByLog[tenant.LogId] = tenant, tenant, tenant
+	if tenant.TargetLogId != 0 {
+		s.tenantsByLog[tenant.TargetLogId] = tenant
+		index := s.searchMovingTenants(tenant.Id)
+		s.movingTenants = slices.Insert(slices.Clip(s.movingTenants), index, tenant)
+	}
+	s.shares.countTenant(tenant, 1)
+}
+
+func (s *State) removeTenant(tenant *metadatapb.Tenant) {
+	s.orderedTenants.Delete(tenant)
+	delete(s.tenantsByID, tenant.Id)
+	delete(s.tenantsByName, tenant.Name)
+	delete(s.tenantsByLog, tenant.LogId)
+	if tenant.TargetLogId != 0 {
+		delete(s.tenantsByLog, tenant.TargetLogId)
+		index := s.searchMovingTenants(tenant.Id)
+		s.movingTenants = slices.Concat(s.movingTenants[:index], s.movingTenants[index+1:])
+	}
+	s.shares.countTenant(tenant, -1)
+}
+
+func (s *State) searchMovingTenants(tenantID uint64) int {
+	index, _ := slices.BinarySearchFunc(s.movingTenants, tenantID,
+		func(tenant *metadatapb.Tenant, id uint64) int { return cmp.Compare(tenant.Id, id) })
+	return index
+}
+
+func (s *State) replaceTenant(previous, updated *metadatapb.Tenant) {
+	s.removeTenant(previous)
+	s.insertTenant(updated)
+}
+
+func (s *State) findTenant(name string) (*metadatapb.Tenant, *fairlogv1.Failure) {
+	if tenant := s.tenantsByName[name]; tenant != nil {
+		return tenant, nil
+	}
+	return nil, fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %q does not exist", name)
+}
+
+// checkReservation refuses to reserve extraRate more for a tenant on nodes that cannot honor it.
+func (s *State) checkReservation(name string, nodes []*nodeShare, extraRate uint64) *fairlogv1.Failure {
+	node := findOverbookedNode(nodes, extraRate, s.pointCapacity)
+	if extraRate == 0 || node == nil {
+		return nil
+	}
+	return newPreconditionFailure("reserved_rate of tenant %q needs %d more on node %d, which has reserved %d of its point_capacity %d",
+		name, extraRate, node.nodeID, node.reservedRate, s.pointCapacity)
+}
+
+func (s *State) createTenants(requests []*fairlogv1.CreateTenantRequest) *fairlogv1.Failure {
+	if len(s.tenantsByID)+len(requests) > MaxTenantCount {
+		return newPreconditionFailure("the cluster has %d tenants, and its limit is %d", len(s.tenantsByID), MaxTenantCount)
+	}
+	firstID := s.nextID
+	for index, request := range requests {
+		if failure := s.createTenant(request); failure != nil {
+			for _, created := range requests[:index] {
+				s.removeTenant(s.tenantsByName[created.Name])
+			}
+			s.nextID = firstID
+			return failure
+		}
+	}
+	return nil
+}
+
+func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.Failure {
+	if s.tenantsByName[request.Name] != nil {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_ALREADY_EXISTS, "tenant %q already exists", request.Name)
+	}
+	groupID := request.GroupId
+	if groupID == 0 {
+		if groupID = s.shares.chooseGroup(request.ReservedRate, s.pointCapacity); groupID == 0 {
+			return newPreconditionFailure("no group can honor reserved_rate %d of tenant %q within point_capacity %d",
+				request.ReservedRate, request.Name, s.pointCapacity)
+		}
+	}
+	if failure := s.checkGroupExists(groupID); failure != nil {
+		return failure
+	}
+	if failure := s.checkReservation(request.Name, s.shares[groupID].nodes, request.ReservedRate); failure != nil {
+		return failure
+	}
+	s.insertTenant(&metadatapb.Tenant{
+		Id: s.allocateID(), LogId: s.allocateID(), Name: request.Name, GroupId: groupID,
+		Weight: max(request.Weight, 1), ReservedRate: request.ReservedRate, LimitRate: request.LimitRate,
+		StorageQuota: request.StorageQuota, RetentionBytes: request.RetentionBytes,
+		RetentionAgeNs: int64(request.RetentionAge.AsDuration()),
+		KeyRetentionNs: int64(max(request.KeyRetention.AsDuration(), MinKeyRetention)),
+	})
+	return nil
+}
+
+func assignIfSet[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.Failure {
+	tenant, failure := s.findTenant(request.Name)
+	if failure != nil {
+		return failure
+	}
+	updated := proto.CloneOf(tenant)
+	assignIfSet(&updated.Weight, request.Weight)
+	assignIfSet(&updated.ReservedRate, request.ReservedRate)
+	assignIfSet(&updated.LimitRate, request.LimitRate)
+	assignIfSet(&updated.StorageQuota, request.StorageQuota)
+	assignIfSet(&updated.RetentionBytes, request.RetentionBytes)
+	if request.RetentionAge != nil {
+		updated.RetentionAgeNs = int64(request.RetentionAge.AsDuration())
+	}
+	if request.KeyRetention != nil {
+		updated.KeyRetentionNs = int64(max(request.KeyRetention.AsDuration(), MinKeyRetention))
+	}
+	extraRate := updated.ReservedRate - min(tenant.ReservedRate, updated.ReservedRate)
+	if failure := cmp.Or(validateRates(updated.ReservedRate, updated.LimitRate),
+		s.checkReservation(tenant.Name, s.shares.listNodes(tenant), extraRate)); failure != nil {
+		return failure
+	}
+	s.replaceTenant(tenant, updated)
+	return nil
+}
+
+func (s *State) deleteTenant(name string) *fairlogv1.Failure {
+	tenant, failure := s.findTenant(name)
+	if failure == nil {
+		s.removeTenant(tenant)
+	}
+	return failure
+}
+
+// moveTenant accepts a repeated request, during the move and after it, without any change.
+func (s *State) moveTenant(request *fairlogv1.MoveTenantRequest) *fairlogv1.Failure {
+	tenant, failure := s.findTenant(request.Name)
+	if failure = cmp.Or(failure, s.checkGroupExists(request.GroupId)); failure != nil {
+		return failure
+	}
+	if request.GroupId == cmp.Or(tenant.TargetGroupId, tenant.GroupId) {
+		return nil
+	}
+	if tenant.TargetGroupId != 0 {
+		return newPreconditionFailure("tenant %q is already moving to group %d", tenant.Name, tenant.TargetGroupId)
+	}
+	updated := proto.CloneOf(tenant)
+	updated.TargetGroupId = request.GroupId
+	if failure := s.checkReservation(tenant.Name, s.shares.listTargetNodes(updated), tenant.ReservedRate); failure != nil {
+		return failure
+	}
+	updated.TargetLogId = s.allocateID()
+	s.replaceTenant(tenant, updated)
+	return nil
+}
+
+func (s *State) completeMove(request *metadatapb.CompleteMove) *fairlogv1.Failure {
+	tenant := s.tenantsByID[request.TenantId]
+	switch {
+	case tenant == nil:
+		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant_id %d does not exist", request.TenantId)
+	case tenant.LogId == request.TargetLogId:
+		return nil
+	case tenant.TargetLogId != request.TargetLogId:
+		return newPreconditionFailure("tenant %q is not moving to log %d", tenant.Name, request.TargetLogId)
+	}
+	updated := proto.CloneOf(tenant)
+	updated.GroupId, updated.LogId = tenant.TargetGroupId, tenant.TargetLogId
+	updated.TargetGroupId, updated.TargetLogId = 0, 0
+	s.replaceTenant(tenant, updated)
+	return nil
+}

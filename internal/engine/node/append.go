@@ -1,0 +1,210 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// SubmitAppends implements nodeapi.Engine.
+func (n *Node) SubmitAppends(requests ...*nodeapi.Append) {
+	now := n.loop.Now()
+	var submissions [cpucache.BatchSize]submission
+	for batch := range slices.Chunk(requests, cpucache.BatchSize) {
+		n.prepareSubmissions(batch, &submissions)
+		for index, request := range batch {
+			n.submitAppend(request, &submissions[index], now)
+		}
+	}
+}
+
+// submission is what the node derives from a request before it starts the operation.
+type submission struct {
+	tenant *tenant // Nil if the request must be routed.
+	key    keyindex.Key
+}
+
+// prepareSubmissions fills in the submission of each request, and prefetches what submitAppend will access.
+// It works in passes, so that the cache misses of different requests overlap.
+func (n *Node) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpucache.BatchSize]submission) {
+	for _, request := range requests {
+		cpucache.PrefetchValue(request)
+	}
+	for index, request := range requests {
+		cpucache.PrefetchSlice(request.Key)
+		submissions[index].tenant = n.tenants[request.TenantID]
+		cpucache.PrefetchValue(submissions[index].tenant)
+	}
+	keys := make([]keyindex.LogKey, 0, cpucache.BatchSize)
+	for index, request := range requests {
+		prepared := &submissions[index]
+		prepared.key = n.indexes.Hasher.MakeKey(request.TenantID, request.Key)
+		if t := prepared.tenant; t != nil {
+			cpucache.PrefetchValue(t.record)
+			cpucache.PrefetchValue(t.applied)
+			cpucache.PrefetchValue(t.share)
+			keys = append(keys, keyindex.LogKey{LogID: t.logID, Key: prepared.key})
+		}
+	}
+	n.store.Keys.PrefetchGets(keys)
+}
+
+func (n *Node) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
+	op := &operation{node: n, request: request, key: prepared.key, arrivedAt: now, deadline: now + maxQueueTime}
+	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
+	if request.Records == nil {
+		op.upload, op.deadline = &upload{}, now+maxUploadQueueTime
+		n.uploads.byRequest[request] = op
+	}
+	op.limitDeadline()
+	if prepared.tenant != nil {
+		op.start(prepared.tenant, nil)
+	} else {
+		n.routeRequest(request.TenantID, op.start)
+	}
+}
+
+// limitDeadline applies the request's own timeout.
+func (op *operation) limitDeadline() {
+	if timeout := op.request.Timeout; timeout > 0 {
+		op.deadline = min(op.deadline, op.arrivedAt+timeout)
+	}
+}
+
+func (op *operation) reportResult(result nodeapi.AppendResult) {
+	op.answered = true
+	request := op.request
+	if op.upload != nil {
+		delete(op.node.uploads.byRequest, request)
+	}
+	if result.Failure != nil || result.Duplicate {
+		op.markIneffective()
+	}
+	request.Sink.CompleteAppend(request, result)
+}
+
+func refuseAsFenced() *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_KEY_FENCED, "ResolveKey has fenced the key; a new attempt needs the newest fence_token")
+}
+
+// checkKey decides from the key's applied state whether the append may proceed. It comes before all
+// throttling, so the retry of a stored append gets the original's result.
+func (op *operation) checkKey(value keyindex.Value, found bool) {
+	request := op.request
+	switch isStored := found && value.RecordCount > 0; {
+	case isStored && value.Digest == request.Digest && value.RecordCount == request.RecordCount:
+		op.endUnproposed(func() {
+			op.reportResult(nodeapi.AppendResult{FirstOffset: value.FirstOffset, RecordCount: value.RecordCount, Duplicate: true})
+		})
+	case isStored:
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "the key is stored at offset %d with different records", value.FirstOffset)
+		failure.FirstOffset, failure.RecordCount = value.FirstOffset, value.RecordCount
+		op.refuse(failure)
+	case op.tenant.isKeyExpired(request.FirstSentTime):
+		op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_KEY_EXPIRED,
+			"first_sent_time is older than the keys that are still held, so an earlier attempt may have been stored"))
+	case found && request.FenceToken != uint64(value.CommitTime):
+		op.refuseConfirmed(refuseAsFenced())
+	default:
+		if failure := op.checkLimits(); failure != nil {
+			op.refuse(failure)
+			return
+		}
+		op.stage = stageWaiting
+		op.checkPredecessor()
+	}
+}
+
+// checkLimits refuses an append that its tenant's queue or limit_rate cannot take.
+func (op *operation) checkLimits() *fairlogv1.Failure {
+	t := op.tenant
+	if failure := t.checkSpace(op); failure != nil {
+		return failure
+	}
+	if op.upload != nil {
+		if t.pendingUploadCount >= maxTenantUploads {
+			return t.refuseAsThrottled(250*time.Millisecond, "the tenant has too many bulk appends waiting")
+		}
+	} else if t.pendingBytes > minTenantQueueBytes+op.item.Cost {
+		now := t.node.loop.Now()
+		if t.pendingBytes > maxTenantQueueBytes || t.node.queuedBytes > maxNodeQueueBytes ||
+			t.share.IsBacklogged() && t.share.EstimateDrainTime(now, t.pendingBytes) > maxQueueTime*3/4 {
+			return t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and its queue is full")
+		}
+	}
+	if t.record.LimitRate > 0 {
+		if delay := t.share.ChargeLimit(t.node.loop.Now(), op.item.Cost, op.upload != nil); delay > 0 {
+			return t.refuseAsThrottled(delay, "the tenant is over its limit_rate")
+		}
+	}
+	if op.upload != nil {
+		op.upload.counted = true
+		t.pendingUploadCount++
+	}
+	return nil
+}
+
+func (op *operation) enqueue() {
+	if op.upload != nil {
+		op.tenant.share.EnqueueUpload(&op.item)
+	} else {
+		op.tenant.share.EnqueuePoint(op.node.loop.Now(), &op.item)
+	}
+}
+
+// addToBatch implements admittable for a point append.
+func (op *operation) addToBatch() bool {
+	if !op.checkConditions() {
+		return false
+	}
+	t, l := op.tenant, op.tenant.leadership
+	envelope := op.assignOffsets()
+	l.batch = l.batch.AppendRecords(t.logID, &envelope, op.request.Records)
+	op.finishProposal()
+	return true
+}
+
+// checkConditions makes the checks that must be atomic with the proposal, and refuses op if one fails.
+func (op *operation) checkConditions() bool {
+	t, request := op.tenant, op.request
+	if now := t.node.loop.Now(); now >= op.deadline {
+		op.refuseAsExpired(now)
+		return false
+	}
+	if request.HasExpectedOffset && request.ExpectedOffset != t.endOffset {
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_MISMATCH, "expected_offset is %d, but the end offset is %d", request.ExpectedOffset, t.endOffset)
+		failure.EndOffset = t.endOffset
+		op.refuseConfirmed(failure)
+		return false
+	}
+	if failure := t.checkSpace(op); failure != nil {
+		op.refuse(failure)
+		return false
+	}
+	return true
+}
+
+// assignOffsets returns the envelope of the append at the end of its log.
+func (op *operation) assignOffsets() record.Append {
+	t, request := op.tenant, op.request
+	t.ensureLog()
+	op.firstOffset = t.endOffset
+	envelope := record.Append{
+		CommitTime: t.leadership.getBatchTime(), Digest: request.Digest, FirstOffset: op.firstOffset, FirstByte: t.endByte,
+		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
+	}
+	t.advanceEnd(&envelope)
+	return envelope
+}
+
+// finishProposal records that the batch holds the append. From here on it cannot be refused.
+func (op *operation) finishProposal() {
+	op.markProposed()
+	op.resumeSuccessors()
+}

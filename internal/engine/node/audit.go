@@ -1,0 +1,80 @@
+package node
+
+import (
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// Observer receives all that a node applies, during replay too. It must not retain or modify the slices.
+type Observer interface {
+	ObserveEntry(groupID uint32, index, term uint64, payload []byte)
+	ObserveAppend(tenantID uint64, envelope record.Append)
+}
+
+func (n *Node) setObserver(observer Observer) {
+	if n.observer = observer; observer != nil {
+		n.indexes.ObserveAppend = observer.ObserveAppend
+	}
+}
+
+// Audit counts what a node holds for unfinished work. On a node at rest it is the zero value.
+type Audit struct {
+	StaleCreditGroupCount  int // Scheduler groups without a leadership.
+	UncommittedCreditBytes int
+	InFlightBytes          int // Sent to followers and not acknowledged.
+	QueuedBytes            int // Requests and chunks that wait for admission.
+	UnappliedBytes         int // Payloads in the replicas' logs and the leaders' batches.
+	UnsyncedBytes          int
+	RequestCount           int // Key locks, uploads, queries, barriers and deferred requests.
+	WatcherCount           int
+	HeldMessageCount       int
+	CopyCount              int // Snapshots, moves and staged uploads.
+}
+
+// Audit walks the node's state. Its cost grows with the number of tenants.
+func (n *Node) Audit() Audit {
+	audit := Audit{
+		QueuedBytes:   n.countQueuedBytes(),
+		UnsyncedBytes: int(n.store.WAL.GetEndPosition() - n.store.WAL.GetDurablePosition()),
+		RequestCount:  len(n.uploads.byRequest) + len(n.uploads.active),
+	}
+	audit.StaleCreditGroupCount, audit.UncommittedCreditBytes = n.scheduler.Audit()
+	for _, g := range n.groups {
+		g.addToAudit(&audit)
+	}
+	return audit
+}
+
+func (g *group) addToAudit(audit *Audit) {
+	r := g.replica
+	audit.UnappliedBytes += r.CountBytesAfter(r.GetAppliedIndex())
+	audit.HeldMessageCount += r.CountHeldMessages()
+	audit.RequestCount += len(g.deferred)
+	for _, follower := range r.GetFollowers() {
+		audit.InFlightBytes += r.CountInFlightBytes(follower)
+	}
+	if g.incoming != nil || g.outgoing.flushing || g.state.HasStagedChunks() {
+		audit.CopyCount++
+	}
+	l := g.leadership
+	if l == nil {
+		return
+	}
+	audit.StaleCreditGroupCount--
+	audit.UnappliedBytes += len(l.batch)
+	audit.RequestCount += len(l.barriers) + len(l.proposals)
+	audit.CopyCount += len(l.moves)
+	audit.RequestCount += len(l.locks)
+	for _, t := range l.tenants {
+		audit.RequestCount += t.queryCount + t.pendingUploadCount
+		audit.WatcherCount += len(t.watchers)
+	}
+}
+
+// GetGroupState returns the applied state of this node's replica of a group, or nil. The caller must not modify it.
+func (n *Node) GetGroupState(groupID uint32) *groupstate.State {
+	if g := n.groupsByID[groupID]; g != nil {
+		return g.state
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/placement"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+)
+
+const (
+	// delayIntervalTicks is the interval over which commit delays are averaged.
+	delayIntervalTicks = 5
+	// One stored append in commitSamplePeriod is a sample. An interval with fewer than minCommitSamples has no mean.
+	commitSamplePeriod = 4
+	minCommitSamples   = 4
+	// acknowledgmentSmoothingTicks is the time constant of acknowledgmentDelay.average.
+	acknowledgmentSmoothingTicks = 20
+	// lateHoldTime is how long a peer stays late, so that a stall of the fastest peer does not clear it.
+	lateHoldTime = 3 * time.Second
+)
+
+// delayMeter measures the delays that reveal a slow processor or link, which no disk reports.
+type delayMeter struct {
+	commitDelaySum    time.Duration // Of this interval.
+	commitSampleCount int
+	acknowledgments   map[uint32]acknowledgmentDelay // By node ID.
+}
+
+// acknowledgmentDelay is the time from a proposal here to a peer's durable acknowledgment. It shows
+// whether that peer is still slow while it leads nothing.
+type acknowledgmentDelay struct {
+	average   time.Duration
+	lateUntil time.Duration
+}
+
+func (p *peer) getCommitDelay() time.Duration {
+	return time.Duration(p.status.CommitDelayMicroseconds) * time.Microsecond
+}
+
+// sampleCommitDelay records the time since the proposal of the entry that is being applied. An append's
+// own latency would include waits that its client controls.
+func (l *leadership) sampleCommitDelay(now time.Duration) {
+	meter := &l.node.balance.delays
+	meter.commitDelaySum += l.credits.GetLag(now, l.group.replica.GetAppliedIndex()-1)
+	meter.commitSampleCount++
+}
+
+// tickDelays updates the measurements, and reports whether this node should give leaderships away because it is slow.
+func (n *Node) tickDelays(now time.Duration) bool {
+	meter := &n.balance.delays
+	if n.self.getCommitDelay() > 0 { // Otherwise the windows' delays are stale.
+		n.sampleAcknowledgmentDelays(now)
+	}
+	if !n.isTickDue(delayIntervalTicks, 0) {
+		return false
+	}
+	n.self.status.CommitDelayMicroseconds = 0
+	if meter.commitSampleCount >= minCommitSamples {
+		n.self.status.CommitDelayMicroseconds = uint64(meter.commitDelaySum.Microseconds()) / uint64(meter.commitSampleCount)
+	}
+	meter.commitDelaySum, meter.commitSampleCount = 0, 0
+	var peerDelays []time.Duration
+	for _, p := range n.peers {
+		if p != n.self && p.sharesGroup && p.isHeard(now, delayIntervalTicks*tickPeriod) {
+			peerDelays = append(peerDelays, p.getCommitDelay())
+		}
+	}
+	return n.balance.slowness.RecordInterval(now, n.self.getCommitDelay(), peerDelays)
+}
+
+// sampleAcknowledgmentDelays marks the current followers' nodes that acknowledge much later than the fastest one.
+func (n *Node) sampleAcknowledgmentDelays(now time.Duration) {
+	meter := &n.balance.delays
+	if meter.acknowledgments == nil {
+		meter.acknowledgments = map[uint32]acknowledgmentDelay{}
+	}
+	var followers []*peer
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+		if g.replica.IsCurrent(follower.ID) && !slices.Contains(followers, p) {
+			followers = append(followers, p)
+		}
+	})
+	lowest := time.Duration(math.MaxInt64)
+	for _, p := range followers {
+		measured := meter.acknowledgments[p.id]
+		delay, _ := p.window.GetDelays()
+		// The limit keeps one stall, or the end of a catch-up, from dominating the average.
+		measured.average += min(delay-measured.average, measured.average+time.Millisecond) / acknowledgmentSmoothingTicks
+		meter.acknowledgments[p.id], lowest = measured, min(lowest, measured.average)
+	}
+	for _, p := range followers {
+		if measured := meter.acknowledgments[p.id]; placement.IsMuchSlower(measured.average, lowest) {
+			meter.acknowledgments[p.id] = acknowledgmentDelay{average: measured.average, lateUntil: now + lateHoldTime}
+		}
+	}
+}
+
+func (m *delayMeter) isAcknowledgingLate(now time.Duration, p *peer) bool {
+	return now < m.acknowledgments[p.id].lateUntil
+}

@@ -1,0 +1,267 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// group is this node's replica of one Raft group, with its applied state. It is the replica's Host.
+type group struct {
+	node       *Node
+	id         uint32
+	replica    *replica.Replica
+	state      *groupstate.State
+	leadership *leadership // Set while the replica leads and may serve.
+
+	deferred     []deferredRequest // Wait for this replica to win its election and apply its inherited log.
+	leaderCommit uint64            // The commit index in the last append message, or else in the first heartbeat.
+	quorumSince  time.Duration     // Since when a majority has confirmed this disk; 0 before.
+	abstainUntil time.Duration     // See isAbstaining.
+	hasCaughtUp  bool              // With some leader, since the boot.
+
+	outgoing    outgoingSnapshot
+	incoming    *incomingSnapshot
+	repeatUntil time.Duration // Until when another snapshot continues the last one; see repeatWindow.
+	// copiedLogs has the logs that an uninstalled snapshot has added data to, each with the time up
+	// to which its keys have been copied.
+	copiedLogs map[uint64]int64
+}
+
+func (n *Node) addGroup(groupID uint32) *group {
+	g := &group{node: n, id: groupID, state: groupstate.New(), copiedLogs: map[uint64]int64{}}
+	index, _ := slices.BinarySearchFunc(n.groups, groupID, func(other *group, id uint32) int { return cmp.Compare(other.id, id) })
+	n.groups, n.groupsByID[groupID] = slices.Insert(n.groups, index, g), g
+	return g
+}
+
+func (g *group) getReplicaOptions() replica.Options {
+	return replica.Options{GroupID: g.id, Host: g, Random: g.node.random}
+}
+
+// getLeaderNodeID returns the node that leads, or 0.
+func (g *group) getLeaderNodeID() uint32 {
+	return metadata.GetNodeID(g.replica.GetLeaderID())
+}
+
+// GetLeader implements nodeapi.Engine.
+func (n *Node) GetLeader(groupID uint32) uint32 {
+	if g := n.groupsByID[groupID]; g != nil {
+		return g.getLeaderNodeID()
+	}
+	return 0
+}
+
+func (g *group) stepMessage(message *replica.Message) {
+	switch message.Type {
+	case raftpb.MsgSnap:
+		g.receiveSnapshot(message)
+		return
+	case raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
+		if g.isAbstaining() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		// Later heartbeats can overtake the appends, which would make a current replica look behind.
+		g.leaderCommit = cmp.Or(g.leaderCommit, message.Index)
+	case raftpb.MsgApp:
+		g.leaderCommit = message.Commit
+		if len(message.Entries) > 0 && g.node.isWriteBacklogged() {
+			return // The leader's next probe finds the gap.
+		}
+	}
+	if err := g.replica.Step(message); err != nil {
+		g.node.stop(err)
+	}
+	g.observeRole()
+}
+
+// observeRole starts or ends the leadership to match the replica's role.
+func (g *group) observeRole() {
+	if l := g.leadership; l != nil && (!g.replica.IsLeader() || g.replica.GetTerm() != l.term) {
+		l.end()
+	}
+	if g.leadership == nil && g.replica.HasAppliedInheritedLog() && g.node.metadata.GetVersion() >= g.state.MetadataVersion {
+		g.startLeadership()
+	}
+	if len(g.deferred) > 0 && !g.isBecomingLeader() {
+		g.retryDeferred()
+	}
+}
+
+func (g *group) isBecomingLeader() bool {
+	return g.leadership == nil && (g.replica.IsCandidate() || g.replica.IsLeader())
+}
+
+func (g *group) tick(now time.Duration) {
+	n := g.node
+	if !g.replica.IsStarted() {
+		g.startIfConfirmed(now)
+		return
+	}
+	g.replica.Tick(n.tickCount, n.isUnfitToLead())
+	g.replica.Compact(n.store.WAL.GetFirstPosition())
+	g.observeRole()
+	g.hasCaughtUp = g.hasCaughtUp || g.replica.HasAppliedCurrentTerm() && g.replica.GetAppliedIndex() >= g.leaderCommit
+	g.expireDeferred(now)
+	if n.isTickDue(ticksPerSecond, g.id) {
+		g.publishRetention()
+		g.handOffBeforeFirstCommit()
+	}
+	if g.leadership != nil {
+		g.leadership.tick(now)
+	}
+}
+
+// isFirstChoice reports whether this replica should campaign ahead of the other voters, of which
+// those on excludedNodeID do not count. The choice rotates over a node's groups, to spread leaders.
+func (g *group) isFirstChoice(excludedNodeID uint32) bool {
+	var nodeIDs []uint32
+	for _, replicaID := range g.replica.GetConfiguration().Voters {
+		if nodeID := metadata.GetNodeID(replicaID); nodeID != excludedNodeID {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	slices.Sort(nodeIDs)
+	distanceFromLast := len(g.node.groups) - 1 - slices.Index(g.node.groups, g)
+	return len(nodeIDs) > 0 && nodeIDs[distanceFromLast%len(nodeIDs)] == g.node.id && !g.node.isUnfitToLead()
+}
+
+// handleNodeLoss reacts to a connection that a node has closed, which usually means that its process has ended.
+func (g *group) handleNodeLoss(nodeID uint32) {
+	for _, follower := range g.replica.GetFollowers() {
+		if metadata.GetNodeID(follower.ID) == nodeID {
+			g.replica.MarkUnreachable(follower)
+		}
+	}
+	if g.getLeaderNodeID() != nodeID {
+		return
+	}
+	// If the leader is alive, it and the other follower refuse the pre-vote, and its next heartbeat restores this one.
+	g.replica.ForgetLeader()
+	delay := 40 * time.Millisecond
+	if g.isFirstChoice(nodeID) {
+		delay = 3 * time.Millisecond
+	}
+	term := g.replica.GetTerm()
+	g.node.loop.After(delay, func() {
+		if g.node.groupsByID[g.id] == g && g.replica.GetTerm() == term && g.replica.GetLeaderID() == 0 {
+			g.replica.Campaign()
+		}
+	})
+}
+
+// AppendRecord implements replica.Host.
+func (g *group) AppendRecord(header, payload []byte) wal.Location {
+	location := g.node.appendRecord(header, payload, recordReplica, uint64(g.id))
+	g.node.raftPosition = location.End()
+	return location
+}
+
+// ReadCached implements replica.Host.
+func (g *group) ReadCached(location wal.Location, destination []byte) bool {
+	return g.node.store.WAL.ReadCached(location, destination)
+}
+
+// ReadRecords implements replica.Host.
+func (g *group) ReadRecords(locations []wal.Location, done func(records [][]byte)) {
+	g.node.store.WAL.ReadRecords(locations, g.needsCatchUpForQuorum(), func(records [][]byte, err error) {
+		if errors.Is(err, wal.ErrDamagedRecord) {
+			g.node.logger.Warn("a Raft entry is damaged on disk; the follower that needs it gets a snapshot", "group", g.id, "error", err)
+		}
+		if g.node.checkStorageError(err) != nil {
+			records = nil
+		}
+		g.node.loop.Post(func() { done(records) })
+	})
+}
+
+// checkStorageError stops the node if err reports damage, and returns err.
+func (n *Node) checkStorageError(err error) error {
+	if errors.Is(err, vfs.ErrCorrupt) {
+		n.stop(err)
+	}
+	return err
+}
+
+// SendMessage implements replica.Host.
+func (g *group) SendMessage(message *replica.Message) {
+	if message.Type == raftpb.MsgPreVote && g.isAbstaining() {
+		return
+	}
+	p := g.node.getPeer(metadata.GetNodeID(message.To))
+	if message.Type == raftpb.MsgHeartbeatResp && len(message.Context) == 0 { // No read round waits for it.
+		p.heartbeatResponses = append(p.heartbeatResponses, *message)
+		return
+	}
+	p.queueMessage(message)
+}
+
+// ApplyEntry implements replica.Host.
+func (g *group) ApplyEntry(index, term uint64, payload []byte, location wal.Location) {
+	g.incoming = nil // The copy assumes that the applied state stands still.
+	if observer := g.node.observer; observer != nil {
+		observer.ObserveEntry(g.id, index, term, payload)
+	}
+	g.state.Apply(&g.node.indexes, index, term, payload, location)
+	if g.leadership != nil && g.leadership.term == term {
+		g.leadership.completeProposal(index)
+	}
+}
+
+// InstallSnapshot implements replica.Host.
+func (g *group) InstallSnapshot(encoded []byte) {
+	state, err := groupstate.Decode(encoded)
+	if err != nil {
+		panic(fmt.Sprintf("group %d: install a snapshot that was decoded before: %v", g.id, err))
+	}
+	g.replaceState(state)
+}
+
+// replaceState frees the records and keys that state does not name.
+func (g *group) replaceState(state *groupstate.State) {
+	for logID := range g.state.Logs {
+		g.copiedLogs[logID] = 0
+	}
+	for _, logID := range listSortedKeys(g.copiedLogs) {
+		if log := state.Logs[logID]; log != nil {
+			g.node.store.Logs.Trim(logID, log.Start.Offset)
+		} else {
+			g.node.indexes.DropLog(logID)
+		}
+	}
+	clear(g.copiedLogs)
+	g.state, g.incoming = state, nil
+	g.restoreHorizons()
+}
+
+func (g *group) restoreHorizons() {
+	for _, logID := range g.state.ListLogIDs() {
+		if horizon := g.state.Logs[logID].KeyHorizon; horizon > 0 {
+			g.node.store.Keys.SetHorizon(logID, horizon)
+		}
+	}
+}
+
+// HandleProgress implements replica.Host.
+func (g *group) HandleProgress(replicaID, previousIndex, durableIndex uint64) {
+	if g.leadership != nil {
+		window := g.node.getPeer(metadata.GetNodeID(replicaID)).window
+		g.leadership.credits.RecordProgress(g.node.loop.Now(), window, previousIndex, durableIndex)
+	}
+}
+
+func listSortedKeys[Value any](values map[uint64]Value) []uint64 {
+	return slices.Sorted(maps.Keys(values))
+}

@@ -1,0 +1,165 @@
+package node_test
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	keyFileName       = "cluster.key"
+	dataDirectoryName = "node-1"
+	testSegmentBytes  = 128 << 10
+)
+
+// harness runs the engine of a one-node cluster on real files, in virtual time.
+type harness struct {
+	t        *testing.T
+	loop     *eventloop.Manual
+	store    *storage.Store
+	metadata *metadata.State
+	engine   nodeapi.Engine
+}
+
+// nullTransport is the transport of a node without peers.
+type nullTransport struct{}
+
+func (nullTransport) SetHandler(transport.Handler)           {}
+func (nullTransport) SetAddress(uint32, string)              {}
+func (nullTransport) Send(uint32, transport.Class, [][]byte) {}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// openHarness starts the node in directory, at startTime after the virtual clock's epoch.
+func openHarness(t *testing.T, directory string, startTime time.Duration) *harness {
+	t.Helper()
+	key, err := clusterkey.Load(filepath.Join(directory, keyFileName))
+	requireNoError(t, err)
+	h := &harness{t: t, loop: eventloop.NewManual(), metadata: metadata.NewState()}
+	h.loop.Advance(startTime)
+	random, logger := rand.New(rand.NewPCG(1, uint64(startTime))), slog.New(slog.NewTextHandler(t.Output(), nil))
+	onFatal := func(err error) { t.Fatalf("the node stopped: %v", err) }
+	h.store, err = storage.Open(storage.Options{
+		Loop: h.loop, FS: vfs.NewOS(), Directory: filepath.Join(directory, dataDirectoryName), ClusterID: key.GetClusterID(), NodeID: 1,
+		Random: random, Logger: logger, OnFatal: onFatal, SegmentBytes: testSegmentBytes,
+	})
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = h.store.Close() })
+	h.engine, err = node.New(node.Config{
+		NodeID: 1, Loop: h.loop, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
+		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
+	})
+	requireNoError(t, err)
+	h.loop.Advance(2 * time.Second) // For the elections.
+	return h
+}
+
+// waitForResult runs the loop until start's callback has been called.
+func waitForResult[Result any](h *harness, start func(done func(Result, *fairlogv1.Failure))) (result Result, failure *fairlogv1.Failure) {
+	h.t.Helper()
+	isDone := false
+	start(func(r Result, f *fairlogv1.Failure) { result, failure, isDone = r, f, true })
+	for deadline := h.loop.Now() + time.Minute; !isDone; h.loop.Advance(time.Millisecond) {
+		if h.loop.Now() > deadline {
+			h.t.Fatal("the engine did not answer within a minute")
+		}
+	}
+	return result, failure
+}
+
+// requireResult is waitForResult for a request that must succeed.
+func requireResult[Result any](h *harness, start func(done func(Result, *fairlogv1.Failure))) Result {
+	h.t.Helper()
+	result, failure := waitForResult(h, start)
+	if failure != nil {
+		h.t.Fatalf("failure = %v, expected none", failure)
+	}
+	return result
+}
+
+func (h *harness) getTenantID(name string) uint64 {
+	h.t.Helper()
+	tenant := h.metadata.GetTenantByName(name)
+	if tenant == nil {
+		h.t.Fatalf("tenant %q does not exist", name)
+	}
+	return tenant.Id
+}
+
+// testAppend is the content of one append.
+type testAppend struct {
+	tenant, key string
+	headers     map[string]string
+	records     [][]byte
+	isBulk      bool
+}
+
+// appendSink uploads the body of a bulk append as it is granted.
+type appendSink struct {
+	harness   *harness
+	body      []byte
+	sentBytes uint32
+	done      func(nodeapi.AppendResult, *fairlogv1.Failure)
+}
+
+func (s *appendSink) GrantBytes(request *nodeapi.Append, grantedBytes uint32) {
+	for chunk := range slices.Chunk(s.body[s.sentBytes:grantedBytes], fairlogv1.MaxChunkBytes) {
+		s.harness.loop.Post(func() { s.harness.engine.AddChunk(request, chunk) })
+	}
+	s.sentBytes = grantedBytes
+}
+
+func (s *appendSink) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult) {
+	s.done(result, result.Failure)
+}
+
+func (h *harness) submitAppend(a testAppend, fenceToken uint64) nodeapi.AppendResult {
+	h.t.Helper()
+	digest, bodyBytes := record.DigestRecords(a.records)
+	sink := &appendSink{harness: h}
+	request := &nodeapi.Append{
+		TenantID: h.getTenantID(a.tenant), Key: []byte(a.key), Headers: record.EncodeHeaders(a.headers), Records: a.records,
+		RecordCount: uint32(len(a.records)), BodyBytes: uint32(bodyBytes), Digest: digest, FenceToken: fenceToken, Sink: sink,
+	}
+	if a.isBulk {
+		request.Records, sink.body = nil, record.EncodeBody(nil, a.records)
+	}
+	result, _ := waitForResult(h, func(done func(nodeapi.AppendResult, *fairlogv1.Failure)) {
+		sink.done = done
+		h.engine.SubmitAppends(request)
+	})
+	return result
+}
+
+func (h *harness) resolveKey(tenant, key string) *fairlogv1.KeyResponse {
+	h.t.Helper()
+	return requireResult(h, func(done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
+		h.engine.QueryKey(nodeapi.KeyQuery{TenantID: h.getTenantID(tenant), Key: []byte(key), Resolve: true}, done)
+	})
+}
+
+func (h *harness) readLog(tenant string, offset uint64) (nodeapi.ReadResult, *fairlogv1.Failure) {
+	h.t.Helper()
+	return waitForResult(h, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+		h.engine.Read(nodeapi.ReadRequest{TenantID: h.getTenantID(tenant), Offset: offset, MaxBytes: 1 << 20}, done)
+	})
+}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+)
+
+const (
+	// fenceRate and fenceBurst limit the fences that one tenant writes, whatever its share.
+	fenceRate  = 2000
+	fenceBurst = 4000
+	// clockSkewMargin is how far a client's clock may be ahead without a forgotten key being taken for an unsent one.
+	clockSkewMargin = time.Hour
+)
+
+// resolution is the part of an operation that is particular to ResolveKey.
+type resolution struct {
+	query      nodeapi.KeyQuery
+	done       func(*fairlogv1.KeyResponse, *fairlogv1.Failure)
+	fenceToken uint64
+}
+
+// QueryKey implements nodeapi.Engine.
+func (n *Node) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
+	if query.Resolve {
+		now := n.loop.Now()
+		op := &operation{node: n, resolve: &resolution{query: query, done: done}, arrivedAt: now, deadline: now + commitTimeout}
+		op.key = n.indexes.Hasher.MakeKey(query.TenantID, query.Key)
+		n.routeRequest(query.TenantID, op.start)
+		return
+	}
+	runQuery(n, query.TenantID, done, func(t *tenant, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
+		t.confirmReads(func(failure *fairlogv1.Failure) {
+			if failure != nil {
+				done(nil, failure)
+				return
+			}
+			t.loadKey(n.indexes.Hasher.MakeKey(query.TenantID, query.Key), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+				if failure != nil {
+					done(nil, failure)
+					return
+				}
+				done(t.describeKey(value, found, query.FirstSentTime), nil)
+			})
+		})
+	})
+}
+
+// loadKey looks a key up in the applied state, on disk if need be.
+func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found bool, failure *fairlogv1.Failure)) {
+	t.node.store.Keys.Load(t.logID, key, func(value keyindex.Value, found bool, err error) {
+		done(value, found, t.checkStorageResult(err))
+	})
+}
+
+// isKeyExpired reports whether a key that was first sent at firstSentTime may have been forgotten.
+func (t *tenant) isKeyExpired(firstSentTime int64) bool {
+	horizon := t.getApplied().KeyHorizon
+	return firstSentTime != 0 && horizon > 0 && firstSentTime < horizon+int64(clockSkewMargin)
+}
+
+func (t *tenant) describeKey(value keyindex.Value, found bool, firstSentTime int64) *fairlogv1.KeyResponse {
+	switch {
+	case found && value.RecordCount > 0:
+		return &fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_STORED, FirstOffset: value.FirstOffset, RecordCount: value.RecordCount}
+	case t.isKeyExpired(firstSentTime):
+		return &fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_EXPIRED}
+	default:
+		return &fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_NOT_FOUND}
+	}
+}
+
+// resolveKey answers from the key's applied state, or proposes a fence.
+func (op *operation) resolveKey(value keyindex.Value, found bool) {
+	t, l := op.tenant, op.tenant.leadership
+	response := t.describeKey(value, found, op.resolve.query.FirstSentTime)
+	answer := func() { op.reportResolution(response, nil) }
+	if response.State == fairlogv1.KeyResponse_STORED {
+		op.endUnproposed(answer)
+		return
+	}
+	if response.State == fairlogv1.KeyResponse_EXPIRED {
+		op.endConfirmed(answer)
+		return
+	}
+	if failure := l.checkCommitting(); failure != nil {
+		op.refuse(failure)
+		return
+	}
+	rate := float64(fenceRate)
+	if l.spaceLevel == storage.SpaceFull {
+		rate /= 100 // Fences then come out of the disks' reserve.
+	}
+	if delay := t.fenceLimit.Take(op.node.loop.Now(), 1, rate, fenceBurst); delay > 0 {
+		op.refuse(t.refuseAsThrottled(delay, "the tenant is over its rate of ResolveKey fences"))
+		return
+	}
+	t.ensureLog()
+	commitTime := l.getBatchTime()
+	l.batchTime = 0 // A transfer can hold the batch. An append that joins it later must not get this older time.
+	op.resolve.fenceToken = uint64(commitTime)
+	l.batch = l.batch.Fence(t.logID, op.resolve.query.Key, commitTime)
+	op.markProposed()
+}
+
+func (op *operation) reportResolution(response *fairlogv1.KeyResponse, failure *fairlogv1.Failure) {
+	op.answered = true
+	op.resolve.done(response, failure)
+}

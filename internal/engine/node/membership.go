@@ -1,0 +1,189 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// membership tracks how this node's replicas follow the metadata.
+type membership struct {
+	// requiredVersion is the metadata version that last created or deleted a replica on this disk. It
+	// was saved first: an older one could bring a deleted replica back, without its votes and entries.
+	requiredVersion uint64
+	topologyVersion uint64 // Last seen.
+	changedVersion  uint64 // The metadata version that had topologyVersion first.
+	reconciled      bool   // The replicas match topologyVersion.
+	registering     bool
+	isRefusalLogged bool // Of a registration.
+	cleanedUp       bool
+}
+
+func (n *Node) isMetadataCurrent() bool {
+	return n.metadata.GetVersion() >= max(n.membership.requiredVersion, 1)
+}
+
+// tickMembership registers a new disk, and creates and deletes replicas as the metadata says.
+func (n *Node) tickMembership(now time.Duration) {
+	m := &n.membership
+	if version := n.metadata.GetTopologyVersion(); version != m.topologyVersion || n.tickCount == 1 {
+		m.topologyVersion, m.changedVersion, m.reconciled = version, n.metadata.GetVersion(), false
+		for _, record := range n.metadata.GetNodes() {
+			n.transport.SetAddress(record.Id, record.PeerAddress)
+		}
+		n.findGroupPeers()
+	}
+	record := n.metadata.GetNode(n.id)
+	switch {
+	case record == nil || !n.isMetadataCurrent():
+	case record.DiskId == n.mark.DiskID:
+		if !m.reconciled && n.cache.savedVersion < m.changedVersion {
+			n.saveMetadata()
+		} else if !m.reconciled {
+			n.reconcileReplicas(record, now)
+		}
+	case m.requiredVersion > 0 || n.mark.DiskID == metadata.InitialDiskID:
+		n.stop(fmt.Errorf("%w: node %d has registered another data directory since this one was last used", vfs.ErrCorrupt, n.id))
+	case !m.registering && record.Lifecycle != metadatapb.Node_REMOVED && n.isTickDue(4, 0):
+		n.registerDisk(record)
+	}
+	if !m.cleanedUp && n.isTickDue(ticksPerSecond, 0) && n.isReady() && !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.hasCaughtUp }) {
+		m.cleanedUp = true
+		n.store.ConfirmCopy()
+		n.store.DeleteQuarantined()
+	}
+}
+
+func (n *Node) registerDisk(record *metadatapb.Node) {
+	n.membership.registering = true
+	registration := &metadatapb.RegisterDisk{NodeId: n.id, DiskId: n.mark.DiskID, PreviousDiskId: record.DiskId}
+	n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_RegisterDisk{RegisterDisk: registration}}, func(failure *fairlogv1.Failure) {
+		n.membership.registering = false
+		if failure == nil {
+			n.logger.Info("registered an empty data directory; its replicas refill as learners")
+		} else if failure.Reason == fairlogv1.Reason_FAILED_PRECONDITION && !n.membership.isRefusalLogged {
+			n.membership.isRefusalLogged = true
+			n.logger.Warn("the empty data directory is not registered yet; if the node's previous directory exists, restart the node on it", "cause", failure.Message)
+		}
+	})
+}
+
+// findOwnReplica returns the member of group that belongs on this disk, or 0.
+func findOwnReplica(record *metadatapb.Node, group *metadatapb.Group) uint64 {
+	for _, replicaID := range group.GetMemberReplicas() {
+		if metadata.GetNodeID(replicaID) == record.Id && replicaID >= record.FirstReplicaId {
+			return replicaID
+		}
+	}
+	return 0
+}
+
+func (n *Node) reconcileReplicas(record *metadatapb.Node, now time.Duration) {
+	n.membership.reconciled = true
+	version := n.membership.changedVersion
+	for _, g := range slices.Clone(n.groups) {
+		if findOwnReplica(record, n.metadata.GetGroup(g.id)) != g.replica.GetID() {
+			n.logger.Info("deleting a replica that has left its group", "group", g.id)
+			n.appendRecord(nil, nil, recordDeleteReplica, uint64(g.id), version)
+			n.applyDeleteReplica(g.id, version)
+		}
+	}
+	for _, group := range n.metadata.GetGroups() {
+		if replicaID := findOwnReplica(record, group); replicaID != 0 && n.groupsByID[group.Id] == nil {
+			var voters []uint64
+			if slices.Contains(group.InitialReplicas, replicaID) {
+				voters = slices.Sorted(slices.Values(group.InitialReplicas))
+			}
+			n.appendRecord(codec.AppendList(nil, voters), nil, recordCreateReplica, uint64(group.Id), version, replicaID)
+			n.applyCreateReplica(group.Id, version, replicaID, voters)
+		}
+	}
+	n.findGroupPeers()
+	for _, g := range n.groups {
+		g.startIfConfirmed(now)
+	}
+}
+
+func (n *Node) applyCreateReplica(groupID uint32, metadataVersion, replicaID uint64, voters []uint64) {
+	n.membership.requiredVersion = metadataVersion
+	g := n.addGroup(groupID)
+	g.replica = replica.New(g.getReplicaOptions(), replicaID, voters)
+}
+
+func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
+	n.membership.requiredVersion = metadataVersion
+	g := n.groupsByID[groupID]
+	delete(n.groupsByID, groupID)
+	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
+	if g.leadership != nil {
+		g.leadership.end()
+	}
+	g.retryDeferred()
+	g.replaceState(groupstate.New())
+}
+
+// findGroupPeers marks the nodes that share a group with this one.
+func (n *Node) findGroupPeers() {
+	for _, p := range n.peers {
+		p.sharesGroup = false
+	}
+	for _, g := range n.groups {
+		for _, replicaID := range n.metadata.GetGroup(g.id).GetMemberReplicas() {
+			n.getPeer(metadata.GetNodeID(replicaID)).sharesGroup = true
+		}
+	}
+}
+
+// isReady reports whether each replica that belongs here is a voter that has caught up with a leader.
+func (n *Node) isReady() bool {
+	return n.membership.reconciled && !slices.ContainsFunc(n.groups, func(g *group) bool {
+		r := g.replica
+		isDesired := slices.Contains(n.metadata.GetGroup(g.id).GetDesiredReplicas(), r.GetID())
+		return isDesired && (r.GetLeaderID() == 0 || !r.GetConfiguration().IsVoter(r.GetID()) || g.incoming != nil ||
+			!r.IsLeader() && r.GetAppliedIndex() < g.leaderCommit)
+	})
+}
+
+// reconcileMembers moves the group's configuration one step toward its desired replicas.
+func (l *leadership) reconcileMembers() {
+	n, r := l.node, l.group.replica
+	record := n.metadata.GetGroup(l.group.id)
+	if record == nil || l.transfer != nil || r.HasPendingChange() || l.checkCommitting() != nil {
+		return
+	}
+	desired, configuration := slices.Sorted(slices.Values(record.DesiredReplicas)), r.GetConfiguration()
+	if slices.Equal(configuration.Voters, desired) && len(configuration.Learners)+len(configuration.OutgoingVoters) == 0 {
+		if len(record.MemberReplicas) != len(desired) && !l.settling {
+			l.settleMembers(desired)
+		}
+		return
+	}
+	l.proposeBatch()
+	if r.ProposeNextChange(desired, groupstate.Batch(nil).RequireMetadata(n.metadata.GetVersion())) {
+		l.transferToBest(nil)
+	}
+}
+
+// settleMembers reports that the voters are the desired ones. It first commits one more entry: only
+// an entry stores the commit index, and replicas that do not know that the change has committed
+// would still need the outgoing voters if this leader's disk were lost.
+func (l *leadership) settleMembers(voters []uint64) {
+	n := l.node
+	l.settling, l.batch = true, l.batch.RequireMetadata(n.metadata.GetVersion())
+	l.whenBatchApplied(func(failure *fairlogv1.Failure) {
+		if failure != nil {
+			l.settling = false
+			return
+		}
+		report := &metadatapb.SettleGroup{GroupId: l.group.id, Replicas: voters}
+		n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_SettleGroup{SettleGroup: report}}, func(*fairlogv1.Failure) { l.settling = false })
+	})
+}

@@ -1,0 +1,225 @@
+// Package node is the engine of one fairlog node. It connects the replicas, admission, storage and
+// the peer transport, and serves nodeapi.Engine.
+//
+// All of it runs on one event loop and is deterministic. Events only queue work; finishBatch then
+// admits, proposes, sends and flushes once for all of them. An append passes through append.go and operation.go
+// (its key lock and checks), package admission, leadership.go, package replica and package groupstate, in that order.
+package node
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+)
+
+const (
+	tickPeriod     = 50 * time.Millisecond
+	ticksPerSecond = int(time.Second / tickPeriod)
+	// proposalInterval is the least time between proposal rounds while an earlier round is
+	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
+	proposalInterval = 2 * time.Millisecond
+)
+
+// Config holds what a node is built from. Every field but Observer is required.
+type Config struct {
+	NodeID     uint32
+	Loop       eventloop.Loop
+	Store      *storage.Store
+	Transport  transport.Transport
+	Metadata   *metadata.State // Empty; the node is its only writer.
+	HashSecret [16]byte
+	Random     *rand.Rand
+	Logger     *slog.Logger
+	Admission  admission.Policy
+	// OnFatal receives the error that stopped the node. If it wraps vfs.ErrCorrupt, the data
+	// directory must be quarantined before the next start.
+	OnFatal func(error)
+	// Observer is nil except in the simulator.
+	Observer Observer
+}
+
+// Node is the engine. Its methods must be called on its event loop.
+type Node struct {
+	id        uint32
+	loop      eventloop.Loop
+	store     *storage.Store
+	transport transport.Transport
+	metadata  *metadata.State
+	random    *rand.Rand
+	logger    *slog.Logger
+	onFatal   func(error)
+	observer  Observer
+	failed    bool
+	startedAt time.Duration
+	tickCount int
+
+	indexes    groupstate.Indexes
+	groups     []*group // Sorted by ID.
+	groupsByID map[uint32]*group
+	tenants    map[uint64]*tenant // Cache of routeRequest, by tenant ID.
+
+	scheduler     *admission.Scheduler
+	lastRoundAt   time.Duration
+	roundTimerSet bool
+	queuedBytes   int // Sum of the tenants' pendingBytes.
+	uploads       uploadSet
+
+	peers     []*peer // Sorted by ID; includes self.
+	peersByID map[uint32]*peer
+	self      *peer
+	incoming  replica.Message // Scratch space of HandleFrame.
+
+	marks        *witness.Registry
+	mark         witness.Mark // This node's own.
+	raftPosition uint64       // End of the last WAL record that a mark must cover.
+
+	calls       callTable
+	cache       metadataCache
+	membership  membership
+	persistence persistence
+	balance     balancer
+	statistics  statistics
+
+	isRepairing bool
+}
+
+var _ nodeapi.Engine = (*Node)(nil)
+
+// New recovers a node from its store, and starts it. It blocks while it replays the WAL. An error
+// that wraps vfs.ErrCorrupt means that the data directory must be quarantined.
+func New(config Config) (*Node, error) {
+	boots := config.Store.GetBoots()
+	boot := boots[len(boots)-1]
+	n := &Node{
+		id: config.NodeID, loop: config.Loop, store: config.Store, transport: config.Transport, metadata: config.Metadata,
+		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
+		groupsByID: map[uint32]*group{}, tenants: map[uint64]*tenant{}, peersByID: map[uint32]*peer{},
+		scheduler: admission.NewScheduler(config.Admission),
+		uploads:   uploadSet{byRequest: map[*nodeapi.Append]*operation{}},
+		marks:     witness.NewRegistry(),
+		mark:      witness.Mark{DiskID: config.Store.GetDiskID(), BootID: boot.ID, BootNumber: boot.Number},
+		calls:     callTable{nextID: config.Random.Uint64() >> 1, pending: map[uint64]*call{}, leaderHints: map[uint32]uint32{}},
+	}
+	n.indexes = groupstate.Indexes{
+		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.applyMetadata,
+	}
+	n.setObserver(config.Observer)
+	n.self = n.getPeer(n.id)
+	if err := n.recoverState(); err != nil {
+		return nil, err
+	}
+	n.startedAt = n.loop.Now()
+	n.store.Start(n)
+	n.loop.SetBatchHook(n.finishBatch)
+	n.transport.SetHandler(n)
+	n.loop.Post(n.runTick)
+	return n, nil
+}
+
+// stop ends all activity, so that nothing is acknowledged or answered after err.
+func (n *Node) stop(err error) {
+	if !n.failed {
+		n.failed = true
+		n.onFatal(err)
+	}
+}
+
+// finishBatch does the work that a batch of events has queued.
+func (n *Node) finishBatch() {
+	if n.failed {
+		return
+	}
+	now := n.loop.Now()
+	n.releaseDurable()
+	n.runProposalRound(now)
+	for _, g := range n.groups {
+		if g.leadership != nil {
+			g.leadership.advanceBarriers()
+			g.leadership.advanceTransfer()
+		}
+		g.advanceSnapshot(now)
+	}
+	n.sendEntries()
+	n.scheduler.Refresh(now)
+	n.store.WAL.Flush()
+	n.announceChanges(now)
+	n.flushOutboxes()
+}
+
+// releaseDurable sends the messages that were waiting for the WAL.
+func (n *Node) releaseDurable() {
+	durablePosition := n.store.WAL.GetDurablePosition()
+	n.mark.Position = min(durablePosition, n.raftPosition)
+	for _, g := range n.groups {
+		if g.replica.IsStarted() {
+			g.replica.ReleaseMessages(durablePosition)
+			g.observeRole()
+		}
+	}
+}
+
+// runProposalRound admits what the credits allow, and proposes it as one entry per group.
+func (n *Node) runProposalRound(now time.Duration) {
+	n.startUploads(now)
+	if n.scheduler.HasQueuedItems() {
+		isBusy := slices.ContainsFunc(n.groups, func(g *group) bool { return g.leadership != nil && len(g.leadership.proposals) > 0 })
+		if wait := n.lastRoundAt + proposalInterval - now; wait > 0 && isBusy {
+			if !n.roundTimerSet {
+				n.roundTimerSet = true
+				n.loop.After(wait, func() { n.roundTimerSet = false })
+			}
+			return
+		}
+		n.scheduler.Dispatch(now)
+		n.startUploads(now)
+	}
+	for _, g := range n.groups {
+		if g.leadership != nil && g.leadership.proposeBatch() {
+			n.lastRoundAt = now
+		}
+	}
+}
+
+func (n *Node) runTick() {
+	if n.failed {
+		return
+	}
+	n.loop.After(tickPeriod, n.runTick)
+	now := n.loop.Now()
+	n.tickCount++
+	n.tickCalls(now)
+	n.tickMetadata(now)
+	n.tickMembership(now)
+	for _, g := range n.groups {
+		g.tick(now)
+	}
+	n.tickUploads(now)
+	n.tickSnapshotCopies()
+	n.startNextRepair()
+	n.self.status.BackloggedWeight = n.scheduler.Tick(now, tickPeriod)
+	n.tickBalance(now)
+	n.tickPeers(now)
+	n.tickPersistence()
+}
+
+// isTickDue reports true once in periodTicks. phase spreads the work of many callers over the period.
+func (n *Node) isTickDue(periodTicks int, phase uint32) bool {
+	return (n.tickCount+int(phase))%periodTicks == 0
+}
+
+// addJitter returns a random duration between 0.75 and 1.25 times delay.
+func (n *Node) addJitter(delay time.Duration) time.Duration {
+	return time.Duration(float64(delay) * (0.75 + n.random.Float64()/2))
+}

@@ -1,0 +1,299 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+)
+
+const (
+	// maxQueueTime bounds the wait of a point append or ResolveKey before its proposal.
+	maxQueueTime = time.Second
+	// A tenant's point writes are refused above maxTenantQueueBytes, or above minTenantQueueBytes if they
+	// would wait too long or the node's queues exceed maxNodeQueueBytes.
+	minTenantQueueBytes = 64 << 10
+	maxTenantQueueBytes = 4 << 20
+	maxNodeQueueBytes   = 96 << 20
+	// maxTenantPendingBytes also bounds what waits for a key, a disk read or a barrier.
+	maxTenantPendingBytes = 3 * maxTenantQueueBytes
+)
+
+type stage uint8
+
+const (
+	stageRouting    stage = iota
+	stageChecking         // Waits for the key's lock or for a key lookup.
+	stageWaiting          // Holds the lock and is not stored; waits for its predecessor, admission or its chunks.
+	stageConfirming       // Has failed a check, and waits for the barrier that makes the answer true.
+	stageProposed
+	stageEnded
+)
+
+// operation is one attempt of an append, or one ResolveKey, at the leader.
+type operation struct {
+	node    *Node
+	tenant  *tenant
+	request *nodeapi.Append // Nil for ResolveKey.
+	resolve *resolution
+	upload  *upload // Set for a bulk append.
+	item    admission.Item
+
+	key       keyindex.Key
+	stage     stage
+	holdsLock bool
+	answered  bool
+
+	arrivedAt, deadline time.Duration
+	firstOffset         uint64
+
+	previous, next *operation   // In the tenant's list of pending operations.
+	waiters        []*operation // Have the same key.
+	successors     []*operation // Name this key in after_key.
+}
+
+// getPendingBytes returns what op adds to its tenant's queue. A bulk append's chunks are bounded by its grant.
+func (op *operation) getPendingBytes() int {
+	if op.request == nil || op.upload != nil {
+		return fairlogv1.AppendCost
+	}
+	return op.item.Cost
+}
+
+// start takes op from routing to the check of its key.
+func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
+	if op.stage == stageEnded {
+		return
+	}
+	if failure != nil {
+		op.refuse(failure)
+		return
+	}
+	op.routePipeline(t.logID)
+	op.tenant, op.stage, op.previous = t, stageChecking, t.lastPending
+	if t.lastPending == nil {
+		t.firstPending = op
+	} else {
+		t.lastPending.next = op
+	}
+	t.lastPending = op
+	t.pendingBytes += op.getPendingBytes()
+	t.node.queuedBytes += op.getPendingBytes()
+	op.lockKey()
+}
+
+// leavePending moves op, which is not yet proposed, to next.
+func (op *operation) leavePending(next stage) {
+	if t := op.tenant; t != nil {
+		if op.previous == nil {
+			t.firstPending = op.next
+		} else {
+			op.previous.next = op.next
+		}
+		if op.next == nil {
+			t.lastPending = op.previous
+		} else {
+			op.next.previous = op.previous
+		}
+		op.previous, op.next = nil, nil
+		t.pendingBytes -= op.getPendingBytes()
+		t.node.queuedBytes -= op.getPendingBytes()
+	}
+	op.stage = next
+	op.item.Cancel()
+	if op.upload != nil {
+		op.releaseUpload()
+	}
+}
+
+// lockKey makes op the holder of its key and checks the key, or else queues op behind the holder.
+func (op *operation) lockKey() {
+	t := op.tenant
+	holder := t.leadership.locks[op.key.Hash]
+	switch {
+	case op.stage != stageChecking:
+	case t.closed != nil:
+		op.refuse(t.closed)
+	case holder == nil:
+		t.leadership.locks[op.key.Hash], op.holdsLock = op, true
+		if value, found, final := t.node.store.Keys.Get(t.logID, op.key); final {
+			op.handleKeyState(value, found)
+		} else {
+			op.loadKey(op.key, op.handleKeyState)
+		}
+	case op.resolve != nil && holder.request != nil && holder.stage == stageWaiting:
+		holder.waiters = append([]*operation{op}, holder.waiters...)
+		// KEY_FENCED would be a guess: the fence has not committed, and this leader may have been replaced.
+		holder.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "a ResolveKey for the key is in progress").WithRetryAfter(electionRetryDelay))
+	case !op.refuseIfOverloaded():
+		holder.waiters = appendLive(holder.waiters, op)
+	}
+}
+
+// appendLive appends op to operations, and drops the ended ones before the slice grows.
+func appendLive(operations []*operation, op *operation) []*operation {
+	if len(operations) == cap(operations) {
+		operations = slices.DeleteFunc(operations, func(other *operation) bool { return other.stage == stageEnded })
+	}
+	return append(operations, op)
+}
+
+func (op *operation) handleKeyState(value keyindex.Value, found bool) {
+	if op.request != nil {
+		op.checkKey(value, found)
+	} else {
+		op.resolveKey(value, found)
+	}
+}
+
+// loadKey reads a key from disk, which delays only op.
+func (op *operation) loadKey(key keyindex.Key, resume func(value keyindex.Value, found bool)) {
+	if op.refuseIfOverloaded() {
+		return
+	}
+	expectedStage := op.stage
+	op.tenant.loadKey(key, func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+		switch {
+		case op.stage != expectedStage:
+		case failure != nil:
+			op.refuse(failure)
+		default:
+			resume(value, found)
+		}
+	})
+}
+
+func (op *operation) refuseIfOverloaded() bool {
+	if op.tenant.pendingBytes <= maxTenantPendingBytes {
+		return false
+	}
+	op.refuse(op.tenant.refuseAsThrottled(100*time.Millisecond, "the tenant has too many requests waiting"))
+	return true
+}
+
+// unlockKey lets the next attempt of the key, and then the key's successors, check it again.
+func (op *operation) unlockKey() {
+	if !op.holdsLock {
+		return
+	}
+	op.holdsLock = false
+	delete(op.tenant.leadership.locks, op.key.Hash)
+	waiters := op.waiters
+	op.waiters = nil
+	for _, waiter := range waiters {
+		waiter.lockKey()
+	}
+	op.resumeSuccessors()
+}
+
+func (op *operation) resumeSuccessors() {
+	successors := op.successors
+	op.successors = nil
+	for _, successor := range successors {
+		successor.checkPredecessor()
+	}
+}
+
+// endUnproposed ends op without a proposal, and calls answer. It has no effect on a proposed or ended op.
+func (op *operation) endUnproposed(answer func()) {
+	if op.stage < stageProposed {
+		op.leavePending(stageEnded)
+		answer()
+		op.unlockKey()
+	}
+}
+
+// refuse answers that op is not stored. After the proposal that cannot be known, so it does nothing.
+func (op *operation) refuse(failure *fairlogv1.Failure) {
+	op.endUnproposed(func() { op.reportFailure(failure) })
+}
+
+// endConfirmed is endUnproposed for an answer that rests on the leader's state, which may be
+// uncommitted or stale. It first waits for that state to be confirmed.
+func (op *operation) endConfirmed(answer func()) {
+	if op.refuseIfOverloaded() {
+		return
+	}
+	op.stage = stageConfirming
+	op.markIneffective() // Another attempt can store the key before this one is answered.
+	op.tenant.leadership.confirmProposals(func(failure *fairlogv1.Failure) {
+		if failure != nil {
+			op.refuse(failure)
+		} else {
+			op.endUnproposed(answer)
+		}
+	})
+	op.unlockKey()
+}
+
+func (op *operation) refuseConfirmed(failure *fairlogv1.Failure) {
+	op.endConfirmed(func() { op.reportFailure(failure) })
+}
+
+func (op *operation) reportFailure(failure *fairlogv1.Failure) {
+	if op.answered {
+		return
+	}
+	if op.request == nil {
+		op.reportResolution(nil, failure)
+		return
+	}
+	op.node.countRefusal(op.tenant, failure.Reason)
+	op.reportResult(nodeapi.AppendResult{Failure: failure})
+}
+
+// markProposed records that op's command is in the batch.
+func (op *operation) markProposed() {
+	op.leavePending(stageProposed)
+	next := &op.tenant.leadership.next
+	next.operations = append(next.operations, op)
+}
+
+// completeApplied answers op, whose entry has been applied.
+func (op *operation) completeApplied(now time.Duration) {
+	op.stage = stageEnded
+	switch {
+	case op.request != nil:
+		op.tenant.recordStored(op, now)
+		op.tenant.notifyWatchers()
+		if !op.answered {
+			op.reportResult(nodeapi.AppendResult{FirstOffset: op.firstOffset, RecordCount: op.request.RecordCount})
+		}
+	case !op.answered:
+		op.reportResolution(&fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_NOT_STORED, FenceToken: op.resolve.fenceToken}, nil)
+	}
+	op.unlockKey()
+}
+
+// expireOperations refuses the pending operations whose deadline has passed.
+func (t *tenant) expireOperations(now time.Duration) {
+	var expired []*operation
+	for op := t.firstPending; op != nil; op = op.next {
+		if now >= op.deadline {
+			expired = append(expired, op)
+		}
+	}
+	for _, op := range expired {
+		op.refuseAsExpired(now)
+	}
+}
+
+func (op *operation) refuseAsExpired(now time.Duration) {
+	t := op.tenant
+	switch {
+	case op.stage >= stageProposed:
+	case t.leadership.IsBlocked() || op.upload == nil && !t.share.IsBacklogged() && op.item.GetBand() == admission.InShare:
+		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d could not take the request within %v",
+			t.leadership.group.id, (now - op.arrivedAt).Round(time.Millisecond)).WithRetryAfter(t.node.addJitter(100 * time.Millisecond)))
+	default:
+		op.refuse(t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and the append waited too long"))
+	}
+}
+
+// estimateRetryDelay returns the time in which half of the tenant's queue drains.
+func (t *tenant) estimateRetryDelay(now time.Duration) time.Duration {
+	return min(max(t.share.EstimateDrainTime(now, t.pendingBytes)/2, 5*time.Millisecond), maxQueueTime/2)
+}

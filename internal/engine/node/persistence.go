@@ -1,0 +1,191 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// stateVersion is the format version of the node's checkpoint state and of the WAL records after it.
+const stateVersion = 1
+
+// The first field of a WAL record. All fields are unsigned varints.
+const (
+	recordReplica       = 1 // group ID, then a record of package replica
+	recordCreateReplica = 2 // group ID, metadata version, replica ID, list of founding voters
+	recordDeleteReplica = 3 // group ID, metadata version
+	recordMarks         = 4 // marks of other nodes
+	recordCopiedData    = 5 // stored appends or a staged chunk of a snapshot, which only a checkpoint makes reachable
+)
+
+// maxPinnedBytes bounds the WAL that is kept for lagging followers. One that lags more gets a snapshot.
+const maxPinnedBytes = 2 << 30
+
+type persistence struct {
+	// checkpointPosition is the end of the WAL at the last checkpoint's capture. That checkpoint
+	// includes the effect of all records below it, but for unapplied entries.
+	checkpointPosition uint64
+	metadataVersion    uint64 // Of the last checkpoint.
+	prefix             []byte // Scratch space of appendRecord.
+}
+
+// appendRecord writes a WAL record that consists of fields, header and payload.
+func (n *Node) appendRecord(header, payload []byte, fields ...uint64) wal.Location {
+	n.persistence.prefix = append(codec.AppendUvarints(n.persistence.prefix[:0], fields...), header...)
+	return n.store.WAL.Append(n.persistence.prefix, payload)
+}
+
+// CaptureState implements storage.Source.
+func (n *Node) CaptureState() storage.Capture {
+	endPosition := n.store.WAL.GetEndPosition()
+	capture := storage.Capture{ReplayPosition: endPosition, RetainPosition: endPosition}
+	state := codec.AppendUvarints(nil, stateVersion, endPosition, n.membership.requiredVersion)
+	state = codec.AppendUvarints(n.marks.EncodeAll(state), uint64(len(n.groups)))
+	for _, g := range n.groups {
+		var replayPosition uint64
+		state, replayPosition = g.replica.EncodeCheckpoint(codec.AppendUvarints(state, uint64(g.id)), n.persistence.checkpointPosition, endPosition)
+		state = codec.AppendList(codec.AppendBytes(state, g.state.Encode()), slices.Sorted(maps.Keys(g.copiedLogs)))
+		capture.ReplayPosition = min(capture.ReplayPosition, replayPosition)
+		capture.RetainPosition = g.state.LimitToStaged(min(capture.RetainPosition, replayPosition))
+		if g.incoming != nil && g.incoming.chunkPosition > 0 {
+			capture.RetainPosition = min(capture.RetainPosition, g.incoming.chunkPosition)
+		}
+	}
+	capture.State, n.persistence.checkpointPosition = state, endPosition
+	if n.isMetadataUnsaved() {
+		n.persistence.metadataVersion = n.metadata.GetVersion()
+		cluster := n.metadata.Snapshot()
+		capture.Metadata = func() []byte { return mustMarshal(cluster) }
+	}
+	return capture
+}
+
+func (n *Node) isMetadataUnsaved() bool {
+	return n.metadata.GetVersion() != n.persistence.metadataVersion
+}
+
+// GetPinnedPosition implements storage.Source.
+func (n *Node) GetPinnedPosition() uint64 {
+	diskPosition, _ := n.findPinnedPositions()
+	return diskPosition
+}
+
+// findPinnedPositions returns from where the followers need the WAL on disk, and from where in memory.
+// A live follower with a slow disk has its unacknowledged entries in its own memory.
+func (n *Node) findPinnedPositions() (diskPosition, cachePosition uint64) {
+	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
+	now, minPosition := n.loop.Now(), max(n.store.WAL.GetEndPosition(), maxPinnedBytes)-maxPinnedBytes
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+		position := g.replica.GetPinnedPosition(follower, minPosition)
+		diskPosition = min(diskPosition, position)
+		if isBuffering := follower.IsLive() && p.status.Slow && p.isHeard(now, maxStatusAge); !isBuffering {
+			cachePosition = min(cachePosition, position)
+		}
+	})
+	return diskPosition, cachePosition
+}
+
+func (n *Node) tickPersistence() {
+	_, cachePosition := n.findPinnedPositions()
+	n.store.WAL.PinCache(cachePosition)
+	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
+		if changes := n.marks.TakeChanges(); changes != nil {
+			n.appendRecord(nil, changes, recordMarks)
+		}
+	}
+	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() {
+		n.saveMetadata()
+	}
+}
+
+// saveMetadata requests a checkpoint for the current metadata, unless one has been requested.
+func (n *Node) saveMetadata() {
+	if cache, version := &n.cache, n.metadata.GetVersion(); !cache.saving {
+		cache.saving = true
+		n.store.RequestCheckpoint(func() { cache.saving, cache.savedVersion = false, version })
+	}
+}
+
+// recoverState restores the last checkpoint and replays the WAL after it.
+func (n *Node) recoverState() error {
+	state, encodedCluster := n.store.GetCheckpoint()
+	if encodedCluster != nil {
+		cluster := &metadatapb.Cluster{}
+		if err := cluster.UnmarshalVT(encodedCluster); err != nil {
+			return fmt.Errorf("%w: decode checkpointed metadata: %w", vfs.ErrCorrupt, err)
+		}
+		n.metadata.Restore(cluster)
+		n.persistence.metadataVersion, n.cache.savedVersion = cluster.Version, cluster.Version
+	}
+	if len(state) > 0 {
+		if err := n.restoreCheckpoint(state); err != nil {
+			return err
+		}
+	}
+	return n.store.Replay(n.replayRecord)
+}
+
+func (n *Node) restoreCheckpoint(state []byte) error {
+	reader := codec.NewReader(state)
+	if version := reader.ReadUvarint(); version != stateVersion {
+		return fmt.Errorf("checkpoint state has format version %d, expected %d", version, stateVersion)
+	}
+	n.persistence.checkpointPosition, n.membership.requiredVersion = reader.ReadUvarint(), reader.ReadUvarint()
+	n.marks.Merge(&reader)
+	for range reader.ReadCount() {
+		g := n.addGroup(uint32(reader.ReadUvarint()))
+		g.replica = replica.DecodeCheckpoint(g.getReplicaOptions(), &reader)
+		var err error
+		if g.state, err = groupstate.Decode(reader.ReadBytes()); err != nil {
+			return fmt.Errorf("%w: group %d: %w", vfs.ErrCorrupt, g.id, err)
+		}
+		for _, logID := range reader.ReadList() {
+			g.copiedLogs[logID] = 0
+		}
+		g.restoreHorizons()
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)
+	}
+	return nil
+}
+
+func (n *Node) replayRecord(record []byte, location wal.Location) error {
+	reader := codec.NewReader(record)
+	switch kind := reader.ReadUvarint(); {
+	case kind == recordReplica:
+		if g := n.groupsByID[uint32(reader.ReadUvarint())]; g != nil {
+			return g.replica.Replay(reader.PeekRest(), location)
+		}
+	case kind == recordCopiedData || location.Position < n.persistence.checkpointPosition:
+	case kind == recordMarks:
+		n.marks.Merge(&reader)
+	case kind == recordCreateReplica:
+		n.applyCreateReplica(uint32(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadList())
+	case kind == recordDeleteReplica:
+		n.applyDeleteReplica(uint32(reader.ReadUvarint()), reader.ReadUvarint())
+	default:
+		return fmt.Errorf("%w: WAL record at position %d has unknown kind %d", vfs.ErrCorrupt, location.Position, kind)
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("%w: WAL record at position %d: %w", vfs.ErrCorrupt, location.Position, err)
+	}
+	return nil
+}
+
+func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", message, err))
+	}
+	return encoded
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+const (
+	// minCatchUpBytes is the least catch-up payload in flight to a healthy disk, which other groups may depend on.
+	minCatchUpBytes = 1 << 20
+	// maxDiskReaders is the number of groups that catch a peer up from disk at a time. A group that has
+	// finished needs no further reads, so a few at a time end sooner than all at once.
+	maxDiskReaders = 2
+	// maxUnsyncedBytes is the WAL backlog at which a node takes no more entries, as a leader or a follower.
+	maxUnsyncedBytes = receiveWindowBytes + 48<<20
+)
+
+func (n *Node) isWriteBacklogged() bool {
+	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes || n.store.IsCheckpointBehind()
+}
+
+// isDiskFallingBehind reports whether the disk has a third of the backlog that would stop this node's leaders. They then
+// hand off at once, and hold bulk work at its floor until they have. The WAL does not count such a disk's large flushes as slow.
+func (n *Node) isDiskFallingBehind() bool {
+	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes/3
+}
+
+// forEachFollower calls visit for each follower of each group that this node leads.
+func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, p *peer)) {
+	for _, g := range n.groups {
+		for _, follower := range g.replica.GetFollowers() {
+			visit(g, follower, n.getPeer(metadata.GetNodeID(follower.ID)))
+		}
+	}
+}
+
+// sendEntries sends each follower what its disk's send window allows. What does not fit stays an
+// index range, and is read from the WAL later, so memory does not depend on the lag.
+func (n *Node) sendEntries() {
+	for _, p := range n.peers {
+		p.inFlightBytes, p.catchUpBytes, p.diskReaderCount = 0, 0, 0
+	}
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+		inFlightBytes := g.replica.CountInFlightBytes(follower)
+		p.inFlightBytes += inFlightBytes
+		if !follower.IsLive() {
+			p.catchUpBytes += inFlightBytes
+		}
+		if follower.IsFedFromDisk() {
+			p.diskReaderCount++
+		}
+	})
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+		budgetBytes := int(max(p.status.SendWindowBytes, minCatchUpBytes)) - p.inFlightBytes
+		isCatchUp := !follower.IsLive()
+		isUrgent := isCatchUp && g.needsCatchUpForQuorum()
+		if isCatchUp && !p.status.Slow && !isUrgent {
+			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.window.GetSize())-p.catchUpBytes)
+		}
+		if p.getSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull) {
+			budgetBytes = 0
+		}
+		wasFedFromDisk := follower.IsFedFromDisk()
+		sentBytes := g.replica.SendEntries(follower, budgetBytes, wasFedFromDisk || isUrgent || p.diskReaderCount < maxDiskReaders)
+		if follower.IsFedFromDisk() && !wasFedFromDisk {
+			p.diskReaderCount++
+		}
+		p.inFlightBytes += sentBytes
+		if isCatchUp {
+			p.catchUpBytes += sentBytes
+		}
+	})
+}
+
+// needsCatchUpForQuorum reports whether the group cannot commit until a lagging follower has caught up.
+func (g *group) needsCatchUpForQuorum() bool {
+	return !g.replica.GetConfiguration().HasQuorum(g.replica.IsCurrent)
+}
+
+// hasQuorumWithSpace reports whether a majority of the group is reachable and has more space than level.
+func (g *group) hasQuorumWithSpace(level storage.SpaceLevel) bool {
+	return g.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+		follower := g.replica.GetFollower(replicaID)
+		return (follower == nil || follower.IsReachable()) && g.node.getPeer(metadata.GetNodeID(replicaID)).getSpaceLevel() < level
+	})
+}
+
+// findSpaceLevel returns the level at which the group refuses writes: that of the disks which a commit needs.
+func (g *group) findSpaceLevel() storage.SpaceLevel {
+	worst := g.node.self.getSpaceLevel()
+	for _, follower := range g.replica.GetFollowers() {
+		if follower.IsReachable() {
+			worst = max(worst, g.node.getPeer(metadata.GetNodeID(follower.ID)).getSpaceLevel())
+		}
+	}
+	for worst > storage.SpaceAvailable && g.hasQuorumWithSpace(worst) {
+		worst--
+	}
+	return worst
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+const (
+	shutdownTimeout = 5 * time.Second
+	// shutdownGrace leaves time for the last votes and redirects after the last handoff.
+	shutdownGrace = 200 * time.Millisecond
+)
+
+// Shutdown implements nodeapi.Engine.
+func (n *Node) Shutdown(done func()) {
+	if n.failed {
+		done()
+		return
+	}
+	n.self.status.Stopping = true
+	n.balance.shutdownDeadline = n.loop.Now() + shutdownTimeout
+	n.balance.shutdownDone = append(n.balance.shutdownDone, done)
+}
+
+func (n *Node) finishShutdown(now time.Duration, leaderships []*leadership) {
+	b := &n.balance
+	// A group whose followers are gone or stopping too has nobody to hand off to.
+	canHandOff := slices.ContainsFunc(leaderships, func(l *leadership) bool {
+		for _, follower := range l.group.replica.GetFollowers() {
+			if follower.IsReachable() && !n.getPeer(metadata.GetNodeID(follower.ID)).status.Stopping {
+				return true
+			}
+		}
+		return false
+	})
+	if canHandOff && now < b.shutdownDeadline {
+		return
+	}
+	for _, done := range b.shutdownDone {
+		n.loop.After(shutdownGrace, done)
+	}
+	b.shutdownDone = nil
+}

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// tenant is a leader's state of one log, including its unapplied entries.
+type tenant struct {
+	node       *Node
+	leadership *leadership
+	logID      uint64
+	record     *metadatapb.Tenant
+	share      *admission.Tenant
+	closed     *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
+
+	applied *groupstate.Log // Cache of getApplied.
+
+	// The log as it will be once all proposals are applied.
+	exists    bool
+	phase     groupstate.Phase
+	endOffset uint64
+	endByte   uint64
+
+	// The operations that are not yet proposed, oldest first, and the cost of their payloads.
+	firstPending, lastPending *operation
+	pendingBytes              int
+	pendingUploadCount        int
+
+	fenceLimit admission.Bucket
+	queryCount int // Unanswered reads, lookups and trims.
+	watchers   []*watcher
+	trimming   bool
+	isLargest  bool // Among the first to be refused when space is low.
+	usage      usage
+}
+
+// getTenant returns the state of record's log logID, which is its current log or the target of its move.
+func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
+	t := l.tenantsByLog[logID]
+	share := admission.Share{Weight: record.Weight, GuaranteedRate: l.node.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate}
+	if t == nil {
+		t = &tenant{node: l.node, leadership: l, logID: logID, share: l.credits.AddTenant(share)}
+		if log := l.group.state.Logs[logID]; log != nil {
+			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
+			t.share.InheritRate(l.node.loop.Now(), log.GetPointRate(l.group.state.LastTime))
+		}
+		l.tenants, l.tenantsByLog[logID] = append(l.tenants, t), t
+	} else {
+		t.share.SetShare(share)
+	}
+	t.record = record
+	return t
+}
+
+// getApplied returns the log's applied state, which the caller must not modify.
+func (t *tenant) getApplied() *groupstate.Log {
+	if t.applied == nil {
+		t.applied = t.leadership.group.state.Logs[t.logID]
+	}
+	if t.applied != nil {
+		return t.applied
+	}
+	return &groupstate.Log{TenantID: t.record.Id}
+}
+
+// ensureLog adds the creation of the log to the batch, if the log does not exist.
+func (t *tenant) ensureLog() {
+	if !t.exists {
+		t.exists = true
+		t.leadership.batch = t.leadership.batch.CreateLog(t.logID, t.record.Id, t.phase)
+	}
+}
+
+// advanceEnd moves the log's proposed end past envelope.
+func (t *tenant) advanceEnd(envelope *record.Append) {
+	t.endOffset, t.endByte = envelope.GetEndOffset(), envelope.FirstByte+uint64(envelope.GetStoredSize())
+}
+
+// close refuses all that waits for the tenant, and all later requests, with failure.
+func (t *tenant) close(failure *fairlogv1.Failure) {
+	t.closed = failure
+	if t.node.tenants[t.record.Id] == t {
+		delete(t.node.tenants, t.record.Id)
+	}
+	for t.firstPending != nil {
+		t.firstPending.refuse(failure)
+	}
+	t.notifyWatchers()
+}
+
+func (l *leadership) removeTenant(t *tenant, failure *fairlogv1.Failure) {
+	t.close(failure)
+	delete(l.tenantsByLog, t.logID)
+	l.tenants = slices.DeleteFunc(l.tenants, func(other *tenant) bool { return other == t })
+}
+
+func (t *tenant) refuseAsMoving() *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_MOVING, "tenant %q is moving to another group", t.record.Name).
+		WithRetryAfter(t.node.addJitter(50 * time.Millisecond))
+}
+
+// refuseAsThrottled returns a refusal whose hint is about delay.
+func (t *tenant) refuseAsThrottled(delay time.Duration, message string) *fairlogv1.Failure {
+	t.usage.throttledAt = max(t.node.loop.Now(), 1)
+	failure := &fairlogv1.Failure{Outcome: fairlogv1.Outcome_NOT_STORED, Reason: fairlogv1.Reason_THROTTLED, Message: message}
+	return failure.WithRetryAfter(t.node.addJitter(max(delay, 2*time.Millisecond)))
+}
+
+// checkSpace refuses op if it does not fit the tenant's quota or the group's disks.
+func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
+	l := t.leadership
+	if l.spaceLevel == storage.SpaceFull || l.spaceLevel == storage.SpaceLow && (op.upload != nil || t.isLargest) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are full or nearly full; trim records or add space", l.group.id).
+			WithRetryAfter(t.node.addJitter(time.Second))
+	}
+	if quota := t.record.StorageQuota; quota > 0 {
+		if storedBytes := t.endByte - t.getApplied().Start.Byte; storedBytes+uint64(op.request.BodyBytes) > quota {
+			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "tenant %q stores %d bytes, and %d more would exceed its storage_quota of %d",
+				t.record.Name, storedBytes, op.request.BodyBytes, quota)
+		}
+	}
+	return nil
+}

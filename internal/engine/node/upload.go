@@ -1,0 +1,179 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
+
+const (
+	maxTenantUploads   = 64
+	maxUploadQueueTime = 30 * time.Second
+	// An upload is aborted if its client sends nothing for this long.
+	uploadIdleTimeout = 5 * time.Second
+	// grantAheadBytes is how far a client may send ahead of the proposals, in steps of grantStepBytes.
+	grantAheadBytes = 1 << 20
+	grantStepBytes  = 256 << 10
+	minChunkBytes   = fairlogv1.MaxChunkBytes / 2
+
+	// A node finishes targetUploadCount uploads at a time. One that has not advanced for
+	// uploadStallTime makes room for another, up to the two limits.
+	targetUploadCount = 4
+	uploadStallTime   = 100 * time.Millisecond
+	maxGroupUploads   = 16
+	maxNodeUploads    = 64
+)
+
+// uploadSet holds a node's bulk appends.
+type uploadSet struct {
+	byRequest map[*nodeapi.Append]*operation
+	active    []*operation // Have a grant.
+}
+
+// upload is the progress of a bulk append. Its chunks are entries of their own, between which point
+// writes pass. The entry of the last chunk publishes the append and assigns its offsets.
+type upload struct {
+	id                                       uint64 // 0 until it has a grant.
+	counted                                  bool   // In its tenant's pendingUploadCount.
+	grantedBytes, receivedBytes, stagedBytes uint32
+	partial                                  []byte // Received, and less than a whole chunk.
+	chunks                                   []*chunk
+	advancedAt                               time.Duration
+}
+
+type chunk struct {
+	item admission.Item
+	op   *operation
+	data []byte
+}
+
+// startUploads grants credit to the next bulk appends, in weighted fair order.
+func (n *Node) startUploads(now time.Duration) {
+	set := &n.uploads
+	if len(set.byRequest) <= len(set.active) {
+		return
+	}
+	advancingCount := 0
+	for _, op := range set.active {
+		if now-op.upload.advancedAt < uploadStallTime {
+			advancingCount++
+		}
+	}
+	for ; advancingCount < targetUploadCount && len(set.active) < maxNodeUploads; advancingCount++ {
+		item := n.scheduler.DequeueUpload(func(source admission.Source) bool { return source.(*leadership).canStartUpload() })
+		if item == nil {
+			return
+		}
+		op := item.Owner.(*operation)
+		l := op.tenant.leadership
+		l.lastUploadID++
+		op.upload.id = l.lastUploadID
+		set.active = append(set.active, op)
+		op.recordUploadProgress(now)
+	}
+}
+
+// listUploads returns the group's uploads that have a grant.
+func (l *leadership) listUploads() []*operation {
+	return slices.DeleteFunc(slices.Clone(l.node.uploads.active), func(op *operation) bool { return op.tenant.leadership != l })
+}
+
+func (l *leadership) canStartUpload() bool {
+	return !l.IsBlocked() && len(l.listUploads()) < maxGroupUploads
+}
+
+// recordUploadProgress extends the upload's deadline and its grant.
+func (op *operation) recordUploadProgress(now time.Duration) {
+	u := op.upload
+	u.advancedAt, op.deadline = now, now+maxUploadQueueTime
+	op.limitDeadline()
+	if grant := min((u.stagedBytes+grantAheadBytes)/grantStepBytes*grantStepBytes, op.request.BodyBytes); grant > u.grantedBytes {
+		u.grantedBytes = grant
+		op.request.Sink.GrantBytes(op.request, grant)
+	}
+}
+
+// AddChunk implements nodeapi.Engine.
+func (n *Node) AddChunk(request *nodeapi.Append, data []byte) {
+	op := n.uploads.byRequest[request]
+	if op == nil || op.stage != stageWaiting {
+		return
+	}
+	u := op.upload
+	if uint64(u.receivedBytes)+uint64(len(data)) > uint64(u.grantedBytes) {
+		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "the upload exceeds its grant of %d bytes", u.grantedBytes))
+		return
+	}
+	u.receivedBytes += uint32(len(data))
+	// Small chunks are joined, so that they cannot multiply the entries and index pieces of an append.
+	if len(u.partial) > 0 || len(data) < minChunkBytes {
+		data, u.partial = append(u.partial, data...), nil
+	}
+	if len(data) < minChunkBytes && u.receivedBytes < request.BodyBytes {
+		u.partial = data
+		return
+	}
+	next := &chunk{op: op, data: data}
+	next.item.Owner, next.item.Cost = next, max(1, int(int64(op.item.Cost)*int64(len(data))/int64(request.BodyBytes)))
+	u.chunks = append(u.chunks, next)
+	op.tenant.share.EnqueueChunk(&next.item)
+}
+
+// CancelAppend implements nodeapi.Engine.
+func (n *Node) CancelAppend(request *nodeapi.Append) {
+	if op := n.uploads.byRequest[request]; op != nil {
+		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the bulk append was canceled before it was published"))
+	}
+}
+
+// addToBatch implements admittable.
+func (c *chunk) addToBatch() bool {
+	op, u := c.op, c.op.upload
+	t, l := op.tenant, op.tenant.leadership
+	u.chunks[0], u.chunks = nil, u.chunks[1:]
+	isLast := u.stagedBytes+uint32(len(c.data)) == op.request.BodyBytes
+	if isLast && !op.checkConditions() {
+		return false
+	}
+	u.stagedBytes += uint32(len(c.data))
+	l.batch = l.batch.StageChunk(u.id, c.data)
+	if !isLast {
+		op.recordUploadProgress(op.node.loop.Now())
+		return true
+	}
+	envelope := op.assignOffsets()
+	l.batch = l.batch.Publish(t.logID, u.id, &envelope)
+	op.finishProposal()
+	return true
+}
+
+// releaseUpload frees what a bulk append holds, once it has been published or refused.
+func (op *operation) releaseUpload() {
+	u, set := op.upload, &op.node.uploads
+	if u.counted {
+		op.tenant.pendingUploadCount--
+	}
+	for _, queued := range u.chunks {
+		queued.item.Cancel()
+	}
+	u.chunks, u.partial = nil, nil
+	set.active = slices.DeleteFunc(set.active, func(other *operation) bool { return other == op })
+	if op.stage != stageProposed && u.stagedBytes > 0 {
+		l := op.tenant.leadership
+		l.batch = l.batch.AbortUpload(u.id)
+	}
+}
+
+func (n *Node) tickUploads(now time.Duration) {
+	for _, op := range slices.Clone(n.uploads.active) {
+		// Its first chunk keeps all later WAL segments from being reclaimed.
+		if failure := op.tenant.checkSpace(op); failure != nil {
+			op.refuse(failure)
+		} else if len(op.upload.chunks) == 0 && now-op.upload.advancedAt > uploadIdleTimeout {
+			op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the upload sent less than %d bytes in %v", minChunkBytes, uploadIdleTimeout))
+		}
+	}
+}

@@ -1,0 +1,135 @@
+// Package nodeapi is the interface between a node's engine and the code that receives requests.
+package nodeapi
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// Engine serves the requests of the groups that a node leads, and answers NOT_LEADER for the others.
+//
+// Every method must be called on the node's event loop. Callbacks run there too, exactly once and
+// within a bounded time, possibly before the method returns. They must not block or call the
+// Engine. The caller has authorized and validated each request. A Failure may be shared between
+// requests, and must not be modified.
+type Engine interface {
+	// SubmitAppends starts appends in order. The engine owns each request until it calls CompleteAppend.
+	SubmitAppends(requests ...*Append)
+	// AddChunk passes the next 1 to MaxChunkBytes bytes of a bulk append's body, within its grant.
+	// The caller verifies the body's digest and record count before it passes the last chunk.
+	// The engine owns chunk, and ignores the call if the append has completed.
+	AddChunk(request *Append, chunk []byte)
+	// CancelAppend refuses a bulk append that has not been published, and otherwise has no effect.
+	CancelAppend(request *Append)
+
+	// QueryKey serves LookupKey and ResolveKey.
+	QueryKey(query KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure))
+	// Read returns committed appends.
+	Read(request ReadRequest, done func(ReadResult, *fairlogv1.Failure))
+	// Watch calls notify once the log's end offset exceeds offset or a Read there would fail,
+	// unless cancel is called first. It can wait indefinitely.
+	Watch(tenantID, offset uint64, notify func()) (cancel func())
+	// Trim drops the whole appends below offset.
+	Trim(tenantID, offset uint64, done func(startOffset uint64, failure *fairlogv1.Failure))
+	// GetTenantUsage returns the leader's measurements of a tenant.
+	GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure)
+
+	// ProposeMetadata commits command from any node. On success this node's metadata includes it.
+	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
+	// SyncMetadata brings this node's metadata up to date, or fails within a second.
+	// Concurrent calls share their messages.
+	SyncMetadata(done func(*fairlogv1.Failure))
+
+	// GetLeader returns the node that leads a group, or 0 if this node does not know.
+	GetLeader(groupID uint32) uint32
+	// TransferLeader hands a group that this node leads to nodeID, or to its best follower if nodeID is 0.
+	TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure))
+	// GetReport returns every field of the report but Process.
+	GetReport() *fairlogv1.NodeReport
+	// Shutdown hands off every leadership, declines new ones, and calls done when the node may exit.
+	Shutdown(done func())
+}
+
+// Append is one attempt of an append.
+type Append struct {
+	TenantID  uint64
+	RequestID uint64
+	Key       []byte
+	AfterKey  []byte
+	Headers   []byte // The result of record.EncodeHeaders.
+
+	// Records holds a point append. It is nil for a bulk append, whose body arrives through AddChunk.
+	Records     [][]byte
+	RecordCount uint32
+	BodyBytes   uint32
+	Digest      uint64
+
+	HasExpectedOffset bool
+	ExpectedOffset    uint64
+	FenceToken        uint64
+	FirstSentTime     int64         // Unix nanoseconds; 0 if unknown.
+	Timeout           time.Duration // The append is not proposed later than this; 0 for the default.
+
+	// AfterRequestID, if not 0, is the earlier append of Pipeline that must itself store AfterKey.
+	AfterRequestID uint64
+	Pipeline       *Pipeline // Required with AfterRequestID.
+
+	Sink AppendSink
+}
+
+// Pipeline is shared by the appends of one tenant on one stream, which are submitted in the order of their RequestID.
+// Only the engine accesses it. A zero value can replace it at any time.
+type Pipeline struct {
+	// LastIneffectiveID is the highest RequestID that may have failed or been a duplicate.
+	LastIneffectiveID uint64
+	LogID             uint64 // That the last append was routed to.
+}
+
+// MarkIneffective raises LastIneffectiveID to requestID.
+func (p *Pipeline) MarkIneffective(requestID uint64) {
+	p.LastIneffectiveID = max(p.LastIneffectiveID, requestID)
+}
+
+// AppendSink receives the progress of appends.
+type AppendSink interface {
+	// GrantBytes permits a bulk append's body up to the cumulative size grantedBytes, which is a
+	// multiple of MaxChunkBytes or the whole body.
+	GrantBytes(request *Append, grantedBytes uint32)
+	// CompleteAppend reports the outcome.
+	CompleteAppend(request *Append, result AppendResult)
+}
+
+// AppendResult is stored if Failure is nil.
+type AppendResult struct {
+	FirstOffset uint64
+	RecordCount uint32
+	Duplicate   bool
+	Failure     *fairlogv1.Failure
+}
+
+// KeyQuery asks for the state of an idempotency key.
+type KeyQuery struct {
+	TenantID      uint64
+	Key           []byte
+	FirstSentTime int64 // Unix nanoseconds; 0 if unknown.
+	Resolve       bool  // Fence the key if it is not stored.
+}
+
+// ReadRequest asks for the appends from the one that contains Offset.
+type ReadRequest struct {
+	TenantID uint64
+	Offset   uint64
+	MaxBytes int // Of stored appends. Only the first append can exceed it.
+	// Tailing skips the read barrier where the result has records. They are committed, but may not be the newest.
+	Tailing bool
+}
+
+// ReadResult has consecutive whole appends. The first can start below the requested offset.
+type ReadResult struct {
+	Appends     []record.Append
+	StartOffset uint64
+	EndOffset   uint64
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+// Configuration is a group's membership, as sorted replica IDs.
+type Configuration struct {
+	Voters         []uint64
+	OutgoingVoters []uint64 // Set in a joint configuration.
+	Learners       []uint64
+}
+
+// IsVoter reports whether replicaID votes in either half of the configuration.
+func (c Configuration) IsVoter(replicaID uint64) bool {
+	return slices.Contains(c.Voters, replicaID) || slices.Contains(c.OutgoingVoters, replicaID)
+}
+
+// ListMembers returns the sorted IDs of all voters and learners.
+func (c Configuration) ListMembers() []uint64 {
+	members := slices.Concat(c.Voters, c.OutgoingVoters, c.Learners)
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
+// HasQuorum reports whether the voters that satisfy accept are a majority of both halves.
+func (c Configuration) HasQuorum(accept func(replicaID uint64) bool) bool {
+	for _, voters := range [][]uint64{c.Voters, c.OutgoingVoters} {
+		acceptedCount := 0
+		for _, replicaID := range voters {
+			if accept(replicaID) {
+				acceptedCount++
+			}
+		}
+		if len(voters) > 0 && 2*acceptedCount <= len(voters) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c Configuration) encode(buffer []byte) []byte {
+	return codec.AppendList(codec.AppendList(codec.AppendList(buffer, c.Voters), c.OutgoingVoters), c.Learners)
+}
+
+func decodeConfiguration(reader *codec.Reader) Configuration {
+	return Configuration{Voters: reader.ReadList(), OutgoingVoters: reader.ReadList(), Learners: reader.ReadList()}
+}
+
+func (c Configuration) convertToRaft() *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: c.Voters, VotersOutgoing: c.OutgoingVoters, Learners: c.Learners, AutoLeave: new(false)}
+}
+
+// ProposeNextChange proposes one step from the current configuration toward the voters in desired:
+// add learners, swap voters by joint consensus once the learners are current, leave the joint
+// configuration. context is applied as the entry's payload. It reports whether the step must wait
+// for this replica to hand off leadership, because it removes this replica.
+func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTransfer bool) {
+	current := r.log.configuration
+	if r.HasPendingChange() {
+		return false
+	}
+	change := &raftpb.ConfChangeV2{Context: context}
+	addChange := func(changeType raftpb.ConfChangeType, replicaID uint64) {
+		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(replicaID)})
+	}
+	members := current.ListMembers()
+	absentIndex := slices.IndexFunc(desired, func(id uint64) bool { return !slices.Contains(members, id) })
+	obsoleteIndex := slices.IndexFunc(current.Learners, func(id uint64) bool { return !slices.Contains(desired, id) })
+	switch {
+	case len(current.OutgoingVoters) > 0:
+		if !slices.Contains(current.Voters, r.id) {
+			return true
+		}
+	case obsoleteIndex >= 0:
+		addChange(raftpb.ConfChangeRemoveNode, current.Learners[obsoleteIndex])
+	case absentIndex >= 0:
+		addChange(raftpb.ConfChangeAddLearnerNode, desired[absentIndex])
+	default:
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		for _, replicaID := range members {
+			switch {
+			case !slices.Contains(desired, replicaID):
+				addChange(raftpb.ConfChangeRemoveNode, replicaID)
+			case !current.IsVoter(replicaID):
+				addChange(raftpb.ConfChangeAddNode, replicaID)
+			}
+		}
+		if len(change.Changes) == 0 || !r.canSwitchTo(desired) {
+			return false
+		}
+	}
+	if r.node.ProposeConfChange(change) == nil {
+		r.processReady()
+		r.changeIndex = r.log.getLastIndex()
+	}
+	return false
+}
+
+// canSwitchTo reports whether every learner and a majority of desired are current, so that the
+// joint configuration commits without waiting for a catch-up.
+func (r *Replica) canSwitchTo(desired []uint64) bool {
+	for _, learnerID := range r.log.configuration.Learners {
+		if !r.IsCurrent(learnerID) {
+			return false
+		}
+	}
+	return Configuration{Voters: desired}.HasQuorum(r.IsCurrent)
+}
+
+// HasPendingChange reports whether the leader's log may hold an unapplied configuration change.
+func (r *Replica) HasPendingChange() bool { return r.log.appliedIndex < r.changeIndex }
+
+// applyChange applies an encoded configuration change, and returns its context.
+func (r *Replica) applyChange(data []byte) []byte {
+	change := &raftpb.ConfChangeV2{}
+	if err := proto.Unmarshal(data, change); err != nil {
+		panic(fmt.Sprintf("group %d: decode committed configuration change: %v", r.groupID, err))
+	}
+	node := r.node
+	if node == nil { // During replay.
+		node = r.newRawNode()
+	}
+	state := node.ApplyConfChange(change)
+	r.log.configuration = Configuration{Voters: state.Voters, OutgoingVoters: state.VotersOutgoing, Learners: state.Learners}
+	if r.IsLeader() {
+		r.trackFollowers()
+	}
+	return change.Context
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// maxLogEntries bounds the applied entries that a replica can still send. A follower that needs an
+// older one receives a snapshot.
+const maxLogEntries = 1 << 16
+
+// entryInfo locates an entry. It has no pointers, so the garbage collector does not scan the log.
+type entryInfo struct {
+	term            uint64
+	position        uint64 // Of the entry's WAL record, which ends with the payload.
+	cumulativeBytes uint64 // Sum of the payload sizes up to and including this entry.
+	recordBytes     uint32
+	entryType       raftpb.EntryType
+}
+
+// entryLog is a replica's Raft log, and the raft.Storage over it. It includes entries that are not
+// yet durable: the replica withholds every message that would promise them.
+type entryLog struct {
+	baseIndex    uint64      // Index of entries[0], of which only term and cumulativeBytes are valid.
+	entries      []entryInfo // Never empty.
+	appliedIndex uint64      // Invariant: baseIndex <= appliedIndex <= getLastIndex().
+	payloads     [][]byte    // Of the entries above appliedIndex.
+
+	term, vote    uint64
+	configuration Configuration // At appliedIndex.
+}
+
+func (l *entryLog) reset(index, term uint64) {
+	l.baseIndex, l.appliedIndex = index, index
+	l.entries, l.payloads = []entryInfo{{term: term}}, nil
+}
+
+func (l *entryLog) getLastIndex() uint64 { return l.baseIndex + uint64(len(l.entries)) - 1 }
+
+func (l *entryLog) getInfo(index uint64) *entryInfo { return &l.entries[index-l.baseIndex] }
+
+// countBytes returns the payload size of the entries in (after, through] that the log still has.
+func (l *entryLog) countBytes(after, through uint64) int {
+	after = max(after, l.baseIndex)
+	if through <= after {
+		return 0
+	}
+	return int(l.getInfo(through).cumulativeBytes - l.getInfo(after).cumulativeBytes)
+}
+
+func (l *entryLog) getRecordLocation(index uint64) wal.Location {
+	info := l.getInfo(index)
+	return wal.Location{Position: info.position, Length: info.recordBytes}
+}
+
+func (l *entryLog) getPayloadLocation(index uint64) wal.Location {
+	location, size := l.getRecordLocation(index), l.countBytes(index-1, index)
+	return location.Slice(int(location.Length)-size, size)
+}
+
+// putEntry stores entry at index. An entry of another term there is discarded with all after it.
+func (l *entryLog) putEntry(index uint64, entry Entry, location wal.Location) {
+	lastIndex := l.getLastIndex()
+	if index <= l.appliedIndex || index > lastIndex+1 {
+		panic(fmt.Sprintf("entry index=%d is outside (appliedIndex=%d, lastIndex+1=%d]", index, l.appliedIndex, lastIndex+1))
+	}
+	if index <= lastIndex && l.getInfo(index).term == entry.Term {
+		info := l.getInfo(index)
+		info.position, info.recordBytes = location.Position, location.Length
+		return
+	}
+	l.entries = append(l.entries[:index-l.baseIndex], entryInfo{
+		term:            entry.Term,
+		position:        location.Position,
+		cumulativeBytes: l.getInfo(index-1).cumulativeBytes + uint64(len(entry.Data)),
+		recordBytes:     location.Length,
+		entryType:       entry.Type,
+	})
+	l.payloads = append(l.payloads[:index-l.appliedIndex-1], entry.Data)
+}
+
+// getEntry returns the entry at index, with its payload if it is unapplied.
+func (l *entryLog) getEntry(index uint64) Entry {
+	info := l.getInfo(index)
+	entry := Entry{Term: info.term, Type: info.entryType}
+	if index > l.appliedIndex {
+		entry.Data = l.payloads[index-l.appliedIndex-1]
+	}
+	return entry
+}
+
+// takeNextToApply advances appliedIndex and returns the entry there.
+func (l *entryLog) takeNextToApply() Entry {
+	entry := l.getEntry(l.appliedIndex + 1)
+	l.payloads[0] = nil
+	l.payloads = l.payloads[1:]
+	l.appliedIndex++
+	return entry
+}
+
+// compact forgets the applied entries whose records start below firstPosition, or that exceed maxLogEntries.
+func (l *entryLog) compact(firstPosition uint64) {
+	for l.baseIndex < l.appliedIndex && (len(l.entries) > maxLogEntries || l.entries[1].position < firstPosition) {
+		l.entries = l.entries[1:]
+		l.baseIndex++
+	}
+}
+
+// InitialState implements raft.Storage.
+func (l *entryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.appliedIndex)}, l.configuration.convertToRaft(), nil
+}
+
+// Entries implements raft.Storage. The entries have no payloads, so it never reads the disk.
+func (l *entryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= l.baseIndex {
+		return nil, raft.ErrCompacted
+	}
+	count := int(high - low)
+	if maxSize == 0 {
+		count = min(count, 1)
+	}
+	return makeStubs(low, count, func(position int) (uint64, raftpb.EntryType) {
+		info := l.getInfo(low + uint64(position))
+		return info.term, info.entryType
+	}), nil
+}
+
+// Term implements raft.Storage.
+func (l *entryLog) Term(index uint64) (uint64, error) {
+	if index < l.baseIndex {
+		return 0, raft.ErrCompacted
+	}
+	if index > l.getLastIndex() {
+		return 0, raft.ErrUnavailable
+	}
+	return l.getInfo(index).term, nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *entryLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
+
+// FirstIndex implements raft.Storage.
+func (l *entryLog) FirstIndex() (uint64, error) { return l.baseIndex + 1, nil }
+
+// Snapshot implements raft.Storage. The replica sends snapshots itself.
+func (l *entryLog) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}

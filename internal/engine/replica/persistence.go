@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// The first field of a replica's WAL record. All fields are unsigned varints.
+const (
+	recordEntry    = 1 // index, term, entry type, distance to the commit index, then the payload
+	recordVote     = 2 // term, vote
+	recordSnapshot = 3 // an encoded Snapshot
+)
+
+func (r *Replica) writeRecord(payload []byte, fields ...uint64) wal.Location {
+	r.header = codec.AppendUvarints(r.header[:0], fields...)
+	location := r.host.AppendRecord(r.header, payload)
+	r.writtenPosition = location.End()
+	return location
+}
+
+// writeEntry stores the commit index with the entry, so a change of it alone costs no write.
+func (r *Replica) writeEntry(index uint64, entry Entry, commitIndex uint64) {
+	location := r.writeRecord(entry.Data, recordEntry, index, entry.Term, uint64(entry.Type), index-min(commitIndex, index))
+	r.log.putEntry(index, entry, location)
+}
+
+// writeToLog carries out a MsgStorageAppend, but for its responses.
+func (r *Replica) writeToLog(message *raftpb.Message) {
+	if term, vote := message.GetTerm(), message.GetVote(); message.Term != nil && (term != r.log.term || vote != r.log.vote) {
+		r.log.term, r.log.vote = term, vote
+		r.writeRecord(nil, recordVote, term, vote)
+	}
+	if message.Snapshot != nil {
+		snapshot, err := DecodeSnapshot(message.Snapshot.Data)
+		if err != nil {
+			panic(fmt.Sprintf("group %d: raft returned another snapshot than it was given: %v", r.groupID, err))
+		}
+		r.writeRecord(message.Snapshot.Data, recordSnapshot)
+		r.installSnapshot(snapshot)
+	}
+	for _, stub := range message.Entries {
+		entry := Entry{Term: stub.GetTerm(), Type: stub.GetType(), Data: stub.Data}
+		// Raft creates only a leader's first entry and its configuration changes by itself.
+		if len(r.incoming) > 0 {
+			entry = r.incoming[stub.GetIndex()-r.incomingIndex]
+		}
+		r.writeEntry(stub.GetIndex(), entry, max(message.GetCommit(), r.log.appliedIndex))
+	}
+}
+
+// Replay applies a WAL record that the replica wrote before a restart. record is what follows the
+// host's own prefix, and location is that of the whole record.
+func (r *Replica) Replay(record []byte, location wal.Location) error {
+	if location.Position < r.replayPosition {
+		return nil
+	}
+	reader := codec.NewReader(record)
+	switch reader.ReadUvarint() {
+	case recordEntry:
+		index := reader.ReadUvarint()
+		entry := Entry{Term: reader.ReadUvarint(), Type: raftpb.EntryType(reader.ReadUvarint())}
+		commitDistance := reader.ReadUvarint()
+		entry.Data = reader.PeekRest()
+		if reader.Err() != nil || index > r.log.getLastIndex()+1 || commitDistance > index {
+			break
+		}
+		if index > r.log.appliedIndex {
+			r.hasReplayedRewrite = r.hasReplayedRewrite || index <= r.log.getLastIndex() && r.log.getInfo(index).term == entry.Term
+			r.log.putEntry(index, entry, location)
+			r.applyThrough(index - commitDistance)
+		}
+		return nil
+	case recordVote:
+		r.log.term, r.log.vote = reader.ReadUvarint(), reader.ReadUvarint()
+		if reader.Err() == nil {
+			return nil
+		}
+	case recordSnapshot:
+		if snapshot, err := DecodeSnapshot(reader.PeekRest()); err == nil {
+			r.installSnapshot(snapshot)
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: group %d: WAL record at position %d is malformed or does not follow index %d",
+		vfs.ErrCorrupt, r.groupID, location.Position, r.log.getLastIndex())
+}
+
+// EncodeCheckpoint appends the replica's state at its applied index, and returns the position from
+// which Replay must see its records. endPosition is the end of the WAL. Unapplied entries below
+// stalePosition are written again, so that a group without a quorum does not pin the WAL.
+func (r *Replica) EncodeCheckpoint(buffer []byte, stalePosition, endPosition uint64) ([]byte, uint64) {
+	replayPosition := endPosition
+	if firstIndex := r.log.appliedIndex + 1; firstIndex <= r.log.getLastIndex() {
+		if r.log.getInfo(firstIndex).position < stalePosition || r.hasReplayedRewrite {
+			for index := firstIndex; index <= r.log.getLastIndex(); index++ {
+				r.writeEntry(index, r.log.getEntry(index), r.log.appliedIndex)
+			}
+		}
+		replayPosition = r.log.getInfo(firstIndex).position
+	}
+	r.hasReplayedRewrite = false
+	buffer = codec.AppendUvarints(buffer, r.id, r.log.term, r.log.vote, replayPosition)
+	return r.CaptureSnapshot(nil).encode(buffer), replayPosition
+}
+
+// DecodeCheckpoint returns the replica that EncodeCheckpoint described. The caller checks reader.Err.
+func DecodeCheckpoint(options Options, reader *codec.Reader) *Replica {
+	r := New(options, reader.ReadUvarint(), nil)
+	r.log.term, r.log.vote, r.replayPosition = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	snapshot := readSnapshot(reader)
+	r.log.reset(snapshot.Index, snapshot.Term)
+	r.log.configuration = snapshot.Configuration
+	return r
+}
+
+// Compact forgets the applied entries that the WAL no longer has, which are those below firstPosition.
+func (r *Replica) Compact(firstPosition uint64) { r.log.compact(firstPosition) }

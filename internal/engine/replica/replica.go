@@ -1,0 +1,314 @@
+// Package replica runs one member of a Raft group on etcd raft. It has no I/O and no clock.
+//
+// Raft decides elections, log matching, commitment, membership and read rounds, but never sees a
+// payload: its entries are stubs. The replica keeps the payloads, writes them to the WAL, and builds
+// the leader's append messages itself, so that its host can pace each follower and feed it from disk.
+//
+// An entry is reported to raft as stored at once, so a leader applies what two followers have
+// synced while its own disk is slow. Every message that promises durability (acknowledgments, the
+// leader's own included, votes and vote requests) is withheld until the WAL has synced all that the
+// replica wrote before it.
+package replica
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// Host connects a replica to its node. Its methods must not call the replica's mutating methods.
+type Host interface {
+	// AppendRecord writes a WAL record that ends with header and payload, for Replay.
+	AppendRecord(header, payload []byte) wal.Location
+	// ReadCached copies a range of the WAL if it is in memory.
+	ReadCached(location wal.Location, destination []byte) bool
+	// ReadRecords reads whole WAL records, and calls done later, with nil if they cannot be read.
+	ReadRecords(locations []wal.Location, done func(records [][]byte))
+	// SendMessage sends message. It retains only the payloads.
+	SendMessage(message *Message)
+	// ApplyEntry applies a committed payload. location is that of its WAL record, which ends with it.
+	ApplyEntry(index, term uint64, payload []byte, location wal.Location)
+	// InstallSnapshot replaces the applied state by the State of a Snapshot.
+	InstallSnapshot(state []byte)
+	// HandleProgress reports that the durable index of a replica, possibly this leader, has risen.
+	HandleProgress(replicaID, previousIndex, durableIndex uint64)
+}
+
+// Options configures a replica.
+type Options struct {
+	GroupID uint32
+	Host    Host
+	Random  *rand.Rand
+}
+
+// heldMessage is sent once the WAL is durable up to position.
+type heldMessage struct {
+	position uint64
+	message  Message
+}
+
+// Replica is one member of a group. It is not safe for concurrent use.
+type Replica struct {
+	groupID uint32
+	id      uint64
+	host    Host
+	random  *rand.Rand
+	node    *raft.RawNode // Nil before Start.
+	log     entryLog
+
+	role     raft.StateType
+	leaderID uint64
+	timer    electionTimer
+
+	// The payloads of the entries that raft is about to store, from incomingIndex.
+	incoming      []Entry
+	incomingIndex uint64
+
+	writtenPosition uint64 // End of the replica's last WAL record.
+	replayPosition  uint64 // Replay ignores the records below it.
+	held            []heldMessage
+	header          []byte // Scratch space for WAL records.
+	// hasReplayedRewrite makes the next checkpoint write all unapplied entries again. A crash can cut an earlier
+	// rewrite short, which leaves the first of them at a higher position than those that follow it.
+	hasReplayedRewrite bool
+
+	// Leader state, valid for log.term.
+	followers      []*Follower // Sorted by ID.
+	termStartIndex uint64
+	durableIndex   uint64
+	changeIndex    uint64 // No configuration change is above it.
+	reads          readRounds
+}
+
+// New returns a replica with an empty log. With voters it is a founding member of its group;
+// without, it waits for a snapshot.
+func New(options Options, replicaID uint64, voters []uint64) *Replica {
+	r := &Replica{groupID: options.GroupID, id: replicaID, host: options.Host, random: options.Random}
+	r.log.reset(0, 0)
+	if len(voters) > 0 {
+		// Index 1 is not an entry, so every later member needs a snapshot, which carries the configuration.
+		r.log.reset(1, 1)
+		r.log.term, r.log.configuration = 1, Configuration{Voters: voters}
+	}
+	return r
+}
+
+// Start ends replay, and lets the replica take part in its group.
+func (r *Replica) Start() {
+	r.node = r.newRawNode()
+	r.timer.restart(r.random)
+}
+
+func (r *Replica) newRawNode() *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.id,
+		ElectionTick:              (electionTicks + HeartbeatTicks - 1) / HeartbeatTicks,
+		HeartbeatTick:             1,
+		Storage:                   &r.log,
+		Applied:                   r.log.appliedIndex,
+		AsyncStorageWrites:        true,
+		MaxCommittedSizePerReady:  math.MaxUint64,
+		MaxInflightMsgs:           1, // Raft's own append messages are discarded, so it builds as few as it can.
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    panicLogger{},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("group %d: create raft node: %v", r.groupID, err))
+	}
+	return node
+}
+
+// GetID returns the replica ID.
+func (r *Replica) GetID() uint64 { return r.id }
+
+// IsStarted reports whether Start has been called.
+func (r *Replica) IsStarted() bool { return r.node != nil }
+
+// IsLeader reports whether the replica leads its current term.
+func (r *Replica) IsLeader() bool { return r.role == raft.StateLeader }
+
+// IsCandidate reports whether the replica has requested votes in its current term.
+func (r *Replica) IsCandidate() bool { return r.role == raft.StateCandidate }
+
+// HasAppliedInheritedLog reports whether the replica leads and has applied every entry of earlier terms.
+func (r *Replica) HasAppliedInheritedLog() bool {
+	return r.IsLeader() && r.log.appliedIndex >= r.termStartIndex
+}
+
+// HasAppliedCurrentTerm reports whether the replica has a leader, and has applied an entry of its term.
+func (r *Replica) HasAppliedCurrentTerm() bool {
+	return r.leaderID != 0 && r.log.getInfo(r.log.appliedIndex).term == r.log.term
+}
+
+// GetLeaderID returns the ID of the leader, or 0 if none is known.
+func (r *Replica) GetLeaderID() uint64 { return r.leaderID }
+
+// GetTerm returns the current term.
+func (r *Replica) GetTerm() uint64 { return r.log.term }
+
+// GetLastIndex returns the index of the last entry.
+func (r *Replica) GetLastIndex() uint64 { return r.log.getLastIndex() }
+
+// GetAppliedIndex returns the index of the last applied entry, which is also the commit index.
+func (r *Replica) GetAppliedIndex() uint64 { return r.log.appliedIndex }
+
+// CountHeldMessages returns the number of messages that wait for the WAL.
+func (r *Replica) CountHeldMessages() int { return len(r.held) }
+
+// GetConfiguration returns the applied configuration.
+func (r *Replica) GetConfiguration() Configuration { return r.log.configuration }
+
+// Propose appends an entry at GetLastIndex()+1 and retains payload. The replica must be the leader,
+// and must not be transferring its role.
+func (r *Replica) Propose(payload []byte) {
+	r.incoming, r.incomingIndex = []Entry{{Term: r.log.term, Data: payload}}, r.log.getLastIndex()+1
+	if err := r.node.Propose(nil); err != nil {
+		panic(fmt.Sprintf("group %d: propose in term %d: %v", r.groupID, r.log.term, err))
+	}
+	r.processReady()
+}
+
+// Step handles a message other than MsgSnap. It fails, wrapping vfs.ErrCorrupt, if the message
+// proves that this replica has lost entries which it acknowledged.
+func (r *Replica) Step(message *Message) error {
+	if message.Type == raftpb.MsgHeartbeat && message.Term >= r.log.term && message.Commit > r.log.getLastIndex() {
+		return fmt.Errorf("%w: group %d: the leader holds an acknowledgment of index %d, but the log ends at %d",
+			vfs.ErrCorrupt, r.groupID, message.Commit, r.log.getLastIndex())
+	}
+	if r.IsLeader() && message.Term == r.log.term && !r.recordResponse(message) {
+		return nil
+	}
+	r.learnCommitFromCandidate(message)
+	r.incoming, r.incomingIndex = message.Entries, message.Index+1
+	r.stepRaft(message.convertToRaft())
+	r.processReady()
+	r.observeMessage(message)
+	return nil
+}
+
+// stepRaft ignores the error, which only reports a response from a replica that has been removed.
+func (r *Replica) stepRaft(message *raftpb.Message) { _ = r.node.Step(message) }
+
+// ReleaseMessages sends the messages that were waiting for the WAL to reach durablePosition.
+func (r *Replica) ReleaseMessages(durablePosition uint64) {
+	for len(r.held) > 0 && r.held[0].position <= durablePosition {
+		message := r.held[0].message
+		r.held = r.held[1:]
+		if len(r.held) > 0 && r.held[0].position <= durablePosition && supersedes(&r.held[0].message, &message) {
+			continue
+		}
+		if message.To != r.id {
+			r.host.SendMessage(&message)
+			continue
+		}
+		if message.Type == raftpb.MsgAppResp && r.IsLeader() && message.Term == r.log.term {
+			r.host.HandleProgress(r.id, r.durableIndex, message.Index)
+			r.durableIndex = message.Index
+		}
+		r.stepRaft(message.convertToRaft())
+		r.processReady()
+	}
+}
+
+// supersedes reports whether the acknowledgment later makes the acknowledgment earlier redundant.
+func supersedes(later, earlier *Message) bool {
+	return later.Type == raftpb.MsgAppResp && earlier.Type == raftpb.MsgAppResp && later.To == earlier.To &&
+		later.Term == earlier.Term && later.Reject == earlier.Reject && (later.Reject || later.Index >= earlier.Index)
+}
+
+// maxHeldMessages bounds the messages that wait for a stalled disk. Further ones are lost.
+const maxHeldMessages = 1 << 14
+
+func (r *Replica) holdMessage(message *raftpb.Message) {
+	next := heldMessage{position: r.writtenPosition, message: convertFromRaft(r.groupID, message)}
+	last := len(r.held) - 1
+	// At the bound, an acknowledgment replaces an earlier one even if that delays it.
+	if last >= 0 && (r.held[last].position == next.position || last >= maxHeldMessages/2) && supersedes(&next.message, &r.held[last].message) {
+		r.held[last] = next
+	} else if last < maxHeldMessages {
+		r.held = append(r.held, next)
+	}
+}
+
+// processReady carries out all that raft has decided.
+func (r *Replica) processReady() {
+	for r.node.HasReady() {
+		ready := r.node.Ready()
+		// The storage write comes first, because a vote request of the same Ready must wait for it.
+		for _, message := range ready.Messages {
+			if message.GetType() == raftpb.MsgStorageAppend {
+				r.writeToLog(message)
+			}
+		}
+		if ready.SoftState != nil {
+			r.changeRole(ready.SoftState)
+		}
+		r.reads.confirm(ready.ReadStates)
+		for _, message := range ready.Messages {
+			r.routeMessage(message)
+		}
+	}
+	r.incoming = nil
+}
+
+func (r *Replica) routeMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		for _, response := range message.Responses {
+			if response.GetType() == raftpb.MsgStorageAppendResp {
+				r.stepRaft(response)
+			} else {
+				r.holdMessage(response)
+			}
+		}
+	case raftpb.MsgStorageApply:
+		r.applyThrough(message.Entries[len(message.Entries)-1].GetIndex())
+		r.stepRaft(message.Responses[0])
+	case raftpb.MsgVote:
+		// Raft would send it before the candidate's term is durable. After a crash the candidate
+		// could then win the same term twice, and write different entries at one index and term.
+		r.holdMessage(message)
+	case raftpb.MsgApp: // SendEntries builds these.
+	default:
+		converted := convertFromRaft(r.groupID, message)
+		switch converted.Type {
+		case raftpb.MsgHeartbeat:
+			converted.Index = r.log.appliedIndex
+		case raftpb.MsgPreVote:
+			converted.Commit, converted.HintIndex = r.log.appliedIndex, r.log.getInfo(r.log.appliedIndex).term
+		}
+		r.host.SendMessage(&converted)
+	}
+}
+
+func (r *Replica) changeRole(state *raft.SoftState) {
+	r.role, r.leaderID = state.RaftState, state.Lead
+	r.followers, r.reads = nil, readRounds{}
+	if r.IsLeader() {
+		r.termStartIndex = r.log.getLastIndex()
+		r.changeIndex, r.durableIndex = r.termStartIndex, r.termStartIndex-1
+		r.trackFollowers()
+	}
+	if r.IsCandidate() {
+		r.timer.waitForElection(r.random)
+	}
+}
+
+func (r *Replica) applyThrough(commitIndex uint64) {
+	for r.log.appliedIndex < commitIndex {
+		entry := r.log.takeNextToApply()
+		if entry.Type != raftpb.EntryNormal {
+			entry.Data = r.applyChange(entry.Data)
+		}
+		r.host.ApplyEntry(r.log.appliedIndex, entry.Term, entry.Data, r.log.getRecordLocation(r.log.appliedIndex))
+	}
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// Limits of one append message, and of one disk read for it. One entry can exceed the size.
+const (
+	maxMessageBytes   = 512 << 10
+	maxMessageEntries = 512
+)
+
+func (r *Replica) sendProbe(follower *Follower) {
+	follower.idleTicks = 0
+	if follower.nextIndex <= r.log.baseIndex {
+		follower.changeState(awaitingSnapshot)
+		return
+	}
+	r.sendAppend(follower, nil)
+}
+
+func (r *Replica) sendAppend(follower *Follower, entries []Entry) {
+	previousIndex := follower.nextIndex - 1
+	r.host.SendMessage(&Message{
+		Type: raftpb.MsgApp, GroupID: r.groupID, From: r.id, To: follower.ID, Term: r.log.term,
+		Index: previousIndex, LogTerm: r.log.getInfo(previousIndex).term, Commit: r.log.appliedIndex, Entries: entries,
+	})
+	follower.nextIndex += uint64(len(entries))
+}
+
+// SendEntries sends follower its next entries until their payload reaches budgetBytes, and returns
+// that payload's size. Entries that have left memory are read from disk for a later call, if mayReadDisk is set.
+func (r *Replica) SendEntries(follower *Follower, budgetBytes int, mayReadDisk bool) (sentBytes int) {
+	if follower.state != streaming {
+		return 0
+	}
+	if follower.nextIndex <= r.log.baseIndex {
+		follower.changeState(awaitingSnapshot)
+		return 0
+	}
+	for follower.nextIndex <= r.log.getLastIndex() && sentBytes < budgetBytes {
+		entries := r.takeEntries(follower, min(budgetBytes-sentBytes, maxMessageBytes))
+		if len(entries) == 0 {
+			if mayReadDisk && !follower.loading {
+				r.loadEntries(follower)
+			}
+			break
+		}
+		sentBytes += r.log.countBytes(follower.nextIndex-1, follower.nextIndex-1+uint64(len(entries)))
+		r.sendAppend(follower, entries)
+	}
+	follower.behind = follower.nextIndex <= r.log.getLastIndex()
+	follower.fedFromDisk = follower.fedFromDisk && follower.behind
+	return sentBytes
+}
+
+// findMessageEnd returns the last index of a message from firstIndex with about maxBytes of payload.
+func (r *Replica) findMessageEnd(firstIndex uint64, maxBytes int) uint64 {
+	index, limit := firstIndex, min(r.log.getLastIndex(), firstIndex+maxMessageEntries-1)
+	for index < limit && r.log.countBytes(firstIndex-1, index) < maxBytes {
+		index++
+	}
+	return index
+}
+
+// takeEntries returns the follower's next entries that are in memory.
+func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
+	entries := follower.loaded
+	follower.loaded = nil
+	if len(entries) > 0 && follower.loadedIndex == follower.nextIndex {
+		return entries
+	}
+	entries = nil
+	if follower.loading {
+		return nil
+	}
+	for index, lastIndex := follower.nextIndex, r.findMessageEnd(follower.nextIndex, maxBytes); index <= lastIndex; index++ {
+		entry := r.log.getEntry(index)
+		if location := r.log.getPayloadLocation(index); index <= r.log.appliedIndex && location.Length > 0 {
+			entry.Data = make([]byte, location.Length)
+			if !r.host.ReadCached(location, entry.Data) {
+				break
+			}
+		}
+		entries = append(entries, entry)
+	}
+	follower.fedFromDisk = follower.fedFromDisk && len(entries) == 0
+	return entries
+}
+
+func (r *Replica) loadEntries(follower *Follower) {
+	firstIndex := follower.nextIndex
+	lastIndex := min(r.findMessageEnd(firstIndex, maxMessageBytes), r.log.appliedIndex)
+	var locations []wal.Location
+	var payloadSizes []int
+	var entries []Entry
+	for index := firstIndex; index <= lastIndex; index++ {
+		locations = append(locations, r.log.getRecordLocation(index))
+		payloadSizes = append(payloadSizes, r.log.countBytes(index-1, index))
+		entries = append(entries, r.log.getEntry(index))
+	}
+	follower.loading, follower.fedFromDisk = true, true
+	r.host.ReadRecords(locations, func(records [][]byte) {
+		follower.loading = false
+		if records == nil {
+			if follower.state == streaming && follower.nextIndex == firstIndex {
+				follower.changeState(awaitingSnapshot)
+			}
+			return
+		}
+		for position, record := range records {
+			entries[position].Data = record[len(record)-payloadSizes[position]:]
+		}
+		follower.loaded, follower.loadedIndex = entries, firstIndex
+	})
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+// Snapshot is a group's state at one index. State is small: it names the records and keys, which
+// the receiver copies before it installs the snapshot.
+type Snapshot struct {
+	Index, Term   uint64
+	Configuration Configuration
+	State         []byte
+	// PinnedPosition, if not 0, is the position from which State refers to the sender's WAL. It is not encoded.
+	PinnedPosition uint64
+}
+
+func (s *Snapshot) encode(buffer []byte) []byte {
+	return codec.AppendBytes(s.Configuration.encode(codec.AppendUvarints(buffer, s.Index, s.Term)), s.State)
+}
+
+func readSnapshot(reader *codec.Reader) *Snapshot {
+	return &Snapshot{Index: reader.ReadUvarint(), Term: reader.ReadUvarint(), Configuration: decodeConfiguration(reader), State: reader.ReadBytes()}
+}
+
+// DecodeSnapshot decodes the Context of a MsgSnap.
+func DecodeSnapshot(data []byte) (*Snapshot, error) {
+	reader := codec.NewReader(data)
+	snapshot := readSnapshot(&reader)
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	return snapshot, nil
+}
+
+// CaptureSnapshot returns a snapshot at the applied index, for which state is the host's state.
+func (r *Replica) CaptureSnapshot(state []byte) *Snapshot {
+	index := r.log.appliedIndex
+	return &Snapshot{Index: index, Term: r.log.getInfo(index).term, Configuration: r.log.configuration, State: state}
+}
+
+// OfferSnapshot starts to send snapshot to the followers that need one.
+func (r *Replica) OfferSnapshot(snapshot *Snapshot) {
+	for _, follower := range r.followers {
+		switch {
+		case follower.state != awaitingSnapshot || follower.snapshot != nil:
+		case snapshot.Index <= follower.matchIndex: // It has all that the snapshot has.
+			follower.changeState(streaming)
+			follower.nextIndex = follower.matchIndex + 1
+		case slices.Contains(snapshot.Configuration.ListMembers(), follower.ID):
+			follower.snapshot = snapshot
+			r.sendSnapshot(follower)
+		}
+	}
+}
+
+// RequireSnapshot stops sending entries to follower, and sends it a new snapshot instead.
+func (r *Replica) RequireSnapshot(follower *Follower) { follower.changeState(awaitingSnapshot) }
+
+// AbandonLongReplay calls RequireSnapshot, and returns true, if follower's unsent payload exceeds maxBytes and has grown
+// since the previous call. A replay that gains on the log is never abandoned, so snapshots cannot prevent its end.
+func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {
+	if follower.state != streaming {
+		return false
+	}
+	previousBytes := follower.unsentBytes
+	follower.unsentBytes = r.CountBytesAfter(follower.nextIndex - 1)
+	if previousBytes == 0 || follower.unsentBytes <= max(previousBytes, maxBytes) {
+		return false
+	}
+	r.RequireSnapshot(follower)
+	follower.isReplayAbandoned = true
+	return true
+}
+
+func (r *Replica) sendSnapshot(follower *Follower) {
+	follower.idleTicks = 0
+	r.host.SendMessage(&Message{
+		Type: raftpb.MsgSnap, GroupID: r.groupID, From: r.id, To: follower.ID, Term: r.log.term, Context: follower.snapshot.encode(nil),
+	})
+}
+
+// StepSnapshot handles the snapshot that leaderID sent in term. The records and keys that it names
+// must be durable here, unless its index is already applied.
+func (r *Replica) StepSnapshot(leaderID, term uint64, snapshot *Snapshot) {
+	r.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &leaderID, To: new(r.id), Term: &term,
+		Snapshot: &raftpb.Snapshot{
+			Data: snapshot.encode(nil),
+			Metadata: &raftpb.SnapshotMetadata{
+				Index: new(snapshot.Index), Term: new(snapshot.Term), ConfState: snapshot.Configuration.convertToRaft(),
+			},
+		},
+	})
+	r.processReady()
+}
+
+func (r *Replica) installSnapshot(snapshot *Snapshot) {
+	r.log.reset(snapshot.Index, snapshot.Term)
+	r.log.configuration = snapshot.Configuration
+	r.host.InstallSnapshot(snapshot.State)
+}

@@ -1,0 +1,184 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
+)
+
+// sliceOverheadBytes is charged against queue limits for each frame and part, so that empty ones count.
+const sliceOverheadBytes = 48
+
+// sendQueueBytes is the backlog from which a link drops new frames. It includes the frames being written.
+var sendQueueBytes = [ClassCount]int{Control: 16 << 20, Live: 64 << 20, Bulk: 32 << 20}
+
+type queuedFrame struct {
+	size      int
+	partCount int
+	dueTime   time.Time // Zero without a modelled delay.
+}
+
+func (f queuedFrame) getCharge() int { return f.size + (f.partCount+1)*sliceOverheadBytes }
+
+// link is the send queue of one peer and class, with the goroutine that dials and writes.
+type link struct {
+	transport *TCP
+	nodeID    uint32
+	class     Class
+	wakeup    chan struct{} // Signals that there is something to write.
+	attached  chan struct{} // Signals a new connection, which ends the delay before a redial.
+
+	mutex       sync.Mutex
+	connection  *connection // Dialed by either end; nil if there is none.
+	frames      []queuedFrame
+	parts       [][]byte // The parts of frames, in order.
+	queuedBytes int      // The charge of the frames that are queued or being written.
+}
+
+// attachConnection makes c the link's connection if it has none. If both ends dialed at once,
+// each may send on a different connection.
+func (l *link) attachConnection(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == nil {
+		l.connection = c
+		sendSignal(l.attached)
+	}
+}
+
+func (l *link) detachConnection(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == c {
+		l.connection = nil
+	}
+}
+
+func (l *link) getConnection() *connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connection
+}
+
+// sendFrame leaves even small frames to the writer, because a write would hold the loop for about
+// 30 µs. See journal/transport.md.
+func (l *link) sendFrame(parts [][]byte, size int, delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queuedBytes >= sendQueueBytes[l.class] {
+		return
+	}
+	if c := l.connection; c != nil {
+		c.wasUsed.Store(true)
+	}
+	frame := queuedFrame{size: size, partCount: len(parts)}
+	if delay > 0 {
+		frame.dueTime = time.Now().Add(delay)
+	}
+	if len(l.frames) == 0 {
+		sendSignal(l.wakeup)
+	}
+	l.frames, l.parts = append(l.frames, frame), append(l.parts, parts...)
+	l.queuedBytes += frame.getCharge()
+}
+
+// sendSignal leaves a value in a channel of capacity 1.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// writeBatch holds the frames of one write, in buffers that are reused.
+type writeBatch struct {
+	frames  []queuedFrame
+	parts   [][]byte
+	headers []byte
+	vector  [][]byte
+}
+
+// encode returns each frame's header and parts, without copying any payload.
+func (b *writeBatch) encode() [][]byte {
+	b.headers, b.vector = slices.Grow(b.headers[:0], len(b.frames)*frameHeaderBytes), b.vector[:0]
+	parts := b.parts
+	for _, frame := range b.frames {
+		b.headers = appendFrameHeader(b.headers, uint32(frame.size), parts[:frame.partCount])
+		b.vector = append(append(b.vector, b.headers[len(b.headers)-frameHeaderBytes:]), parts[:frame.partCount]...)
+		parts = parts[frame.partCount:]
+	}
+	return b.vector
+}
+
+// takeDueFrames moves the frames whose delay has passed into batch. It returns the due time of
+// the first remaining frame, or zero.
+func (l *link) takeDueFrames(batch *writeBatch) (nextDueTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	frameCount, partCount := 0, 0
+	for _, frame := range l.frames {
+		if frame.dueTime.After(now) {
+			nextDueTime = frame.dueTime
+			break
+		}
+		frameCount, partCount = frameCount+1, partCount+frame.partCount
+	}
+	batch.frames = append(batch.frames[:0], l.frames[:frameCount]...)
+	batch.parts = append(batch.parts[:0], l.parts[:partCount]...)
+	l.frames, l.parts = slices.Delete(l.frames, 0, frameCount), slices.Delete(l.parts, 0, partCount)
+	return nextDueTime
+}
+
+// releaseBatch ends the accounting of frames that were written or dropped.
+func (l *link) releaseBatch(batch *writeBatch) {
+	clear(batch.parts)
+	clear(batch.vector)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, frame := range batch.frames {
+		l.queuedBytes -= frame.getCharge()
+	}
+}
+
+func (l *link) runWriter() {
+	t := l.transport
+	timer := precisetimer.New()
+	defer timer.Close()
+	var batch writeBatch
+	var redialDelay time.Duration
+	for {
+		select {
+		case <-l.wakeup:
+		case <-timer.C:
+		case <-t.ctx.Done():
+			return
+		}
+		c := l.getConnection()
+		if c == nil {
+			if address := t.getAddress(l.nodeID); address != "" {
+				t.dialConnection(dialTarget{address, l.nodeID, l.class})
+			}
+			c = l.getConnection()
+		}
+		nextDueTime := l.takeDueFrames(&batch)
+		if !nextDueTime.IsZero() {
+			timer.Reset(time.Until(nextDueTime))
+		}
+		if c != nil {
+			c.writeBuffers(batch.encode())
+			redialDelay = 0
+		}
+		l.releaseBatch(&batch)
+		if c == nil {
+			redialDelay = min(max(2*redialDelay, minRedialDelay), maxRedialDelay)
+			select {
+			case <-time.After(redialDelay):
+			case <-l.attached:
+			case <-t.ctx.Done():
+			}
+		}
+	}
+}

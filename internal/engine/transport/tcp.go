@@ -1,0 +1,236 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+// Options configures a TCP transport.
+type Options struct {
+	Loop      eventloop.Loop
+	NodeID    uint32
+	ClusterID [16]byte
+	Secret    []byte // Shared by all nodes. Both ends of a connection prove that they know it.
+	// Listener accepts peers' connections. The transport closes it.
+	Listener net.Listener
+	// AdvertiseAddress is dialed by peers that have no address for this node. They replace an
+	// unspecified host with the connection's source address. Default: the Listener's address.
+	AdvertiseAddress string
+	// Seeds are dialed while no address has been set and no peer is connected.
+	Seeds []string
+	// ServerTLS and ClientTLS enable mutual TLS. ServerTLS must request and verify client certificates.
+	ServerTLS, ClientTLS *tls.Config
+	Logger               *slog.Logger // Default: slog.Default().
+	// GetDelay returns a modelled one-way delay for the frames sent to a node. It is called on the
+	// loop, and may be nil.
+	GetDelay func(nodeID uint32) time.Duration
+
+	idleTimeout time.Duration // Replaces defaultIdleTimeout in tests.
+}
+
+// defaultIdleTimeout is the time without frames after which a connection may be closed.
+const defaultIdleTimeout = time.Minute
+
+// TCP is the Transport of a real process. It has one connection for each peer and class in use.
+type TCP struct {
+	options    Options
+	ctx        context.Context // Ends at Close.
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	failures   failureLog
+	handler    Handler       // Accessed on the loop only.
+	hasHandler chan struct{} // Closed by SetHandler.
+	hasAddress atomic.Bool   // SetAddress has been called.
+	partition  atomic.Pointer[partition]
+
+	mutex       sync.Mutex
+	peers       map[uint32]*peer
+	connections map[*connection]struct{} // Authenticated and open.
+	handshakes  []net.Conn               // Accepted and not yet authenticated, oldest first.
+}
+
+// peer is protected by TCP.mutex.
+type peer struct {
+	address           string // From SetAddress.
+	advertisedAddress string // From the last handshake.
+	links             [ClassCount]*link
+}
+
+type partition struct {
+	all     bool
+	nodeIDs []uint32
+}
+
+var _ Transport = (*TCP)(nil)
+
+// NewTCP starts to accept connections. Their frames are delivered once SetHandler is called.
+func NewTCP(options Options) *TCP {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.AdvertiseAddress = cmp.Or(options.AdvertiseAddress, options.Listener.Addr().String())
+	options.idleTimeout = cmp.Or(options.idleTimeout, defaultIdleTimeout)
+	t := &TCP{
+		options: options, failures: failureLog{logger: options.Logger}, hasHandler: make(chan struct{}),
+		peers: map[uint32]*peer{}, connections: map[*connection]struct{}{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.retireIdleConnections)
+	return t
+}
+
+// Close closes the listener and all connections, drops the queued frames, and waits for the
+// transport's goroutines. It may be called from any goroutine, and more than once.
+func (t *TCP) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	_ = t.options.Listener.Close()
+	t.goroutines.Wait()
+}
+
+// startGoroutine runs function on a goroutine that Close waits for, unless the transport is closed.
+// The caller holds t.mutex.
+func (t *TCP) startGoroutine(function func()) (started bool) {
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.goroutines.Go(function)
+	return true
+}
+
+// SetHandler implements Transport. It may be called once.
+func (t *TCP) SetHandler(handler Handler) {
+	t.handler = handler
+	close(t.hasHandler)
+	// The event runs after the node's setup, which sets the addresses if it has any.
+	t.options.Loop.Post(func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.startGoroutine(t.dialSeeds)
+	})
+}
+
+// SetAddress implements Transport. A changed address applies from the next connection.
+func (t *TCP) SetAddress(nodeID uint32, address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getPeer(nodeID).address = address
+	t.hasAddress.Store(true)
+}
+
+// Send implements Transport.
+func (t *TCP) Send(nodeID uint32, class Class, parts [][]byte) {
+	if t.isPartitioned(nodeID) {
+		return
+	}
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size > MaxFrameBytes {
+		t.options.Logger.Error("dropped an oversized frame", "peer", nodeID, "frame_bytes", size, "max_frame_bytes", MaxFrameBytes)
+		return
+	}
+	var delay time.Duration
+	if t.options.GetDelay != nil {
+		delay = t.options.GetDelay(nodeID)
+	}
+	t.mutex.Lock()
+	link := t.getLink(nodeID, class)
+	t.mutex.Unlock()
+	link.sendFrame(parts, size, delay)
+}
+
+// SetPartition replaces the set of peers that are cut off: all of them, or those in nodeIDs.
+// Their frames are dropped in both directions, and their connections cause no events.
+// It may be called from any goroutine.
+func (t *TCP) SetPartition(all bool, nodeIDs []uint32) {
+	t.partition.Store(&partition{all, slices.Clone(nodeIDs)})
+}
+
+func (t *TCP) isPartitioned(nodeID uint32) bool {
+	p := t.partition.Load()
+	return p != nil && (p.all || slices.Contains(p.nodeIDs, nodeID))
+}
+
+// canDeliver reports whether an event about nodeID may reach the handler.
+func (t *TCP) canDeliver(nodeID uint32) bool { return t.ctx.Err() == nil && !t.isPartitioned(nodeID) }
+
+// getPeer requires t.mutex.
+func (t *TCP) getPeer(nodeID uint32) *peer {
+	if t.peers[nodeID] == nil {
+		t.peers[nodeID] = &peer{}
+	}
+	return t.peers[nodeID]
+}
+
+// getLink requires t.mutex.
+func (t *TCP) getLink(nodeID uint32, class Class) *link {
+	p := t.getPeer(nodeID)
+	if p.links[class] == nil {
+		p.links[class] = &link{
+			transport: t, nodeID: nodeID, class: class,
+			wakeup: make(chan struct{}, 1), attached: make(chan struct{}, 1),
+		}
+		t.startGoroutine(p.links[class].runWriter)
+	}
+	return p.links[class]
+}
+
+func (t *TCP) getAddress(nodeID uint32) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.getPeer(nodeID)
+	return cmp.Or(p.address, p.advertisedAddress)
+}
+
+// startConnection starts to read an authenticated connection, and offers it to its link for sending.
+func (t *TCP) startConnection(c *connection, remote hello) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getPeer(remote.nodeID).advertisedAddress = resolveAdvertisedAddress(remote.address, c.socket.RemoteAddr())
+	c.link = t.getLink(remote.nodeID, remote.class)
+	c.link.attachConnection(c)
+	t.connections[c] = struct{}{}
+	started := t.startGoroutine(func() {
+		defer context.AfterFunc(t.ctx, func() { c.closeWithCause(net.ErrClosed) })()
+		newReceiver(c).receiveFrames()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.connections, c)
+	})
+	if !started {
+		c.closeWithCause(net.ErrClosed)
+	}
+}
+
+func (t *TCP) retireIdleConnections() {
+	for t.sleepFor(t.options.idleTimeout) {
+		t.mutex.Lock()
+		for c := range t.connections {
+			if !c.wasUsed.Swap(false) {
+				t.startGoroutine(c.retire)
+			}
+		}
+		t.mutex.Unlock()
+	}
+}
+
+// sleepFor returns false if the transport closes before duration has passed.
+func (t *TCP) sleepFor(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}

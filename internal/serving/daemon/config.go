@@ -1,0 +1,81 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// Config configures a node. docs/configuration.md describes the flag of each field.
+type Config struct {
+	NodeID         uint32
+	DataDirectory  string
+	ClusterKeyFile string
+
+	// The listen addresses.
+	GRPCAddress, HTTPAddress, PeerAddress string
+	// Join has peer addresses, which a node without metadata dials.
+	Join []string
+
+	TLSDirectory string
+	Insecure     bool
+
+	Admission       admission.Policy
+	MaxConnections  int
+	MaxCalls        int
+	ShutdownTimeout time.Duration
+	ScrubPeriod     time.Duration // 0 selects storage.DefaultScrubPeriod.
+
+	EnableFaultInjection bool
+	DiskModel            vfs.DiskModel
+	ZoneRoundTrip        time.Duration
+
+	Logger *slog.Logger
+}
+
+// Validate names the first flag whose value is missing, invalid or unsafe.
+func (c *Config) Validate() error {
+	switch {
+	case c.NodeID == 0 || c.NodeID > metadata.MaxNodeID:
+		return fmt.Errorf("--node-id is %d: expected 1 to %d", c.NodeID, metadata.MaxNodeID)
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
+	case c.ClusterKeyFile == "":
+		return errors.New("--cluster-key-file is required")
+	case c.Insecure && c.TLSDirectory != "":
+		return errors.New("--insecure and --tls-dir exclude each other")
+	case c.MaxConnections < 1 || c.MaxCalls < 1:
+		return fmt.Errorf("--max-connections is %d and --max-calls is %d: expected at least 1", c.MaxConnections, c.MaxCalls)
+	case c.ShutdownTimeout <= 0:
+		return fmt.Errorf("--shutdown-timeout is %v: expected a positive duration", c.ShutdownTimeout)
+	case c.ScrubPeriod != 0 && c.ScrubPeriod < time.Second:
+		return fmt.Errorf("--scrub-period is %v: expected at least 1s", c.ScrubPeriod)
+	case c.DiskModel.FsyncLatency < 0 || c.ZoneRoundTrip < 0:
+		return fmt.Errorf("--model-fsync-latency is %v and --model-zone-rtt is %v: expected 0 or more", c.DiskModel.FsyncLatency, c.ZoneRoundTrip)
+	case !c.EnableFaultInjection && (c.DiskModel != vfs.DiskModel{} || c.ZoneRoundTrip != 0):
+		return errors.New("the --model flags require --enable-fault-injection")
+	}
+	for _, listen := range []struct{ flag, address string }{
+		{"--grpc-address", c.GRPCAddress}, {"--http-address", c.HTTPAddress}, {"--peer-address", c.PeerAddress},
+	} {
+		host, _, err := net.SplitHostPort(listen.address)
+		if err != nil {
+			return fmt.Errorf("%s is %q: expected HOST:PORT", listen.flag, listen.address)
+		}
+		if host != "localhost" && !net.ParseIP(host).IsLoopback() && c.TLSDirectory == "" && !c.Insecure {
+			return fmt.Errorf("%s %s is not a loopback address: give --tls-dir, or --insecure to send tokens and records in plaintext", listen.flag, listen.address)
+		}
+	}
+	for _, address := range c.Join {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--join has %q: expected HOST:PORT", address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+// Package daemon runs one node as a process: it connects the filesystem, storage, transport, engine
+// and server, and stops them in order.
+package daemon
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/serving/certs"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/server"
+	"github.com/hollowmere/fairlog/internal/serving/statuspage"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	// DefaultShutdownTimeout is the default of Config.ShutdownTimeout.
+	DefaultShutdownTimeout = 10 * time.Second
+	// redirectPeriod follows the handoff, so that active clients learn the new leaders from
+	// NOT_LEADER instead of from a closed connection.
+	redirectPeriod = 200 * time.Millisecond
+	// lockTimeout covers a restart right after an exit: a process looks dead before its last thread
+	// has ended and released the data directory's lock.
+	lockTimeout       = time.Second
+	lockRetryInterval = 10 * time.Millisecond
+)
+
+// ErrQuarantined means that the data directory is damaged and marked for quarantine. The caller
+// starts the node again in a new process image, and the node then refills from its peers.
+var ErrQuarantined = errors.New("the data directory is quarantined")
+
+type daemon struct {
+	config       Config
+	key          clusterkey.Key
+	certificates *certs.Store // Nil without TLS.
+	faulty       *vfs.Faulty  // Nil without fault injection.
+	loop         *eventloop.Runner
+	metadata     *metadata.State
+	store        *storage.Store
+	transport    *transport.TCP
+	engine       nodeapi.Engine
+	server       *server.Server
+	fatalErrors  chan error
+}
+
+// Run serves until ctx ends, then shuts down gracefully and returns nil. The process must exit or
+// re-execute when Run returns: a job may be blocked in disk I/O, so the data directory stays locked.
+func Run(ctx context.Context, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	d := &daemon{config: config, loop: eventloop.NewRunner(), metadata: metadata.NewState(), fatalErrors: make(chan error, 1)}
+	err := d.run(ctx)
+	if !errors.Is(err, vfs.ErrCorrupt) || d.store == nil {
+		return err
+	}
+	config.Logger.Error("the data directory is damaged; the node restarts and refills from its peers", "error", err)
+	if quarantineErr := storage.Quarantine(vfs.NewOS(), config.DataDirectory, err.Error()); quarantineErr != nil {
+		return fmt.Errorf("%w; its quarantine failed: %w", err, quarantineErr)
+	}
+	return fmt.Errorf("%w: %w", ErrQuarantined, err)
+}
+
+func (d *daemon) run(ctx context.Context) (err error) {
+	// The loop and the certificate reload outlive ctx, because the shutdown needs them.
+	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopBackground()
+	if d.key, err = clusterkey.Load(d.config.ClusterKeyFile); err != nil {
+		return err
+	}
+	if d.config.TLSDirectory != "" {
+		if d.certificates, err = certs.Open(d.config.TLSDirectory); err != nil {
+			return err
+		}
+		go d.certificates.WatchDirectory(background, d.config.Logger)
+	}
+	startTime := time.Now()
+	if err := d.openStore(); err != nil {
+		return err
+	}
+	if err := d.openTransport(); err != nil {
+		return err
+	}
+	if d.engine, err = d.newEngine(); err != nil {
+		return err
+	}
+	// The client ports open after the replay, so that clients fail over instead of waiting for it.
+	if err := d.startServer(); err != nil {
+		return err
+	}
+	go d.loop.Run(background)
+	d.config.Logger.Info("node started", "grpc_address", d.config.GRPCAddress, "http_address", d.config.HTTPAddress,
+		"peer_address", d.config.PeerAddress, "tls", d.certificates != nil, "fault_injection", d.faulty != nil, "startup_time", time.Since(startTime))
+	select {
+	case err := <-d.fatalErrors:
+		return err
+	case <-ctx.Done():
+		return d.shutDown()
+	}
+}
+
+// reportFatal ends Run with the first error.
+func (d *daemon) reportFatal(err error) {
+	if err == nil {
+		return
+	}
+	select {
+	case d.fatalErrors <- err:
+	default:
+	}
+}
+
+func newRandom() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:])
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+func (d *daemon) openStore() (err error) {
+	filesystem := vfs.NewOS()
+	if d.config.EnableFaultInjection {
+		d.faulty = vfs.NewFaulty(filesystem, d.config.DiskModel)
+		filesystem = d.faulty
+	}
+	options := storage.Options{
+		Loop: d.loop, FS: filesystem, Directory: d.config.DataDirectory, ClusterID: d.key.GetClusterID(), NodeID: d.config.NodeID,
+		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, ScrubPeriod: d.config.ScrubPeriod,
+	}
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		if d.store, err = storage.Open(options); !errors.Is(err, vfs.ErrLocked) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (d *daemon) openTransport() error {
+	listener, err := net.Listen("tcp", d.config.PeerAddress)
+	if err != nil {
+		return fmt.Errorf("--peer-address: %w", err)
+	}
+	options := transport.Options{
+		Loop: d.loop, NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
+		Listener: listener, Seeds: d.config.Join, Logger: d.config.Logger,
+	}
+	if d.certificates != nil {
+		options.ServerTLS, options.ClientTLS = d.certificates.GetPeerServerConfig(), d.certificates.GetPeerClientConfig()
+	}
+	if d.config.ZoneRoundTrip > 0 {
+		options.GetDelay = d.getZoneDelay
+	}
+	d.transport = transport.NewTCP(options)
+	return nil
+}
+
+func (d *daemon) getZoneDelay(nodeID uint32) time.Duration {
+	if d.metadata.GetNode(nodeID).GetZone() == d.metadata.GetNode(d.config.NodeID).GetZone() {
+		return 0
+	}
+	return d.config.ZoneRoundTrip / 2
+}
+
+func (d *daemon) startServer() error {
+	grpcListener, err := net.Listen("tcp", d.config.GRPCAddress)
+	if err != nil {
+		return fmt.Errorf("--grpc-address: %w", err)
+	}
+	httpListener, err := net.Listen("tcp", d.config.HTTPAddress)
+	if err != nil {
+		return fmt.Errorf("--http-address: %w", err)
+	}
+	options := server.Options{
+		NodeID: d.config.NodeID, Loop: d.loop, Engine: d.engine, Metadata: d.metadata, Key: d.key, Logger: d.config.Logger,
+		MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
+		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(),
+	}
+	if d.certificates != nil {
+		options.ServerTLS, options.ClientTLS = d.certificates.GetClientFacingConfig(), d.certificates.GetPeerClientConfig()
+	}
+	if d.faulty != nil {
+		options.SetFaults = d.setFaults
+	}
+	if d.server, err = server.New(options); err != nil {
+		return err
+	}
+	go func() { d.reportFatal(d.server.ServeGRPC(grpcListener)) }()
+	go func() { d.reportFatal(d.server.ServeHTTP1(httpListener)) }()
+	return nil
+}
+
+func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
+	d.faulty.SetFaults(vfs.Faults{
+		FsyncDelay: request.FsyncDelay.AsDuration(), FsyncStall: request.FsyncStall, DiskStall: request.DiskStall,
+		BandwidthBytes: request.DiskBandwidth, FsyncError: request.FsyncError, DiskFull: request.DiskFull,
+	})
+	d.transport.SetPartition(request.Partition, request.PartitionNodeIds)
+}
+
+// shutDown gives half of the shutdown timeout to the leadership handoff, and half to the requests in flight.
+func (d *daemon) shutDown() error {
+	logger, stepTimeout := d.config.Logger, d.config.ShutdownTimeout/2
+	logger.Info("node stopping: handing off leadership")
+	d.server.StartDraining()
+	handedOff := make(chan struct{})
+	d.loop.Post(func() { d.engine.Shutdown(func() { close(handedOff) }) })
+	select {
+	case <-handedOff:
+		time.Sleep(redirectPeriod)
+	case <-time.After(stepTimeout):
+		logger.Warn("the leadership handoff did not finish", "timeout", stepTimeout)
+	case err := <-d.fatalErrors:
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	d.server.Shutdown(ctx)
+	d.transport.Close()
+	logger.Info("node stopped")
+	select {
+	case err := <-d.fatalErrors:
+		return err
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,55 @@
+package daemon
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const maxYAMLBytes = 16 << 20
+
+// DecodeYAMLFile decodes the file at path into value. It refuses unknown fields, and accepts an empty file.
+func DecodeYAMLFile(path string, value any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	limited := &io.LimitedReader{R: file, N: maxYAMLBytes + 1}
+	decoder := yaml.NewDecoder(limited)
+	decoder.KnownFields(true)
+	err = decoder.Decode(value)
+	switch {
+	case limited.N == 0:
+		return fmt.Errorf("%s is larger than %d bytes", path, maxYAMLBytes)
+	case err != nil && err != io.EOF: //nolint:errorlint // The decoder returns it unwrapped.
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Initialize creates the data directory of one founding node. Each founding node must get an equal
+// spec and the same key, once: a node that has lost its disk starts with an empty directory instead.
+func Initialize(spec metadata.Spec, nodeID uint32, dataDirectory string, key clusterkey.Key) error {
+	cluster, err := metadata.NewCluster(spec)
+	if err != nil {
+		return fmt.Errorf("invalid cluster spec: %w", err)
+	}
+	if !slices.ContainsFunc(spec.Nodes, func(node metadata.NodeSpec) bool { return node.ID == nodeID }) {
+		return fmt.Errorf("the cluster spec has no node with id %d", nodeID)
+	}
+	encoded, err := cluster.MarshalVT()
+	if err != nil {
+		return err
+	}
+	identity := storage.Identity{ClusterID: key.GetClusterID(), NodeID: nodeID, DiskID: metadata.InitialDiskID}
+	return storage.Initialize(vfs.NewOS(), dataDirectory, identity, encoded)
+}

@@ -1,0 +1,141 @@
+package server
+
+import (
+	"context"
+	"net"
+	"strings"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+// caller is the authenticated sender of one gRPC call or HTTP request.
+type caller struct {
+	*auth.Claims
+	connection *connection
+	mayForward bool
+	watchOnly  bool               // A node's Tail that only waits for records.
+	abort      context.CancelFunc // Cancels the call's context, and with it a blocked receive or send.
+}
+
+type callerKey struct{}
+
+// getCaller returns the caller that admitCall put in ctx.
+func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+// admitCall authenticates a call and counts it against the node's limits until ctx ends.
+func (s *Server) admitCall(ctx context.Context, authorization string, localAddress net.Addr) (context.Context, *fairlogv1.Failure) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		s.counters.authenticationFailures.Inc()
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, `the request has no "Authorization: Bearer TOKEN" header`)
+	}
+	claims, err := s.verifier.Verify(token)
+	if err != nil {
+		s.counters.authenticationFailures.Inc()
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%v", err)
+	}
+	admitted := &caller{Claims: claims, connection: localAddress.(connectionAddress).connection, mayForward: claims.NodeID == 0}
+	if failure := s.checkToken(admitted); failure != nil {
+		s.counters.authenticationFailures.Inc()
+		return nil, failure
+	}
+	if !admitted.connection.markAuthenticated(claims.TenantID) {
+		return nil, newThrottled("the tenant has 1/%d of this node's %d connections", tenantDivisor, s.options.MaxConnections)
+	}
+	if !s.calls.tryAcquire(claims.TenantID, 1) {
+		return nil, newThrottled("too many concurrent calls: this node allows %d, and one tenant 1/%d of them", s.options.MaxCalls, tenantDivisor)
+	}
+	context.AfterFunc(ctx, func() { s.calls.release(claims.TenantID, 1) })
+	ctx, admitted.abort = context.WithCancel(ctx)
+	return context.WithValue(ctx, callerKey{}, admitted), nil
+}
+
+// checkToken refuses a token that has expired or was revoked.
+func (s *Server) checkToken(c *caller) *fairlogv1.Failure {
+	if !time.Now().Before(c.ExpireTime) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token expired at %s", c.ExpireTime.UTC().Format(time.RFC3339))
+	}
+	if s.metadata.IsTokenRevoked(c.TokenID) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token %s is revoked", c.TokenID)
+	}
+	return nil
+}
+
+// checkStream returns the failure that ends an open stream, or nil.
+func (s *Server) checkStream(c *caller) *fairlogv1.Failure {
+	if s.stopping.Err() != nil {
+		return newUnavailable("node %d is stopping", s.options.NodeID)
+	}
+	return s.checkToken(c)
+}
+
+// requireScope refuses a caller that has none of scopes.
+func (c *caller) requireScope(scopes auth.Scopes) *fairlogv1.Failure {
+	if c.HasScope(scopes) {
+		return nil
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "token lacks the scope %s", strings.Join(scopes.GetNames(), " or "))
+}
+
+// requireClusterScope also refuses a token for one tenant.
+func (c *caller) requireClusterScope(scopes auth.Scopes) *fairlogv1.Failure {
+	if c.TenantID != 0 {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "token is for one tenant, and this request needs a token for all tenants")
+	}
+	return c.requireScope(scopes)
+}
+
+// lookUpTenant finds and authorizes a tenant in this node's metadata, which may be stale.
+// tenantID is 0 or must match. For a token of one tenant, the result does not depend on whether
+// another tenant exists.
+func (s *Server) lookUpTenant(c *caller, name string, tenantID uint64) (*metadatapb.Tenant, *fairlogv1.Failure) {
+	if name == "" {
+		return nil, newInvalidArgument("tenant is empty")
+	}
+	var tenant *metadatapb.Tenant
+	if c.TenantID == 0 {
+		tenant = s.metadata.GetTenantByName(name)
+	} else if tenant = s.metadata.GetTenant(c.TenantID); tenant == nil {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "the token's tenant, with tenant_id %d, does not exist", c.TenantID)
+	} else if tenant.Name != name {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "token is for tenant %q, not for %.128q", tenant.Name, name)
+	}
+	if tenant == nil {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %.128q does not exist", name)
+	}
+	if tenantID != 0 && tenantID != tenant.Id {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %q has tenant_id %d, not %d", name, tenant.Id, tenantID)
+	}
+	return tenant, nil
+}
+
+// authorizeTenant is lookUpTenant with a scope check. It updates the metadata before it reports TENANT_NOT_FOUND.
+func (s *Server) authorizeTenant(ctx context.Context, scopes auth.Scopes, name string, tenantID uint64) (*metadatapb.Tenant, *fairlogv1.Failure) {
+	c := getCaller(ctx)
+	if failure := c.requireScope(scopes); failure != nil {
+		return nil, failure
+	}
+	tenant, failure := s.lookUpTenant(c, name, tenantID)
+	if !isTenantMissing(failure) {
+		return tenant, failure
+	}
+	if failure := s.syncMetadata(ctx); failure != nil {
+		return nil, failure
+	}
+	return s.lookUpTenant(c, name, tenantID)
+}
+
+func isTenantMissing(failure *fairlogv1.Failure) bool {
+	return failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND
+}
+
+// syncMetadata brings this node's metadata up to date. Its failure is always a refusal.
+func (s *Server) syncMetadata(ctx context.Context) *fairlogv1.Failure {
+	if failure := s.runEngine(ctx, s.engine.SyncMetadata); failure != nil {
+		return newUnavailable("node %d could not update its metadata: %s", s.options.NodeID, failure.Message)
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+// maxQuotedReasonCount limits the groups that a refused drain or removal names.
+const maxQuotedReasonCount = 5
+
+// requireMonitor admits a token that may see every tenant's name and load.
+func requireMonitor(ctx context.Context) *fairlogv1.Failure {
+	return getCaller(ctx).requireClusterScope(auth.ScopeRead)
+}
+
+func (s clusterService) GetStatus(ctx context.Context, _ *fairlogv1.GetStatusRequest) (*fairlogv1.GetStatusResponse, error) {
+	if failure := requireMonitor(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	return s.collectView(ctx).buildStatus(), nil
+}
+
+func (s clusterService) GetNodeReport(ctx context.Context, _ *fairlogv1.GetNodeReportRequest) (*fairlogv1.NodeReport, error) {
+	if failure := requireMonitor(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	report, failure := s.getReport(ctx)
+	return report, newStatusError(failure)
+}
+
+func (s clusterService) AddNode(ctx context.Context, request *fairlogv1.AddNodeRequest) (*fairlogv1.Empty, error) {
+	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_AddNode{AddNode: request}}))
+}
+
+func (s clusterService) AddGroups(ctx context.Context, request *fairlogv1.AddGroupsRequest) (*fairlogv1.Empty, error) {
+	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_AddGroups{AddGroups: request}}))
+}
+
+// inspectNode returns a current view of the cluster for an administrator's step on one node.
+func (s *Server) inspectNode(ctx context.Context, nodeID uint32) (*clusterView, *fairlogv1.Failure) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return nil, failure
+	}
+	_ = s.syncMetadata(ctx) // If this fails, the view shows why.
+	if s.metadata.GetNode(nodeID) == nil {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID)
+	}
+	return s.collectView(ctx), nil
+}
+
+func (s clusterService) CheckSafeToStop(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.CheckSafeToStopResponse, error) {
+	view, failure := s.inspectNode(ctx, request.NodeId)
+	if failure != nil {
+		return nil, newStatusError(failure)
+	}
+	reasons := view.findQuorumRisks(request.NodeId)
+	return &fairlogv1.CheckSafeToStopResponse{Safe: len(reasons) == 0, Reasons: reasons}, nil
+}
+
+func (s clusterService) DrainNode(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.Empty, error) {
+	view, failure := s.inspectNode(ctx, request.NodeId)
+	if failure == nil {
+		failure = requireQuorums(view, "drain", request.NodeId)
+	}
+	if failure != nil {
+		return answerEmpty(failure)
+	}
+	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_DrainNode{DrainNode: request}}))
+}
+
+func (s clusterService) RemoveNode(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.Empty, error) {
+	view, failure := s.inspectNode(ctx, request.NodeId)
+	if failure == nil {
+		failure = requireQuorums(view, "remove", request.NodeId)
+	}
+	if failure != nil {
+		return answerEmpty(failure)
+	}
+	if replicaCount := view.countReplicas(request.NodeId); replicaCount > 0 && view.reports[request.NodeId] != nil {
+		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"node %d is running and has %d replicas: drain it first", request.NodeId, replicaCount))
+	}
+	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RemoveNode{RemoveNode: request}}))
+}
+
+func requireQuorums(view *clusterView, step string, nodeID uint32) *fairlogv1.Failure {
+	reasons := view.findQuorumRisks(nodeID)
+	if len(reasons) == 0 {
+		return nil
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "cannot %s node %d, because %d groups would have no quorum without it: %s",
+		step, nodeID, len(reasons), strings.Join(reasons[:min(len(reasons), maxQuotedReasonCount)], " "))
+}
+
+func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.TransferLeaderRequest) (*fairlogv1.Empty, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return answerEmpty(failure)
+	}
+	if s.metadata.GetGroup(request.GroupId) == nil {
+		if failure := s.syncMetadata(ctx); failure != nil {
+			return answerEmpty(failure)
+		}
+		if s.metadata.GetGroup(request.GroupId) == nil {
+			return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "group %d does not exist", request.GroupId))
+		}
+	}
+	failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.TransferLeader(request.GroupId, request.NodeId, done) })
+	if failure.GetReason() == fairlogv1.Reason_NOT_LEADER && shouldForward(ctx, failure) {
+		failure = s.callLeader(ctx, request.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
+			_, err := fairlogv1.NewClusterServiceClient(connection).TransferLeader(ctx, request)
+			return err
+		})
+	}
+	return answerEmpty(failure)
+}
+
+func (s clusterService) SetFaults(ctx context.Context, request *fairlogv1.SetFaultsRequest) (*fairlogv1.Empty, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return answerEmpty(failure)
+	}
+	if s.options.SetFaults == nil {
+		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "node %d runs without --enable-fault-injection", s.options.NodeID))
+	}
+	if delay := request.FsyncDelay.AsDuration(); delay < 0 {
+		return answerEmpty(newInvalidArgument("fsync_delay is %v: expected 0 or more", delay))
+	}
+	s.options.Logger.Warn("injected faults replaced", "faults", request.String(), "token_id", getCaller(ctx).TokenID)
+	s.options.SetFaults(request)
+	return answerEmpty(nil)
+}

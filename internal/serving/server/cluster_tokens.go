@@ -1,0 +1,47 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.CreateTokenRequest) (*fairlogv1.CreateTokenResponse, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	scopes, err := auth.ParseScopes(request.Scopes)
+	if err != nil {
+		return nil, newStatusError(newInvalidArgument("%v", err))
+	}
+	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration()}
+	if request.Tenant != "" {
+		_ = s.syncMetadata(ctx) // The name may have passed to a new tenant. A stale ID grants nothing.
+		tenant, failure := s.authorizeTenant(ctx, auth.ScopeAdmin, request.Tenant, 0)
+		if failure != nil {
+			return nil, newStatusError(failure)
+		}
+		grant.TenantID = tenant.Id
+	}
+	token, claims, err := auth.Mint(s.options.Key, grant)
+	if err != nil {
+		return nil, newStatusError(newInvalidArgument("%v", err))
+	}
+	s.options.Logger.Info("token created", "created_token_id", claims.TokenID, "tenant", request.Tenant,
+		"scopes", scopes.GetNames(), "expire_time", claims.ExpireTime, "token_id", getCaller(ctx).TokenID)
+	return &fairlogv1.CreateTokenResponse{Token: token, TokenId: claims.TokenID, ExpireTime: timestamppb.New(claims.ExpireTime)}, nil
+}
+
+func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.RevokeTokenRequest) (*fairlogv1.Empty, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return answerEmpty(failure)
+	}
+	if err := auth.ValidateTokenID(request.TokenId); err != nil {
+		return answerEmpty(newInvalidArgument("%v", err))
+	}
+	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}}))
+}

@@ -1,0 +1,233 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+const (
+	// fanOutTimeout is the time after which a node that has not sent its report counts as down.
+	fanOutTimeout  = 750 * time.Millisecond
+	maxFanOutCount = 256
+	// A disk is nearly full below min(nearlyFullDiskBytes, its size / nearlyFullDivisor) of free space,
+	// which is before storage.SpaceLow refuses bulk appends.
+	nearlyFullDiskBytes = 4 << 30
+	nearlyFullDivisor   = 6
+	// stalledFsyncMs is the age of a running fsync at which a node no longer counts toward a quorum.
+	stalledFsyncMs = 1000
+	// maxListedGroupCount is the number of groups that one problem names.
+	maxListedGroupCount = 16
+)
+
+// clusterView is this node's metadata with a report from each node that answered.
+type clusterView struct {
+	nodes   []*metadatapb.Node
+	groups  []*metadatapb.Group
+	reports map[uint32]*fairlogv1.NodeReport
+	leaders map[uint32]leaderReport // By group.
+	voters  map[replicaLocation]bool
+}
+
+type leaderReport struct {
+	nodeID uint32
+	*fairlogv1.ReplicaReport
+}
+
+type replicaLocation struct{ groupID, nodeID uint32 }
+
+// collectView asks every node for its report.
+func (s *Server) collectView(ctx context.Context) *clusterView {
+	nodes := getMemberNodes(s.metadata)
+	var mutex sync.Mutex
+	reports := map[uint32]*fairlogv1.NodeReport{}
+	var calls errgroup.Group
+	calls.SetLimit(maxFanOutCount)
+	for _, node := range nodes {
+		calls.Go(func() error {
+			if report := s.fetchReport(ctx, node.Id); report.GetNodeId() == node.Id {
+				mutex.Lock()
+				defer mutex.Unlock()
+				reports[node.Id] = report
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return newClusterView(nodes, s.metadata.GetGroups(), reports)
+}
+
+// fetchReport returns nil if the node does not answer.
+func (s *Server) fetchReport(ctx context.Context, nodeID uint32) *fairlogv1.NodeReport {
+	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
+	defer cancel()
+	if nodeID == s.options.NodeID {
+		report, _ := s.getReport(ctx)
+		return report
+	}
+	connection, failure := s.peers.connectNode(ctx, nodeID)
+	if failure != nil {
+		return nil
+	}
+	report, _ := fairlogv1.NewClusterServiceClient(connection).GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
+	return report
+}
+
+func newClusterView(nodes []*metadatapb.Node, groups []*metadatapb.Group, reports map[uint32]*fairlogv1.NodeReport) *clusterView {
+	view := &clusterView{nodes: nodes, groups: groups, reports: reports, leaders: map[uint32]leaderReport{}, voters: map[replicaLocation]bool{}}
+	for nodeID, report := range reports {
+		for _, replica := range report.Replicas {
+			if replica.Role == "leader" && replica.Term >= view.leaders[replica.GroupId].GetTerm() {
+				view.leaders[replica.GroupId] = leaderReport{nodeID, replica}
+			}
+			if replica.Role == "leader" || replica.Role == "follower" {
+				view.voters[replicaLocation{replica.GroupId, nodeID}] = true
+			}
+		}
+	}
+	return view
+}
+
+func (v *clusterView) countReplicas(nodeID uint32) int {
+	replicaCount := 0
+	for _, group := range v.groups {
+		if hasMember(group, nodeID) {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}
+
+func hasMember(group *metadatapb.Group, nodeID uint32) bool {
+	return slices.ContainsFunc(group.MemberReplicas, func(replicaID uint64) bool { return metadata.GetNodeID(replicaID) == nodeID })
+}
+
+// findQuorumRisks returns a sentence for each group of the node that has no healthy majority without it.
+// A voter is healthy if it reports itself as one, its disk is not stalled, and its leader finds it reachable and current.
+func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
+	var reasons []string
+	for _, group := range v.groups {
+		if !hasMember(group, nodeID) {
+			continue
+		}
+		leader, ok := v.leaders[group.Id]
+		if !ok {
+			reasons = append(reasons, fmt.Sprintf("Group %d has no leader.", group.Id))
+			continue
+		}
+		voterCount, healthyNodeIDs := 0, map[uint32]bool{}
+		for _, progress := range leader.Progress {
+			if !progress.Voter {
+				continue
+			}
+			voterCount++
+			isStalled := v.reports[progress.NodeId].GetDisk().GetOldestFsyncAgeMs() >= stalledFsyncMs
+			if progress.NodeId != nodeID && progress.Reachable && !progress.Lagging && !isStalled && v.voters[replicaLocation{group.Id, progress.NodeId}] {
+				healthyNodeIDs[progress.NodeId] = true
+			}
+		}
+		if quorum := voterCount/2 + 1; len(healthyNodeIDs) < quorum {
+			reasons = append(reasons, fmt.Sprintf("Group %d would have %d healthy voters of %d, and needs %d.", group.Id, len(healthyNodeIDs), voterCount, quorum))
+		}
+	}
+	return reasons
+}
+
+func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
+	response := new(fairlogv1.GetStatusResponse)
+	laggingGroupIDs, lagBytes := map[uint32][]uint32{}, map[uint32]uint64{}
+	var leaderlessGroupIDs []uint32
+	for _, group := range v.groups {
+		leader := v.leaders[group.Id]
+		described := &fairlogv1.GroupStatus{
+			Id: group.Id, LeaderNodeId: leader.nodeID, ReplicaNodeIds: getNodeIDs(group.MemberReplicas),
+			OutstandingBytes: leader.GetOutstandingBytes(), Reconfiguring: len(group.MemberReplicas) != len(group.DesiredReplicas),
+		}
+		for _, progress := range leader.GetProgress() {
+			if progress.Lagging || !progress.Reachable {
+				described.LaggingNodeIds = append(described.LaggingNodeIds, progress.NodeId)
+				laggingGroupIDs[progress.NodeId] = append(laggingGroupIDs[progress.NodeId], group.Id)
+				lagBytes[progress.NodeId] += progress.LagBytes
+			}
+		}
+		if leader.nodeID == 0 {
+			leaderlessGroupIDs = append(leaderlessGroupIDs, group.Id)
+		}
+		if group.Id == metadata.GroupID {
+			response.MetadataGroup = described
+		} else {
+			response.Groups = append(response.Groups, described)
+		}
+	}
+	for _, node := range v.nodes {
+		report := v.reports[node.Id]
+		response.Nodes = append(response.Nodes, &fairlogv1.NodeStatus{
+			Id: node.Id, Zone: node.Zone, State: v.getNodeState(node), GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress, Report: report,
+		})
+		response.Problems = append(response.Problems, findNodeProblems(node, report)...)
+		if groupIDs := laggingGroupIDs[node.Id]; len(groupIDs) > 0 && report != nil {
+			response.Problems = append(response.Problems,
+				fmt.Sprintf("Node %d has lagging or unreachable replicas of %s, %d bytes behind in total.", node.Id, formatGroups(groupIDs), lagBytes[node.Id]))
+		}
+	}
+	if len(leaderlessGroupIDs) > 0 {
+		response.Problems = append(response.Problems, fmt.Sprintf("There is no leader for %s.", formatGroups(leaderlessGroupIDs)))
+	}
+	return response
+}
+
+func formatGroups(groupIDs []uint32) string {
+	switch {
+	case len(groupIDs) == 1:
+		return fmt.Sprintf("group %d", groupIDs[0])
+	case len(groupIDs) <= maxListedGroupCount:
+		return fmt.Sprintf("groups %v", groupIDs)
+	default:
+		return fmt.Sprintf("groups %v and %d more", groupIDs[:maxListedGroupCount], len(groupIDs)-maxListedGroupCount)
+	}
+}
+
+func (v *clusterView) getNodeState(node *metadatapb.Node) string {
+	report, isDraining := v.reports[node.Id], node.Lifecycle == metadatapb.Node_DRAINING
+	switch {
+	case report == nil:
+		return "down"
+	case isDraining && v.countReplicas(node.Id) == 0:
+		return "drained"
+	case isDraining:
+		return "draining"
+	case !report.Ready:
+		return "catching_up"
+	default:
+		return "up"
+	}
+}
+
+func findNodeProblems(node *metadatapb.Node, report *fairlogv1.NodeReport) []string {
+	if report == nil {
+		return []string{fmt.Sprintf("Node %d in zone %s is down.", node.Id, node.Zone)}
+	}
+	var problems []string
+	disk := report.Disk
+	if disk.GetSlow() {
+		problems = append(problems, fmt.Sprintf("Node %d has a slow disk: fsync p99 is %.1f ms, and the running fsync is %.1f ms old.",
+			node.Id, disk.FsyncP99Ms, disk.OldestFsyncAgeMs))
+	}
+	if disk.GetFreeBytes() < min(nearlyFullDiskBytes, disk.GetTotalBytes()/nearlyFullDivisor) {
+		problems = append(problems, fmt.Sprintf("Node %d has a nearly full disk: %d of %d MiB are free.", node.Id, disk.FreeBytes>>20, disk.TotalBytes>>20))
+	}
+	for _, usage := range report.Tenants {
+		if usage.Throttled {
+			problems = append(problems, fmt.Sprintf("Tenant %s is throttled on node %d.", usage.Tenant, node.Id))
+		}
+	}
+	return problems
+}

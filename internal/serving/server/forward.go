@@ -1,0 +1,184 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	grpcmetadata "google.golang.org/grpc/metadata"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+// remoteWatchTimeout limits how long a forwarded Tail waits at a leader that has gone silent.
+const remoteWatchTimeout = 2 * time.Second
+
+// peerClient calls other nodes through the SDK, with this node's credential. The calls have been
+// authorized here, and the receiver never forwards them again.
+type peerClient struct {
+	config   client.Config
+	metadata *metadata.State
+
+	mutex  sync.Mutex
+	client *client.Client // Created on first use, because an added node starts without metadata.
+	closed bool
+}
+
+func newPeerClient(options Options) (*peerClient, error) {
+	token, err := auth.MintNodeToken(options.Key, options.NodeID)
+	return &peerClient{metadata: options.Metadata, config: client.Config{
+		Token: token, TLS: options.ClientTLS,
+		Retry: client.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
+	}}, err
+}
+
+func (p *peerClient) getClient() (*client.Client, *fairlogv1.Failure) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.closed {
+		return nil, newUnavailable("the node is stopping")
+	}
+	if p.client == nil {
+		config := p.config
+		for _, node := range getMemberNodes(p.metadata) {
+			config.Endpoints = append(config.Endpoints, node.GrpcAddress)
+		}
+		created, err := client.New(context.Background(), config)
+		if err != nil {
+			return nil, newUnavailable("the node cannot reach the cluster yet: %v", err)
+		}
+		p.client = created
+	}
+	return p.client, nil
+}
+
+func (p *peerClient) connectNode(ctx context.Context, nodeID uint32) (grpc.ClientConnInterface, *fairlogv1.Failure) {
+	sdk, failure := p.getClient()
+	if failure != nil {
+		return nil, failure
+	}
+	connection, err := sdk.ConnectNode(ctx, nodeID)
+	if err != nil {
+		return nil, newUnavailable("connect to node %d: %v", nodeID, err)
+	}
+	return connection, nil
+}
+
+func (p *peerClient) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.closed = true; p.client != nil {
+		_ = p.client.Close()
+	}
+}
+
+// getMemberNodes returns the nodes that have not been removed.
+func getMemberNodes(state *metadata.State) []*metadatapb.Node {
+	return slices.DeleteFunc(slices.Clone(state.GetNodes()), func(node *metadatapb.Node) bool {
+		return node.Lifecycle == metadatapb.Node_REMOVED
+	})
+}
+
+// shouldForward reports whether a request that failed here goes on to the leader.
+func shouldForward(ctx context.Context, failure *fairlogv1.Failure) bool {
+	return isMisrouted(failure) && getCaller(ctx).mayForward && ctx.Err() == nil
+}
+
+// forwardRequest calls one of the SDK's Forward methods.
+func forwardRequest[Request, Response any](
+	ctx context.Context, s *Server, method func(*client.Client, context.Context, Request) (*Response, error), request Request,
+) (*Response, *fairlogv1.Failure) {
+	sdk, failure := s.peers.getClient()
+	if failure != nil {
+		return nil, failure
+	}
+	s.counters.forwardedRequests.Inc()
+	response, err := method(sdk, ctx, request)
+	if failure = client.GetFailure(err); isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+		// This node resolved the name from stale metadata, and another tenant may have it now.
+		failure = cmp.Or(s.syncMetadata(ctx), newUnavailable("node %d had stale metadata: %s", s.options.NodeID, failure.Message))
+	}
+	return response, failure
+}
+
+// callLeader calls the hinted leader of a group and then its replicas, until one of them leads it.
+func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, call func(grpc.ClientConnInterface) error) *fairlogv1.Failure {
+	candidates := []uint32{leaderHint}
+	for _, replicaID := range s.metadata.GetGroup(groupID).GetMemberReplicas() {
+		candidates = append(candidates, metadata.GetNodeID(replicaID))
+	}
+	tried := map[uint32]bool{0: true}
+	for len(candidates) > 0 && ctx.Err() == nil {
+		nodeID := candidates[0]
+		if candidates = candidates[1:]; tried[nodeID] {
+			continue
+		}
+		tried[nodeID] = true
+		connection, failure := s.peers.connectNode(ctx, nodeID)
+		if failure == nil {
+			failure = client.GetFailure(call(connection))
+		}
+		if !isMisrouted(failure) {
+			return failure
+		}
+		candidates = slices.Insert(candidates, 0, failure.LeaderNodeId)
+	}
+	return newUnavailable("no leader of group %d could be reached", groupID)
+}
+
+// watchRemoteTenant is Engine.Watch at the tenant's leader. It returns when a read at position
+// would return records or fail for good, or when ctx ends. No records travel, so a client that
+// does not read holds no memory in the connection between the nodes.
+func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.TailPosition) {
+	ctx = grpcmetadata.AppendToOutgoingContext(ctx, watchOnlyHeader, "1")
+	watchNode := func(connection grpc.ClientConnInterface) error {
+		watchContext, cancel := context.WithTimeout(ctx, remoteWatchTimeout)
+		defer cancel()
+		stream, err := fairlogv1.NewLogServiceClient(connection).Tail(watchContext, &fairlogv1.TailRequest{Positions: []*fairlogv1.TailPosition{position}})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	}
+	for ctx.Err() == nil {
+		tenant := s.metadata.GetTenant(position.TenantId)
+		if tenant == nil {
+			return
+		}
+		leaders, _ := s.getLeaders(ctx, []uint32{tenant.GroupId})
+		failure := s.callLeader(ctx, tenant.GroupId, leaders[tenant.GroupId], watchNode)
+		if failure == nil {
+			return
+		}
+		if failure.Reason != fairlogv1.Reason_TIMEOUT {
+			time.Sleep(unavailableRetryDelay)
+		}
+		// After a timeout, the read finds out whether the leader is idle or has been replaced.
+		if !isMisrouted(failure) {
+			return
+		}
+	}
+}
+
+// getLeaders returns the leaders that this node knows, by group.
+func (s *Server) getLeaders(ctx context.Context, groupIDs []uint32) (map[uint32]uint32, *fairlogv1.Failure) {
+	return callEngine(ctx, s, func(done func(map[uint32]uint32, *fairlogv1.Failure)) {
+		leaders := make(map[uint32]uint32, len(groupIDs))
+		for _, groupID := range groupIDs {
+			leaders[groupID] = s.engine.GetLeader(groupID)
+		}
+		done(leaders, nil)
+	})
+}

@@ -1,0 +1,234 @@
+package server
+
+import (
+	"bytes"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// mockCluster is the state of all mock engines, which share one event loop.
+type mockCluster struct {
+	leaderNodeID uint32
+	engines      []*mockEngine
+	commands     []*metadatapb.Command
+	logs         map[uint64][]record.Append
+	watches      map[*func()]uint64
+	// intercept may take over an append that a node receives.
+	intercept func(nodeID uint32, request *nodeapi.Append) bool
+}
+
+// mockEngine is an in-memory nodeapi.Engine. Its metadata changes only when it proposes or syncs.
+type mockEngine struct {
+	*mockCluster
+	nodeID       uint32
+	metadata     *metadata.State
+	appliedCount int
+	uploads      map[*nodeapi.Append][]byte
+	syncFailure  *fairlogv1.Failure
+	chunkSizes   []int
+	isSlow       bool
+	keyFailure   *fairlogv1.Failure // Answers every key query, if set.
+}
+
+func (e *mockEngine) checkLeader() *fairlogv1.Failure {
+	if e.nodeID == e.leaderNodeID {
+		return nil
+	}
+	failure := fairlogv1.NewRefusal(fairlogv1.Reason_NOT_LEADER, "node %d is a follower", e.nodeID)
+	failure.GroupId, failure.LeaderNodeId = 1, e.leaderNodeID
+	return failure
+}
+
+func (c *mockCluster) getEndOffset(tenantID uint64) uint64 {
+	if log := c.logs[tenantID]; len(log) > 0 {
+		return log[len(log)-1].GetEndOffset()
+	}
+	return 0
+}
+
+func (c *mockCluster) findKey(tenantID uint64, key []byte) *record.Append {
+	for index, stored := range c.logs[tenantID] {
+		if bytes.Equal(stored.Key, key) {
+			return &c.logs[tenantID][index]
+		}
+	}
+	return nil
+}
+
+func failAppend(request *nodeapi.Append, failure *fairlogv1.Failure) {
+	request.Sink.CompleteAppend(request, nodeapi.AppendResult{Failure: failure})
+}
+
+func (e *mockEngine) SubmitAppends(requests ...*nodeapi.Append) {
+	for _, request := range requests {
+		e.submitAppend(request)
+	}
+}
+
+func (e *mockEngine) submitAppend(request *nodeapi.Append) {
+	if e.intercept != nil && e.intercept(e.nodeID, request) {
+		return
+	}
+	switch stored := e.findKey(request.TenantID, request.Key); {
+	case e.checkLeader() != nil:
+		failAppend(request, e.checkLeader())
+	case stored != nil && stored.Digest != request.Digest:
+		failAppend(request, fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "different records"))
+	case stored != nil:
+		request.Sink.CompleteAppend(request, nodeapi.AppendResult{FirstOffset: stored.FirstOffset, RecordCount: stored.RecordCount, Duplicate: true})
+	case request.Records != nil:
+		e.storeAppend(request, record.EncodeBody(nil, request.Records))
+	default:
+		e.uploads[request] = []byte{}
+		request.Sink.GrantBytes(request, min(request.BodyBytes, fairlogv1.MaxChunkBytes))
+	}
+}
+
+func (c *mockCluster) storeAppend(request *nodeapi.Append, body []byte) {
+	stored := record.Append{
+		CommitTime: time.Now().UnixNano(), Digest: request.Digest, FirstOffset: c.getEndOffset(request.TenantID),
+		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: bytes.Clone(request.Key), Headers: request.Headers, Body: body,
+	}
+	if _, _, err := record.Decode(append(stored.EncodeEnvelope(nil), body...)); err != nil {
+		panic(err)
+	}
+	c.logs[request.TenantID] = append(c.logs[request.TenantID], stored)
+	request.Sink.CompleteAppend(request, nodeapi.AppendResult{FirstOffset: stored.FirstOffset, RecordCount: stored.RecordCount})
+	c.notifyWatches(request.TenantID)
+}
+
+// notifyWatches notifies every watch if tenantID is 0.
+func (c *mockCluster) notifyWatches(tenantID uint64) {
+	for notify, watchedID := range c.watches {
+		if tenantID == 0 || watchedID == tenantID {
+			delete(c.watches, notify)
+			(*notify)()
+		}
+	}
+}
+
+func (e *mockEngine) AddChunk(request *nodeapi.Append, chunk []byte) {
+	body, ok := e.uploads[request]
+	if !ok {
+		return
+	}
+	e.chunkSizes = append(e.chunkSizes, len(chunk))
+	if body = append(body, chunk...); len(body) < int(request.BodyBytes) {
+		e.uploads[request] = body
+		request.Sink.GrantBytes(request, min(request.BodyBytes, uint32(len(body))+fairlogv1.MaxChunkBytes))
+		return
+	}
+	delete(e.uploads, request)
+	e.storeAppend(request, body)
+}
+
+func (e *mockEngine) CancelAppend(request *nodeapi.Append) {
+	if _, ok := e.uploads[request]; ok {
+		delete(e.uploads, request)
+		failAppend(request, fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "canceled"))
+	}
+}
+
+func (e *mockEngine) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
+	switch stored := e.findKey(query.TenantID, query.Key); {
+	case e.keyFailure != nil:
+		done(nil, e.keyFailure)
+	case e.checkLeader() != nil:
+		done(nil, e.checkLeader())
+	case stored != nil:
+		done(&fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_STORED, FirstOffset: stored.FirstOffset, RecordCount: stored.RecordCount}, nil)
+	case query.Resolve:
+		done(&fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_NOT_STORED, FenceToken: 7}, nil)
+	default:
+		done(&fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_NOT_FOUND}, nil)
+	}
+}
+
+func (e *mockEngine) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+	result, failure := nodeapi.ReadResult{EndOffset: e.getEndOffset(request.TenantID)}, e.checkLeader()
+	if failure == nil && request.Offset > result.EndOffset {
+		failure = fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_OUT_OF_RANGE, "above the end")
+	}
+	sizeBytes := 0
+	for _, stored := range e.logs[request.TenantID] {
+		if stored.GetEndOffset() > request.Offset {
+			if sizeBytes += len(stored.Body); sizeBytes > request.MaxBytes && len(result.Appends) > 0 {
+				break
+			}
+			result.Appends = append(result.Appends, stored)
+		}
+	}
+	done(result, failure)
+}
+
+func (e *mockEngine) Watch(tenantID, offset uint64, notify func()) func() {
+	if e.checkLeader() != nil || offset != e.getEndOffset(tenantID) {
+		notify()
+	} else {
+		e.watches[&notify] = tenantID
+	}
+	return func() { delete(e.watches, &notify) }
+}
+
+func (e *mockEngine) Trim(_, offset uint64, done func(uint64, *fairlogv1.Failure)) {
+	done(offset, e.checkLeader())
+}
+
+func (e *mockEngine) GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure) {
+	if failure := e.checkLeader(); failure != nil {
+		return nil, failure
+	}
+	return &fairlogv1.TenantUsage{EndOffset: e.getEndOffset(tenantID)}, nil
+}
+
+func (e *mockEngine) applyCommands() (failure *fairlogv1.Failure) {
+	for ; e.appliedCount < len(e.commands); e.appliedCount++ {
+		failure = e.metadata.Apply(e.metadata.GetVersion()+1, e.commands[e.appliedCount])
+	}
+	return failure
+}
+
+func (e *mockEngine) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
+	e.commands = append(e.commands, command)
+	done(e.applyCommands())
+}
+
+func (e *mockEngine) SyncMetadata(done func(*fairlogv1.Failure)) {
+	if e.syncFailure == nil {
+		e.applyCommands()
+	}
+	done(e.syncFailure)
+}
+
+func (e *mockEngine) GetLeader(uint32) uint32 { return e.leaderNodeID }
+
+func (e *mockEngine) TransferLeader(_, nodeID uint32, done func(*fairlogv1.Failure)) {
+	failure := e.checkLeader()
+	if failure == nil {
+		e.leaderNodeID = nodeID
+		e.notifyWatches(0)
+	}
+	done(failure)
+}
+
+func (e *mockEngine) GetReport() *fairlogv1.NodeReport {
+	report := &fairlogv1.NodeReport{NodeId: e.nodeID, Ready: true, Disk: &fairlogv1.DiskReport{Slow: e.isSlow}}
+	for _, group := range e.metadata.GetGroups() {
+		replica := &fairlogv1.ReplicaReport{GroupId: group.Id, Role: "follower", LeaderNodeId: e.leaderNodeID, Term: 1}
+		if e.nodeID == e.leaderNodeID {
+			replica.Role = "leader"
+			for _, engine := range e.engines {
+				replica.Progress = append(replica.Progress, &fairlogv1.ProgressReport{NodeId: engine.nodeID, Voter: true, Reachable: true})
+			}
+		}
+		report.Replicas = append(report.Replicas, replica)
+	}
+	return report
+}
+
+func (e *mockEngine) Shutdown(done func()) { done() }

@@ -1,0 +1,219 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	defaultReadBytes = 1 << 20
+	maxReadBytes     = 16 << 20
+	// smallResponseBytes is the size up to which a response needs no reservation, so that clients
+	// that do not read never stop the others. The limit on calls bounds these responses.
+	smallResponseBytes = 32 << 10
+	// recordOverheadBytes is the largest encoding of a Record without its data, key and headers.
+	recordOverheadBytes = 64
+	// maxRepeatedHeaderBytes limits the copies of an append's headers in its records. Above it, only
+	// the first record in the response has them.
+	maxRepeatedHeaderBytes = 16 << 20
+	// evictionDelay is how long a client may hold a reservation while other reads wait for it.
+	evictionDelay = 5 * time.Second
+)
+
+// page is a ReadResponse with the reservation of its memory.
+type page struct {
+	*fairlogv1.ReadResponse
+	budget        *budget
+	tenantID      uint64
+	reservedBytes int
+	isForwarded   bool
+}
+
+func (p *page) release() {
+	p.budget.release(p.tenantID, p.reservedBytes)
+	p.reservedBytes = 0
+}
+
+func (s *Server) serveRead(call grpc.ServerStream) error {
+	request := new(fairlogv1.ReadRequest)
+	if err := call.RecvMsg(request); err != nil {
+		return err
+	}
+	result, failure := s.readRecords(call.Context(), request)
+	if failure != nil {
+		return newStatusError(failure)
+	}
+	return sendPage(call, result, result.ReadResponse)
+}
+
+// readRecords serves a unary or HTTP read. The caller releases the page.
+func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest) (*page, *fairlogv1.Failure) {
+	ctx, cancel := withDefaultTimeout(ctx, defaultTimeout)
+	defer cancel()
+	tenant, failure := s.authorizeTenant(ctx, auth.ScopeRead, request.Tenant, request.TenantId)
+	if failure != nil {
+		return nil, failure
+	}
+	request.TenantId = tenant.Id
+	request.MaxBytes = limitReadBytes(request.MaxBytes)
+	return s.readPage(ctx, request, false)
+}
+
+func limitReadBytes(maxBytes uint32) uint32 {
+	return min(cmp.Or(maxBytes, defaultReadBytes), maxReadBytes)
+}
+
+// readPage reads with the tenant's fair part of the node's read slots and response memory. The
+// size of a response is known only after the read, so one that does not fit is dropped, and read
+// again once its memory is reserved.
+func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (*page, *fairlogv1.Failure) {
+	result := &page{budget: s.responseMemory, tenantID: request.TenantId}
+	for {
+		response, isForwarded, failure := s.fetchRecords(ctx, request, tailing)
+		if failure != nil {
+			result.release()
+			return nil, failure
+		}
+		sizeBytes := response.SizeVT()
+		if sizeBytes > max(smallResponseBytes, result.reservedBytes) {
+			result.release()
+			if !s.responseMemory.tryAcquire(result.tenantID, sizeBytes) {
+				// The log can grow during the wait, so the reservation covers max_bytes.
+				sizeBytes = max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
+				if failure := s.responseMemory.acquire(ctx, result.tenantID, sizeBytes); failure != nil {
+					return nil, failure
+				}
+				result.reservedBytes = sizeBytes
+				continue
+			}
+			result.reservedBytes = sizeBytes
+		}
+		result.ReadResponse, result.isForwarded = response, isForwarded
+		return result, nil
+	}
+}
+
+// fetchRecords reads from the engine or from the leader, and holds a read slot meanwhile.
+func (s *Server) fetchRecords(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (response *fairlogv1.ReadResponse, isForwarded bool, failure *fairlogv1.Failure) {
+	query := nodeapi.ReadRequest{TenantID: request.TenantId, Offset: request.Offset, MaxBytes: int(request.MaxBytes), Tailing: tailing}
+	if failure := s.readSlots.acquire(ctx, query.TenantID, 1); failure != nil {
+		return nil, false, failure
+	}
+	result, failure := callEngine(ctx, s, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) { s.engine.Read(query, done) })
+	if failure == nil {
+		response = buildReadResponse(result, query.Offset, query.MaxBytes)
+	}
+	s.readSlots.release(query.TenantID, 1)
+	if !shouldForward(ctx, failure) {
+		return response, false, failure
+	}
+	// Forwarded reads have their own slots: they can wait for an election, or for a slot on a node
+	// that is forwarding to this one.
+	if failure := s.forwardSlots.acquire(ctx, query.TenantID, 1); failure != nil {
+		return nil, false, failure
+	}
+	defer s.forwardSlots.release(query.TenantID, 1)
+	response, failure = forwardRequest(ctx, s, (*client.Client).ForwardRead, request)
+	return response, true, failure
+}
+
+// buildReadResponse converts the records from offset on. It ends before the append that would take
+// the encoded response above maxBytes, unless that append is the first.
+func buildReadResponse(result nodeapi.ReadResult, offset uint64, maxBytes int) *fairlogv1.ReadResponse {
+	appends, recordCount, sizeBytes := result.Appends, 0, recordOverheadBytes
+	for index := range appends {
+		stored := &appends[index]
+		// A header's encoding has at most 3 times its stored size.
+		sizeBytes += int(stored.BodyBytes) + int(stored.RecordCount)*(recordOverheadBytes+len(stored.Key)+3*len(stored.Headers))
+		if sizeBytes > maxBytes && index > 0 {
+			appends = appends[:index]
+			break
+		}
+		recordCount += int(stored.RecordCount)
+	}
+	response := &fairlogv1.ReadResponse{
+		Records:    make([]*fairlogv1.Record, 0, recordCount),
+		NextOffset: offset, StartOffset: result.StartOffset, EndOffset: result.EndOffset,
+	}
+	records := make([]fairlogv1.Record, recordCount)
+	commitTimes := make([]timestamppb.Timestamp, len(appends))
+	for index := range appends {
+		stored, commitTime := &appends[index], &commitTimes[index]
+		commitTime.Seconds, commitTime.Nanos = stored.CommitTime/int64(time.Second), int32(stored.CommitTime%int64(time.Second))
+		textKey, binaryKey := "", stored.Key
+		if utf8.Valid(stored.Key) {
+			textKey, binaryKey = string(stored.Key), nil
+		}
+		headers := record.DecodeHeaders(stored.Headers)
+		for recordOffset, data := range stored.IterateRecords() {
+			if recordOffset < offset {
+				continue
+			}
+			converted := &records[len(response.Records)]
+			converted.Offset, converted.Data, converted.CommitTime, converted.Headers = recordOffset, data, commitTime, headers
+			converted.IdempotencyKey, converted.BinaryIdempotencyKey = textKey, binaryKey
+			converted.AppendFirstOffset, converted.AppendRecordCount = stored.FirstOffset, stored.RecordCount
+			response.Records, response.NextOffset = append(response.Records, converted), recordOffset+1
+			if int(stored.RecordCount)*len(stored.Headers) > maxRepeatedHeaderBytes {
+				headers = nil
+			}
+		}
+	}
+	return response
+}
+
+// sendPage sends message, which has the records of result, and releases result once gRPC has written it.
+func sendPage(call grpc.ServerStream, result *page, message interface{ MarshalVT() ([]byte, error) }) error {
+	defer result.release()
+	data, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	result.Records = nil
+	ctx := call.Context()
+	defer result.watchForEviction(getCaller(ctx).connection, len(data))()
+	tracked := &trackedMessage{data: data, written: make(chan struct{}, 1)}
+	if err := call.SendMsg(tracked); err != nil {
+		return err
+	}
+	select {
+	case <-tracked.written:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// watchForEviction closes the connection of a client that receives p at under 1 MB/s while other
+// reads wait for its memory. gRPC has no other way to discard a queued message.
+func (p *page) watchForEviction(receiver *connection, encodedBytes int) (stop func()) {
+	if p.reservedBytes == 0 {
+		return func() {}
+	}
+	ticker := time.NewTicker(evictionDelay + time.Duration(encodedBytes)*time.Microsecond)
+	stopped := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-ticker.C:
+				if p.budget.isDelayingOthers(p.tenantID) {
+					_ = receiver.Close()
+				}
+			}
+		}
+	}()
+	return func() { close(stopped) }
+}

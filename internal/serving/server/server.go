@@ -1,0 +1,236 @@
+// Package server serves the gRPC and HTTP APIs of one node. It authenticates, authorizes and
+// validates each request off the event loop, passes it to a nodeapi.Engine, and forwards it if
+// another node leads the tenant's group.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+)
+
+// Defaults of Options.
+const (
+	DefaultMaxConnections = 4096
+	DefaultMaxCalls       = 8192
+)
+
+const (
+	// tenantDivisor gives the part of each of the node's budgets that one tenant may hold.
+	tenantDivisor = 4
+
+	pointMemoryBytes    = 64 << 20  // Unary and HTTP point appends.
+	bulkMemoryBytes     = 256 << 20 // Unary and HTTP bulk appends.
+	responseMemoryBytes = 128 << 20 // Large Read and Tail responses that the client has not received.
+	maxBulkWaiterCount  = 128       // Each can fill an HTTP/2 stream window.
+	maxReadCount        = 64        // Concurrent reads, whose size is not yet known.
+	maxTailPositions    = 1 << 18
+	maxRemoteWatchCount = 1024
+
+	defaultTimeout        = 10 * time.Second // Of a request without a deadline.
+	defaultBulkTimeout    = 2 * time.Minute
+	receiveTimeout        = time.Minute // For a client to send one request.
+	tokenCheckInterval    = 500 * time.Millisecond
+	unavailableRetryDelay = 100 * time.Millisecond
+)
+
+// Options configures a Server.
+type Options struct {
+	NodeID   uint32
+	Loop     eventloop.Loop
+	Engine   nodeapi.Engine
+	Metadata *metadata.State
+	Key      clusterkey.Key
+	Logger   *slog.Logger
+
+	// ServerTLS and ClientTLS are nil for plaintext. ClientTLS is for calls to other nodes.
+	ServerTLS, ClientTLS *tls.Config
+	// MaxConnections limits the gRPC and HTTP connections together; 0 for DefaultMaxConnections.
+	MaxConnections int
+	// MaxCalls limits the open streams and running requests; 0 for DefaultMaxCalls.
+	MaxCalls int
+
+	// GetProcessReport may be nil.
+	GetProcessReport func() *fairlogv1.ProcessReport
+	// SetFaults is nil unless fault injection is enabled.
+	SetFaults func(*fairlogv1.SetFaultsRequest)
+	// StatusPage serves the paths outside the API without authentication. It may be nil.
+	StatusPage http.Handler
+}
+
+// Server is the API of one node.
+type Server struct {
+	options  Options
+	loop     eventloop.Loop
+	engine   nodeapi.Engine
+	metadata *metadata.State
+	verifier *auth.Verifier
+	peers    *peerClient
+	counters *counters
+
+	connections    *connectionTable
+	calls          *budget
+	pointMemory    *budget
+	bulkMemory     *budget
+	responseMemory *budget
+	readSlots      *budget
+	forwardSlots   *budget
+	tailPositions  *budget
+	remoteWatches  *budget
+
+	streamBytes atomic.Int64 // Sum of appendStream.outstandingBytes.
+	pinnedBytes atomic.Int64 // Size of the AppendBatch messages that unfinished appends alias.
+
+	readiness struct {
+		sync.Mutex
+		ready     bool
+		checkTime time.Time
+	}
+
+	grpcServer *grpc.Server
+	httpServer *http.Server
+	draining   atomic.Bool
+	stopping   context.Context // Canceled when streams must end.
+	stop       context.CancelFunc
+}
+
+// New returns a Server that is not yet listening.
+func New(options Options) (*Server, error) {
+	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	options.MaxCalls = cmp.Or(options.MaxCalls, DefaultMaxCalls)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	s := &Server{
+		options:  options,
+		loop:     options.Loop,
+		engine:   options.Engine,
+		metadata: options.Metadata,
+		verifier: auth.NewVerifier(options.Key),
+		counters: newCounters(),
+
+		connections:    newConnectionTable(options.MaxConnections),
+		calls:          newBudget(options.MaxCalls, 0),
+		pointMemory:    newBudget(pointMemoryBytes, options.MaxCalls),
+		bulkMemory:     newBudget(bulkMemoryBytes, maxBulkWaiterCount),
+		responseMemory: newBudget(responseMemoryBytes, tenantDivisor*options.MaxCalls),
+		readSlots:      newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
+		forwardSlots:   newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
+		tailPositions:  newBudget(maxTailPositions, 0),
+		remoteWatches:  newBudget(maxRemoteWatchCount, 0),
+	}
+	var err error
+	if s.peers, err = newPeerClient(options); err != nil {
+		return nil, err
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.grpcServer = s.newGRPCServer()
+	s.httpServer = s.newHTTPServer()
+	return s, nil
+}
+
+// ServeGRPC accepts connections until Shutdown, and then returns nil.
+func (s *Server) ServeGRPC(listener net.Listener) error {
+	if err := s.grpcServer.Serve(s.connections.wrapListener(listener)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+		return fmt.Errorf("serve gRPC on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// ServeHTTP1 accepts HTTP/1.1 connections until Shutdown, and then returns nil.
+func (s *Server) ServeHTTP1(listener net.Listener) error {
+	limited := s.connections.wrapListener(listener)
+	if s.options.ServerTLS != nil {
+		limited = tls.NewListener(limited, s.options.ServerTLS)
+	}
+	if err := s.httpServer.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// StartDraining makes the node report that it is not ready. It still serves every request.
+func (s *Server) StartDraining() { s.draining.Store(true) }
+
+// Shutdown stops accepting requests, answers those in flight and ends the streams. When ctx ends,
+// it closes the remaining connections. The event loop must run until Shutdown returns.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.StartDraining()
+	s.stop()
+	grpcStopped := make(chan struct{})
+	go func() {
+		s.grpcServer.GracefulStop()
+		close(grpcStopped)
+	}()
+	if s.httpServer.Shutdown(ctx) != nil {
+		_ = s.httpServer.Close()
+	}
+	select {
+	case <-grpcStopped:
+	case <-ctx.Done():
+		s.grpcServer.Stop()
+	}
+	s.peers.close()
+}
+
+// callEngine runs start on the event loop and waits until it calls done. If ctx ends first, the
+// outcome is UNKNOWN, because the engine continues.
+func callEngine[T any](ctx context.Context, s *Server, start func(done func(T, *fairlogv1.Failure))) (T, *fairlogv1.Failure) {
+	var zero T
+	if ctx.Err() != nil {
+		return zero, newTimeoutRefusal()
+	}
+	type answer struct {
+		value   T
+		failure *fairlogv1.Failure
+	}
+	answers := make(chan answer, 1)
+	s.loop.Post(func() {
+		start(func(value T, failure *fairlogv1.Failure) { answers <- answer{value, failure} })
+	})
+	select {
+	case received := <-answers:
+		return received.value, received.failure
+	case <-ctx.Done():
+		return zero, newTimeoutUnknown()
+	}
+}
+
+// runEngine is callEngine for a method without a result.
+func (s *Server) runEngine(ctx context.Context, start func(done func(*fairlogv1.Failure))) *fairlogv1.Failure {
+	_, failure := callEngine(ctx, s, func(done func(struct{}, *fairlogv1.Failure)) {
+		start(func(failure *fairlogv1.Failure) { done(struct{}{}, failure) })
+	})
+	return failure
+}
+
+// withDefaultTimeout applies timeout if ctx has no deadline.
+func withDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+// signalWakeup wakes the receiver of a channel with capacity 1, without blocking.
+func signalWakeup(wakeup chan struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,265 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+const (
+	maxPositionsPerTail = 10000
+	// tailPollInterval applies to a forwarded tenant when the node has no remote watch to spare.
+	tailPollInterval = 250 * time.Millisecond
+	// emptyReadDelay prevents a busy loop while a watch ends at once and its read finds nothing.
+	emptyReadDelay = 5 * time.Millisecond
+)
+
+// tailStream is one Tail call. It has at most one response in memory, and serves its tenants in
+// turn. Each position is either in the ready queue, being served, or waiting to be queued again.
+type tailStream struct {
+	server       *Server
+	call         grpc.ServerStream
+	ctx          context.Context // Ends when the handler returns.
+	caller       *caller
+	maxBytes     uint32
+	wakeup       chan struct{}
+	activeCount  int
+	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
+
+	mutex sync.Mutex
+	ready []*tailPosition
+}
+
+type tailPosition struct {
+	name     string
+	tenantID uint64
+	offset   uint64
+	isRemote bool               // Another node leads the tenant.
+	failure  *fairlogv1.Failure // Set if the tenant cannot be followed.
+	// readBytes starts small and doubles while the client keeps up, so that a client that never
+	// reads holds little memory.
+	readBytes uint32
+}
+
+func (s *Server) serveTail(call grpc.ServerStream) error {
+	request := new(fairlogv1.TailRequest)
+	if err := call.RecvMsg(request); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(call.Context())
+	defer cancel()
+	c, positionCount := getCaller(ctx), len(request.Positions)
+	if failure := c.requireScope(auth.ScopeRead); failure != nil {
+		return newStatusError(failure)
+	}
+	if failure := validatePositions(request.Positions); failure != nil {
+		return newStatusError(failure)
+	}
+	if !s.tailPositions.tryAcquire(c.TenantID, positionCount) {
+		return newStatusError(newThrottled("the Tail calls of node %d follow too many tenants", s.options.NodeID))
+	}
+	defer s.tailPositions.release(c.TenantID, positionCount)
+	if err := call.SendHeader(nil); err != nil {
+		return err
+	}
+	stream := &tailStream{
+		server: s, call: call, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
+		wakeup: make(chan struct{}, 1), cancelByName: map[string]func(){},
+	}
+	context.AfterFunc(ctx, func() { s.loop.Post(stream.cancelWatches) })
+	stream.addPositions(request.Positions)
+	return stream.servePositions()
+}
+
+func (t *tailStream) cancelWatches() {
+	for _, cancelWatch := range t.cancelByName {
+		cancelWatch()
+	}
+}
+
+func validatePositions(positions []*fairlogv1.TailPosition) *fairlogv1.Failure {
+	if len(positions) == 0 || len(positions) > maxPositionsPerTail {
+		return newInvalidArgument("positions has %d elements: expected 1 to %d", len(positions), maxPositionsPerTail)
+	}
+	names := make(map[string]bool, len(positions))
+	for _, position := range positions {
+		if names[position.Tenant] {
+			return newInvalidArgument("positions has tenant %.128q twice", position.Tenant)
+		}
+		names[position.Tenant] = true
+	}
+	return nil
+}
+
+// addPositions starts to follow the positions. Those whose tenant this node does not know wait for
+// its metadata, and delay no others.
+func (t *tailStream) addPositions(positions []*fairlogv1.TailPosition) {
+	t.activeCount = len(positions)
+	var unknownPositions []*fairlogv1.TailPosition
+	for _, position := range positions {
+		if tenant, failure := t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId); isTenantMissing(failure) {
+			unknownPositions = append(unknownPositions, position)
+		} else {
+			t.startPosition(position, tenant.GetId(), failure)
+		}
+	}
+	if len(unknownPositions) > 0 {
+		go t.startAfterMetadataUpdate(unknownPositions)
+	}
+}
+
+// startAfterMetadataUpdate outlasts an outage of the metadata group, unless the caller does its own routing.
+func (t *tailStream) startAfterMetadataUpdate(positions []*fairlogv1.TailPosition) {
+	updateFailure := t.server.syncMetadata(t.ctx)
+	for updateFailure != nil && t.caller.mayForward && t.ctx.Err() == nil {
+		time.Sleep(unavailableRetryDelay)
+		updateFailure = t.server.syncMetadata(t.ctx)
+	}
+	for _, position := range positions {
+		tenant, failure := t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId)
+		t.startPosition(position, tenant.GetId(), cmp.Or(updateFailure, failure))
+	}
+}
+
+func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID uint64, failure *fairlogv1.Failure) {
+	position := &tailPosition{name: requested.Tenant, tenantID: tenantID, offset: requested.Offset, failure: failure, readBytes: smallResponseBytes}
+	if failure != nil {
+		t.markReady(position)
+	} else {
+		t.watchPosition(position)
+	}
+}
+
+func (t *tailStream) servePositions() error {
+	ticker := time.NewTicker(tokenCheckInterval)
+	defer ticker.Stop()
+	for t.activeCount > 0 {
+		select {
+		case <-t.wakeup:
+		case <-ticker.C:
+		case <-t.server.stopping.Done():
+		case <-t.ctx.Done():
+			return t.ctx.Err()
+		}
+		if failure := t.server.checkStream(t.caller); failure != nil {
+			return newStatusError(failure)
+		}
+		if position := t.takeReady(); position != nil {
+			if err := t.servePosition(position); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *tailStream) markReady(position *tailPosition) {
+	t.mutex.Lock()
+	t.ready = append(t.ready, position)
+	t.mutex.Unlock()
+	signalWakeup(t.wakeup)
+}
+
+func (t *tailStream) takeReady() *tailPosition {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.ready) == 0 {
+		return nil
+	}
+	position := t.ready[0]
+	if t.ready = t.ready[1:]; len(t.ready) > 0 {
+		signalWakeup(t.wakeup)
+	}
+	return position
+}
+
+// servePosition sends at most one response, and then queues, watches or ends position.
+func (t *tailStream) servePosition(position *tailPosition) error {
+	if position.failure != nil {
+		return t.endPosition(position, position.failure)
+	}
+	if t.caller.watchOnly {
+		// The watch also ends on a node that does not lead the tenant, which the usage query tells apart.
+		t.activeCount--
+		_, failure := t.server.getLocalUsage(t.ctx, position.tenantID)
+		return newStatusError(failure)
+	}
+	if !t.server.responseMemory.hasHeadroom(position.tenantID) {
+		position.readBytes = smallResponseBytes
+	}
+	request := &fairlogv1.ReadRequest{
+		Tenant: position.name, TenantId: position.tenantID, Offset: position.offset, MaxBytes: min(position.readBytes, t.maxBytes),
+	}
+	result, failure := t.server.readPage(t.ctx, request, true)
+	if failure != nil {
+		return t.handleFailure(position, failure)
+	}
+	position.offset, position.isRemote = result.NextOffset, result.isForwarded
+	isBehind := result.NextOffset < result.EndOffset
+	if len(result.Records) == 0 {
+		result.release()
+		time.AfterFunc(emptyReadDelay, func() { t.watchPosition(position) })
+		return nil
+	}
+	if err := sendPage(t.call, result, &fairlogv1.TailResponse{Tenant: position.name, Records: result.Records, NextOffset: position.offset}); err != nil {
+		return err
+	}
+	if isBehind {
+		position.readBytes = min(2*position.readBytes, maxReadBytes)
+		t.markReady(position)
+	} else {
+		t.watchPosition(position)
+	}
+	return nil
+}
+
+// handleFailure retries a temporary failure, and otherwise ends the tenant's part of the stream.
+func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Failure) error {
+	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT
+	if isBusy || isMisrouted(failure) && t.caller.mayForward {
+		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay), func() { t.markReady(position) })
+		return nil
+	}
+	return t.endPosition(position, failure)
+}
+
+func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Failure) error {
+	t.activeCount--
+	return t.call.SendMsg(&fairlogv1.TailResponse{Tenant: position.name, NextOffset: position.offset, Failure: failure})
+}
+
+// watchPosition queues position once a read at its offset would return records or fail.
+func (t *tailStream) watchPosition(position *tailPosition) {
+	s := t.server
+	switch {
+	case !position.isRemote:
+		s.loop.Post(func() {
+			if t.ctx.Err() != nil {
+				return
+			}
+			isNotified := false
+			cancelWatch := s.engine.Watch(position.tenantID, position.offset, func() {
+				isNotified = true
+				delete(t.cancelByName, position.name)
+				t.markReady(position)
+			})
+			if !isNotified {
+				t.cancelByName[position.name] = cancelWatch
+			}
+		})
+	case s.remoteWatches.tryAcquire(position.tenantID, 1):
+		go func() {
+			s.watchRemoteTenant(t.ctx, &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset})
+			s.remoteWatches.release(position.tenantID, 1)
+			t.markReady(position)
+		}()
+	default:
+		time.AfterFunc(tailPollInterval, func() { t.markReady(position) })
+	}
+}

@@ -1,0 +1,152 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+// maxUploadMessageBytes has room for a chunk and a header.
+const maxUploadMessageBytes = fairlogv1.MaxChunkBytes + 16<<10
+
+func (s *Server) serveUpload(call grpc.ServerStream) error {
+	ctx := call.Context()
+	messages := newMessageReader(ctx)
+	upload := s.newAttempt()
+	failure := s.receiveUploadHeader(ctx, messages, &upload.Append)
+	result := nodeapi.AppendResult{Failure: failure}
+	if failure == nil {
+		var err error
+		if result, err = s.runUpload(call, messages, upload); err != nil {
+			return err
+		}
+	}
+	response := &fairlogv1.UploadResponse{Result: new(fairlogv1.AppendResult)}
+	fillResult(response.Result, upload.RequestID, result)
+	return call.SendMsg(response)
+}
+
+func receiveUploadMessage(messages *messageReader) (*fairlogv1.UploadRequest, *fairlogv1.Failure) {
+	data, err := messages.readMessage(maxUploadMessageBytes)
+	if errors.Is(err, io.EOF) {
+		return nil, newInvalidArgument("the upload ended before its body was complete")
+	} else if err != nil {
+		return nil, convertReceiveError(err)
+	}
+	message := new(fairlogv1.UploadRequest)
+	if err := message.UnmarshalVTUnsafe(data); err != nil {
+		return nil, newInvalidArgument("malformed UploadRequest: %s", formatError(err))
+	}
+	return message, nil
+}
+
+// receiveUploadHeader reads, authorizes and validates the first message, and fills converted.
+func (s *Server) receiveUploadHeader(ctx context.Context, messages *messageReader, converted *nodeapi.Append) *fairlogv1.Failure {
+	defer time.AfterFunc(receiveTimeout, getCaller(ctx).abort).Stop()
+	message, failure := receiveUploadMessage(messages)
+	if failure != nil {
+		return failure
+	}
+	header, request := message.Header, message.Header.GetAppend()
+	if request == nil || len(request.Records) > 0 || len(message.Chunk) > 0 {
+		return newInvalidArgument("the first UploadRequest must have header.append, without records and without a chunk")
+	}
+	converted.RequestID = request.RequestId
+	tenant, failure := s.authorizeTenant(ctx, auth.ScopeAppend, request.Tenant, request.TenantId)
+	if failure != nil {
+		return failure
+	}
+	if failure := validateCounts(int(header.RecordCount), len(request.Headers)); failure != nil {
+		return failure
+	}
+	if header.BodyBytes < header.RecordCount {
+		return newInvalidArgument("body_bytes is %d, too few for record_count %d", header.BodyBytes, header.RecordCount)
+	}
+	if header.BodyBytes > fairlogv1.MaxPayloadBytes+maxLengthPrefixBytes*header.RecordCount {
+		return newTooLarge("body_bytes is %d, above the limit of %d bytes of records per append", header.BodyBytes, fairlogv1.MaxPayloadBytes)
+	}
+	converted.TenantID, converted.RecordCount, converted.BodyBytes, converted.Digest = tenant.Id, header.RecordCount, header.BodyBytes, header.Digest
+	_, failure = convertEnvelope(request, converted)
+	return failure
+}
+
+// runUpload submits upload, and sends its grants until it completes.
+func (s *Server) runUpload(call grpc.ServerStream, messages *messageReader, upload *attempt) (nodeapi.AppendResult, error) {
+	ctx := call.Context()
+	upload.submit(ctx)
+	// The receiver reports nil once it has passed the last chunk.
+	received := make(chan *fairlogv1.Failure, 1)
+	go func() { received <- s.receiveChunks(getCaller(ctx), messages, upload) }()
+
+	var cause *fairlogv1.Failure // Why the upload was canceled.
+	for stopping := s.stopping.Done(); ; {
+		select {
+		case <-upload.grantWakeup:
+			if err := call.SendMsg(&fairlogv1.UploadResponse{GrantedBytes: upload.grantedBytes.Load()}); err != nil {
+				upload.cancel()
+				return nodeapi.AppendResult{}, err
+			}
+		case failure := <-received:
+			if failure != nil {
+				cause = failure
+				upload.cancel()
+			}
+		case <-stopping:
+			stopping, cause = nil, s.checkStream(getCaller(ctx))
+			upload.cancel()
+		case result := <-upload.completion:
+			if cause != nil && result.Failure.GetOutcome() == fairlogv1.Outcome_NOT_STORED && result.Failure.Reason != fairlogv1.Reason_KEY_CONFLICT {
+				result.Failure = cause
+			}
+			return result, nil
+		case <-ctx.Done():
+			upload.cancel()
+			return nodeapi.AppendResult{}, newStatusError(newTimeoutUnknown())
+		}
+	}
+}
+
+// receiveChunks passes the body to the engine in full chunks, whatever the client's chunk size.
+// The last chunk is passed only if the whole body is valid.
+func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attempt) *fairlogv1.Failure {
+	verifier := newBodyVerifier(upload.RecordCount, upload.BodyBytes, upload.Digest)
+	var buffered []byte
+	for receivedBytes, bodyBytes := 0, int(upload.BodyBytes); receivedBytes < bodyBytes; {
+		message, failure := receiveUploadMessage(messages)
+		if failure != nil {
+			return failure
+		}
+		chunk := message.Chunk
+		if message.Header != nil || len(chunk) == 0 || len(chunk) > fairlogv1.MaxChunkBytes {
+			return newInvalidArgument("each UploadRequest after the first must have only a chunk of 1 to %d bytes", fairlogv1.MaxChunkBytes)
+		}
+		receivedBytes += len(chunk)
+		if grantedBytes := min(int(upload.grantedBytes.Load()), bodyBytes); receivedBytes > grantedBytes {
+			return newInvalidArgument("the client sent %d bytes of the body, above granted_bytes %d", receivedBytes, grantedBytes)
+		}
+		if failure := s.checkToken(c); failure != nil {
+			return failure
+		}
+		if failure := verifier.addChunk(chunk); failure != nil {
+			return failure
+		}
+		if len(buffered) == 0 {
+			buffered = chunk[:len(chunk):len(chunk)]
+		} else {
+			buffered = append(buffered, chunk...)
+		}
+		for len(buffered) >= fairlogv1.MaxChunkBytes || len(buffered) > 0 && receivedBytes == bodyBytes {
+			end := min(len(buffered), fairlogv1.MaxChunkBytes)
+			upload.addChunk(buffered[:end:end])
+			buffered = buffered[end:]
+		}
+	}
+	return nil
+}

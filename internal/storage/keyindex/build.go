@@ -1,0 +1,104 @@
+package keyindex
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// build is a flush or merge that is writing a run.
+type build struct {
+	writer    runWriter
+	priority  pacer.Priority
+	costBytes int // Disk bytes per step.
+	// scheduleStep, if set, decides when the next step is submitted to the pacer.
+	scheduleStep func(step func())
+	// done receives the durable run, or nil if there were no entries or an error.
+	done        func(output *run, err error)
+	droppedLogs []uint64 // Logs dropped since the inputs were chosen.
+}
+
+func (x *Index) startBuild(b *build, source entrySource) {
+	output := &run{runReference: runReference{id: x.nextRunID}, path: getRunPath(x.directory, x.nextRunID)}
+	x.nextRunID++
+	b.writer = runWriter{filesystem: x.filesystem, source: source, totalKeyCount: x.GetStats().KeyCount, run: output}
+	x.builds = append(x.builds, b)
+	x.submitBuildStep(b)
+}
+
+func (x *Index) submitBuildStep(b *build) {
+	var finished bool
+	var err error
+	x.pacer.Go(b.priority, b.costBytes, func() {
+		if finished, err = b.writer.writeStep(); err != nil {
+			if file := b.writer.run.file; file != nil {
+				_ = file.Close() // The content is no longer needed.
+			}
+			_ = x.filesystem.Remove(b.writer.run.path) // Open removes the file if this fails.
+		}
+	}, func() {
+		switch {
+		case x.closed:
+			if file := b.writer.run.file; file != nil && err == nil {
+				_ = file.Close()
+			}
+		case finished || err != nil:
+			x.builds = slices.DeleteFunc(x.builds, func(other *build) bool { return other == b })
+			if err != nil || len(b.writer.run.sections) == 0 {
+				b.done(nil, err)
+			} else {
+				b.done(b.writer.run, nil)
+			}
+		case b.scheduleStep != nil:
+			b.scheduleStep(func() { x.submitBuildStep(b) })
+		default:
+			x.submitBuildStep(b)
+		}
+	})
+}
+
+// replaceRuns replaces runs[start:end] with output, which may be nil. It applies droppedLogs and the
+// current horizons to output.
+func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
+	for _, r := range x.runs[start:end] {
+		r.filter = nil
+		x.releaseRun(r)
+		x.hasObsoleteRuns = true
+	}
+	x.runs = slices.Delete(x.runs, start, end)
+	if output != nil {
+		for _, logID := range droppedLogs {
+			if index, found := output.findLiveSection(logID); found {
+				output.markSectionDead(index)
+			}
+		}
+		for index := range output.sections {
+			if horizon, found := x.horizons[output.sections[index].logID]; found && output.sections[index].maxTime < horizon {
+				output.markSectionDead(index)
+			}
+		}
+		output.referenceCount++
+		x.runs, x.openRuns = slices.Insert(x.runs, start, output), append(x.openRuns, output)
+	}
+	x.runsVersion++
+	x.filterBytes = enforceFilterBudget(x.runs, x.options.FilterBudgetBytes)
+	x.scheduleMergePlanning()
+}
+
+// releaseRun removes a reference, and deletes the file with the last one.
+func (x *Index) releaseRun(r *run) {
+	if r.referenceCount--; r.referenceCount > 0 || x.closed {
+		return
+	}
+	x.openRuns = slices.DeleteFunc(x.openRuns, func(other *run) bool { return other == r })
+	x.loop.Go(func() { _ = r.file.Close() }, func() { // The content is no longer needed.
+		x.pacer.RemoveFile(x.filesystem, r.path, func(err error) {
+			// After ENOSPC the file stays until the next Open.
+			if err != nil && !vfs.IsNoSpace(err) && !x.closed {
+				x.options.OnFatal(fmt.Errorf("remove key index run: %w", err))
+			}
+		})
+	})
+}

@@ -1,0 +1,122 @@
+package keyindex
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	cursorBytes = 16
+	// maxPageOverheadBytes covers a page's version, bounds, padding and checksum.
+	maxPageOverheadBytes = 1 + 8*binary.MaxVarintLen64 + entryPaddingBytes + checksumBytes
+)
+
+// Export reads one page of the log's flushed, unexpired keys with CommitTime >= sinceTime, in hash
+// order. A nil cursor starts the export, and a nil nextCursor ends it. The cursor is a hash, so merges
+// and restarts between pages do no harm. A page may hold no keys. It has at most maxBytes bytes, unless
+// that is too small for one key, and at most 256 KiB. The caller bounds the number of its outstanding calls.
+func (x *Index) Export(logID uint64, sinceTime int64, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error)) {
+	var startHash Hash
+	if len(cursor) == cursorBytes {
+		startHash = Hash{binary.BigEndian.Uint64(cursor), binary.BigEndian.Uint64(cursor[8:])}
+	} else if len(cursor) != 0 {
+		err := fmt.Errorf("key export cursor has %d bytes, expected %d", len(cursor), cursorBytes)
+		x.loop.Post(func() { done(nil, nil, err) })
+		return
+	}
+	log := x.getLog(logID)
+	sinceTime, maxBytes = max(sinceTime, log.horizon), max(0, min(maxBytes, stepBytes))
+	var selected []*probe
+	for index, p := range x.getProbes(logID, log) {
+		if p.maxTime >= sinceTime {
+			selected = append(selected, &log.probes[index])
+		}
+	}
+	candidates := x.acquireCandidates(selected)
+	var page, nextCursor []byte
+	var err error
+	x.pacer.Go(pacer.Read, maxBytes+len(candidates)*blockBytes, func() {
+		page, nextCursor, err = readPage(candidates, sinceTime, startHash, maxBytes)
+	}, func() {
+		x.releaseCandidates(candidates)
+		done(page, nextCursor, err)
+	})
+}
+
+func readPage(candidates []candidate, sinceTime int64, startHash Hash, maxBytes int) (page, nextCursor []byte, err error) {
+	pageBounds, totalKeyCount := emptyBounds, uint64(0)
+	for _, c := range candidates {
+		pageBounds.includeBounds(&c.run.sections[c.sectionIndex].bounds)
+		totalKeyCount += uint64(c.run.sections[c.sectionIndex].keyCount)
+	}
+	var merged mergingReader
+	for _, c := range candidates {
+		expectedBytes := uint64(maxBytes) * uint64(c.run.sections[c.sectionIndex].keyCount) / totalKeyCount
+		reader := newRunReader(c.run, int(expectedBytes/blockBytes)+1)
+		reader.seekSection(c.sectionIndex, startHash, maxHash)
+		if err := merged.addReader(reader); err != nil {
+			return nil, nil, err
+		}
+	}
+	pageCodec := newEntryCodec(&pageBounds)
+	page = pageBounds.appendEncoded(startEnvelope(maxPageOverheadBytes))
+	var current entry
+	var encoded [maxEntryBytes + entryPaddingBytes]byte
+	// Keys below sinceTime count toward the limit, so that it also bounds the bytes read.
+	for remainingCount := max(1, (maxBytes-maxPageOverheadBytes)/pageCodec.entryBytes); ; remainingCount-- {
+		found, err := merged.readEntry(&current)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !found {
+			break
+		}
+		if remainingCount == 0 {
+			nextCursor = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, current.hash[0]), current.hash[1])
+			break
+		}
+		if current.value.CommitTime >= sinceTime {
+			pageCodec.encodeEntry(encoded[:], &current)
+			page = append(page, encoded[:pageCodec.entryBytes]...)
+		}
+	}
+	return finishEnvelope(append(page, make([]byte, entryPaddingBytes)...)), nextCursor, nil
+}
+
+// decodePage verifies page, and returns its bounds and its entries with their padding.
+func decodePage(page []byte) (bounds, []byte, error) {
+	reader, err := openEnvelope("page", page)
+	if err != nil {
+		return bounds{}, nil, err
+	}
+	pageBounds := readBounds(&reader)
+	sizeBytes := reader.Len() - entryPaddingBytes
+	if sizeBytes < 0 || sizeBytes%newEntryCodec(&pageBounds).entryBytes != 0 || sizeBytes > 0 && pageBounds.minPrefix > pageBounds.maxPrefix {
+		return bounds{}, nil, fmt.Errorf("key index page of %d bytes is malformed: %w", len(page), vfs.ErrCorrupt)
+	}
+	return pageBounds, reader.PeekRest(), nil
+}
+
+// ValidatePage returns the error that Import would return for page. It is safe for concurrent use.
+func ValidatePage(page []byte) error {
+	_, _, err := decodePage(page)
+	return err
+}
+
+// Import puts the keys of a page from Export, which may come from another log. After an error it has put none.
+func (x *Index) Import(logID uint64, page []byte) error {
+	pageBounds, encoded, err := decodePage(page)
+	if err != nil {
+		return err
+	}
+	pageCodec := newEntryCodec(&pageBounds)
+	var current entry
+	for ; len(encoded) > entryPaddingBytes; encoded = encoded[pageCodec.entryBytes:] {
+		pageCodec.decodeEntry(encoded, &current)
+		x.putEntry(logID, current.hash, current.value, pageBounds.minPrefix, pageBounds.maxPrefix)
+	}
+	return nil
+}

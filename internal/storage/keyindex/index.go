@@ -1,0 +1,221 @@
+// Package keyindex maps the idempotency keys of each log to the appends that stored them.
+//
+// New keys go to in-memory hash tables. A checkpoint writes them as a run: an immutable file sorted by
+// (log, hash). Runs of similar size and adjacent age are merged in the background. Only each run's
+// filter and block index stay in memory, so a lookup of a new key almost never reads the disk.
+//
+// A run in format version 1 is:
+//
+//	blocks    4 KiB each: CRC-32C, then for each log a section index, an entry count and entries
+//	filter    planes of a ribbon filter
+//	metadata  version, run ID, sections, each block's first slot, each plane's CRC-32C
+//
+// The manifest, which the caller stores, holds each run's metadata position and CRC-32C. A run is
+// durable before a manifest lists it, so a torn file is never listed and any mismatch is corruption.
+// docs/formats/key-index.md has the byte layouts.
+package keyindex
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// Options configures an Index. A zero field selects its default.
+type Options struct {
+	// MemtableKeys is the number of unflushed keys at which NeedsFlush returns true. Each takes 56
+	// bytes of memory. Default 524,288.
+	MemtableKeys int
+	// FilterBudgetBytes limits the memory of the runs' filters. Beyond it, filters lose columns: answers
+	// stay correct, and more lookups read the disk. A merge holds the filter of its output in addition.
+	// Default 16 GiB, which is about 8.5 billion keys.
+	FilterBudgetBytes uint64
+	// MergeFanout is the minimum ratio of a merge's output to its largest input. Default 8, at least 2.
+	MergeFanout int
+	// MaxRunKeys limits a merge's output, and so its temporary memory and disk space. Default and maximum 2^30.
+	MaxRunKeys uint64
+	// OnFatal is called on the loop if a merge or a file deletion fails, except for lack of space. The
+	// error wraps vfs.ErrCorrupt for damage. Load, Export and Flush return their errors instead.
+	// By default the index panics.
+	OnFatal func(error)
+}
+
+func (o Options) applyDefaults() Options {
+	o.MemtableKeys = max(1, cmp.Or(o.MemtableKeys, 1<<19))
+	o.FilterBudgetBytes = cmp.Or(o.FilterBudgetBytes, 16<<30)
+	o.MergeFanout = max(2, cmp.Or(o.MergeFanout, 8))
+	o.MaxRunKeys = min(1<<30, cmp.Or(o.MaxRunKeys, 1<<30))
+	if o.OnFatal == nil {
+		o.OnFatal = func(err error) { panic(err) }
+	}
+	return o
+}
+
+// Stats describes an Index.
+type Stats struct {
+	KeyCount         uint64 // Counts a key once for each run and memtable that holds it.
+	MemoryBytes      uint64 // Memtables, filters and block indexes, without running merges and flushes.
+	DiskBytes        uint64 // Includes runs that only a manifest still needs.
+	MemtableKeyCount uint64
+	RunCount         int
+	MergeCount       int // Running merges.
+}
+
+// logState holds what the index caches for one log.
+type logState struct {
+	// memtableSequence and memtableLogIndex locate the log in the memtable that takes entries.
+	memtableSequence uint64
+	memtableLogIndex uint32
+	horizon          int64
+	// probes lists the log's live sections, oldest first, as of Index.runsVersion == probesVersion.
+	probesVersion uint64
+	probes        []probe
+	loads         []loadRequest // Waiting for a job.
+}
+
+// Index is the key index of one node. Its methods must be called on the loop, where it also calls
+// every callback, never before the method has returned.
+type Index struct {
+	loop       eventloop.Loop
+	pacer      *pacer.Pacer
+	filesystem vfs.FS
+	directory  string
+	options    Options
+	closed     bool
+
+	logs     map[uint64]*logState
+	horizons map[uint64]int64 // Kept apart from logs so that a merge can copy it quickly.
+	putCount uint64
+
+	memtables        []*memtable // Oldest first.
+	activeMemtable   *memtable   // The last of memtables if it takes entries, else nil.
+	spareMemtable    *memtable
+	memtableSequence uint64 // Counts the memtables that have been active.
+
+	runs        []*run // Oldest first. The order decides ties between values.
+	runsVersion uint64 // Changes with runs.
+	openRuns    []*run // Every run with references.
+	filterBytes uint64
+	nextRunID   uint64
+	builds      []*build
+	scrub       *scrubCursor // Nil before the first step.
+
+	checkpointState
+	mergeState
+	lookupState
+}
+
+func (x *Index) getLog(logID uint64) *logState {
+	log := x.logs[logID]
+	if log == nil {
+		log = &logState{horizon: math.MinInt64}
+		x.logs[logID] = log
+	}
+	return log
+}
+
+// Put stores value unless the key has one with the same or a greater CommitTime.
+func (x *Index) Put(logID uint64, key Key, value Value) {
+	x.putEntry(logID, key.Hash, value, key.Prefix, key.Prefix)
+}
+
+// putEntry is Put for a key whose prefix is only known to be in a range.
+func (x *Index) putEntry(logID uint64, hash Hash, value Value, minPrefix, maxPrefix uint64) {
+	if x.activeMemtable == nil || x.activeMemtable.isFull() {
+		x.startMemtable()
+	}
+	table, log := x.activeMemtable, x.getLog(logID)
+	if log.memtableSequence != x.memtableSequence {
+		log.memtableSequence, log.memtableLogIndex = x.memtableSequence, uint32(len(table.logs))
+		table.logs = append(table.logs, memtableLog{logID: logID, minPrefix: minPrefix, maxPrefix: maxPrefix})
+	}
+	summary := &table.logs[log.memtableLogIndex]
+	summary.minPrefix, summary.maxPrefix = min(summary.minPrefix, minPrefix), max(summary.maxPrefix, maxPrefix)
+	table.putEntry(log.memtableLogIndex, hash, value)
+	x.putCount++
+}
+
+func (x *Index) startMemtable() {
+	x.activeMemtable, x.spareMemtable = x.spareMemtable, nil
+	if x.activeMemtable == nil {
+		x.activeMemtable = newMemtable(min(x.options.MemtableKeys, maxMemtableKeys))
+	}
+	x.memtables = append(x.memtables, x.activeMemtable)
+	x.memtableSequence++
+}
+
+// SetHorizon expires the log's keys with a CommitTime below commitTime: lookups and exports no longer
+// return them, and their space is freed by a later merge. The horizon only rises, until Drop. It is not
+// stored, so expired keys can reappear between Open and the next call.
+func (x *Index) SetHorizon(logID uint64, commitTime int64) {
+	log := x.getLog(logID)
+	if commitTime <= log.horizon {
+		return
+	}
+	log.horizon, x.horizons[logID] = commitTime, commitTime
+	for _, p := range x.getProbes(logID, log) {
+		if p.maxTime < commitTime {
+			x.removeSection(x.runs[p.runIndex], int(p.sectionIndex))
+			log.probesVersion = 0
+		}
+	}
+}
+
+// Drop removes the log's keys and its horizon. The log may be filled again.
+func (x *Index) Drop(logID uint64) {
+	delete(x.logs, logID)
+	delete(x.horizons, logID)
+	for _, table := range x.memtables {
+		for index := range table.logs {
+			if table.logs[index].logID == logID {
+				table.logs[index].dropped = true
+			}
+		}
+	}
+	for _, r := range x.runs {
+		if index, found := r.findLiveSection(logID); found {
+			x.removeSection(r, index)
+		}
+	}
+	for _, b := range x.builds {
+		if !slices.Contains(b.droppedLogs, logID) {
+			b.droppedLogs = append(b.droppedLogs, logID)
+		}
+	}
+}
+
+func (x *Index) removeSection(r *run, sectionIndex int) {
+	r.markSectionDead(sectionIndex)
+	x.scheduleMergePlanning()
+}
+
+func (x *Index) getMemtableKeyCount() (keyCount int) {
+	for _, table := range x.memtables {
+		keyCount += table.entryCount
+	}
+	return keyCount
+}
+
+// GetStats returns the current sizes.
+func (x *Index) GetStats() Stats {
+	stats := Stats{MemtableKeyCount: uint64(x.getMemtableKeyCount()), RunCount: len(x.runs), MergeCount: x.mergeCount}
+	stats.KeyCount, stats.MemoryBytes = stats.MemtableKeyCount, x.filterBytes
+	for _, r := range x.runs {
+		stats.KeyCount += r.liveKeyCount
+	}
+	for _, r := range x.openRuns {
+		stats.MemoryBytes += r.getMetadataMemoryBytes()
+		stats.DiskBytes += r.getFileBytes()
+	}
+	for _, table := range x.memtables {
+		stats.MemoryBytes += table.getMemoryBytes()
+	}
+	if x.spareMemtable != nil {
+		stats.MemoryBytes += x.spareMemtable.getMemoryBytes()
+	}
+	return stats
+}

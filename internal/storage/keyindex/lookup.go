@@ -1,0 +1,183 @@
+package keyindex
+
+import "github.com/hollowmere/fairlog/internal/platform/cpucache"
+
+// maxConcurrentLoads limits the jobs of Load.
+const maxConcurrentLoads = 16
+
+// probe is a copy of the fields of a section that a lookup needs. A log's probes are contiguous in
+// memory, and hold no pointer, so outdated ones do not keep a run alive.
+type probe struct {
+	minPrefix, maxPrefix   uint64
+	maxTime                int64
+	firstSlot, slotCount   uint32
+	runIndex, sectionIndex uint32
+}
+
+// candidate is a section that may hold a key.
+type candidate struct {
+	run          *run
+	sectionIndex int
+}
+
+type loadRequest struct {
+	logID uint64
+	key   Key
+	done  func(Value, bool, error)
+}
+
+// lookupState is the part of Index that serves Get and Load.
+type lookupState struct {
+	// Scratch space of searchMemory.
+	selectedProbes []selectedProbe
+	matchedProbes  []*probe
+
+	waitingLogs []*logState // Logs with waiting loads, served round-robin.
+	loadCount   int         // Running jobs.
+	idleReaders []*runReader
+}
+
+type selectedProbe struct {
+	probe    *probe
+	rowGroup int
+}
+
+func (x *Index) getProbes(logID uint64, log *logState) []probe {
+	if log.probesVersion != x.runsVersion {
+		log.probesVersion, log.probes = x.runsVersion, log.probes[:0]
+		for runIndex, r := range x.runs {
+			if index, found := r.findLiveSection(logID); found {
+				s := &r.sections[index]
+				log.probes = append(log.probes,
+					probe{s.minPrefix, s.maxPrefix, s.maxTime, s.firstSlot, s.slotCount, uint32(runIndex), uint32(index)})
+			}
+		}
+	}
+	return log.probes
+}
+
+// Get looks up a key in memory. If final is false, a run may hold the answer and the caller must use Load.
+func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
+	value, found = x.searchMemory(logID, x.getLog(logID), key)
+	return value, found, len(x.matchedProbes) == 0
+}
+
+// selectProbes returns the sections that a lookup of key must check, in scratch space. It prefetches
+// their filters and the key's buckets.
+func (x *Index) selectProbes(logID uint64, log *logState, key Key) []selectedProbe {
+	for _, table := range x.memtables {
+		cpucache.PrefetchValue(table.getBucket(key.Hash, 0))
+	}
+	probes, selected := x.getProbes(logID, log), x.selectedProbes[:0]
+	for index := range probes {
+		if p := &probes[index]; p.minPrefix <= key.Prefix && key.Prefix <= p.maxPrefix {
+			rowGroup := getRowGroup(getSlot(p.firstSlot, p.slotCount, key.Hash))
+			x.runs[p.runIndex].filter.prefetchGroup(rowGroup)
+			selected = append(selected, selectedProbe{p, rowGroup})
+		}
+	}
+	x.selectedProbes = selected
+	return selected
+}
+
+// searchMemory returns the key's value in the memtables, and sets matchedProbes to the sections that
+// may override it, oldest first.
+func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value, found bool) {
+	selected := x.selectProbes(logID, log, key)
+	for _, table := range x.memtables {
+		stored, _ := table.findEntry(logID, key.Hash)
+		if stored != nil && stored.commitTime >= log.horizon && (!found || stored.commitTime > value.CommitTime) {
+			value, found = stored.getValue(), true
+		}
+	}
+
+	var query filterQuery
+	query.setHash(key.Hash)
+	x.matchedProbes = x.matchedProbes[:0]
+	for _, s := range selected {
+		if x.runs[s.probe.runIndex].filter.mayContain(s.rowGroup, &query) && (!found || s.probe.maxTime >= value.CommitTime) {
+			x.matchedProbes = append(x.matchedProbes, s.probe)
+		}
+	}
+	return value, found
+}
+
+// Load looks up a key in memory and on disk. The result covers every Put before the call. Reads are
+// not paced, and logs take turns. The caller bounds the number of its outstanding calls.
+func (x *Index) Load(logID uint64, key Key, done func(value Value, found bool, err error)) {
+	log := x.getLog(logID)
+	if len(log.loads) == 0 {
+		x.waitingLogs = append(x.waitingLogs, log)
+	}
+	log.loads = append(log.loads, loadRequest{logID, key, done})
+	x.startLoads()
+}
+
+func (x *Index) startLoads() {
+	for x.loadCount < maxConcurrentLoads && len(x.waitingLogs) > 0 {
+		log := x.waitingLogs[0]
+		request := log.loads[0]
+		log.loads[0] = loadRequest{}
+		x.waitingLogs, log.loads = x.waitingLogs[1:], log.loads[1:]
+		if len(log.loads) > 0 {
+			x.waitingLogs = append(x.waitingLogs, log)
+		}
+		x.startLoad(request)
+	}
+}
+
+func (x *Index) startLoad(request loadRequest) {
+	log := x.getLog(request.logID)
+	value, found := x.searchMemory(request.logID, log, request.key)
+	candidates := x.acquireCandidates(x.matchedProbes)
+	horizon, reader := log.horizon, x.takeReader()
+	var err error
+	x.loadCount++
+	x.loop.Go(func() {
+		// Newest first, so that an older run wins a tie.
+		for index := len(candidates) - 1; index >= 0 && err == nil; index-- {
+			var stored Value
+			var exists bool
+			stored, exists, err = reader.findValue(candidates[index].run, candidates[index].sectionIndex, request.key.Hash)
+			if exists && stored.CommitTime >= horizon && (!found || stored.CommitTime >= value.CommitTime) {
+				value, found = stored, true
+			}
+		}
+	}, func() {
+		x.loadCount--
+		x.idleReaders = append(x.idleReaders, reader)
+		x.releaseCandidates(candidates)
+		x.startLoads()
+		if err != nil {
+			value, found = Value{}, false
+		}
+		request.done(value, found, err)
+	})
+}
+
+func (x *Index) takeReader() *runReader {
+	last := len(x.idleReaders) - 1
+	if last < 0 {
+		// Two blocks, because the entries of one slot can cross a block boundary.
+		return newRunReader(nil, 2)
+	}
+	reader := x.idleReaders[last]
+	x.idleReaders = x.idleReaders[:last]
+	return reader
+}
+
+// acquireCandidates keeps the runs of probes readable until releaseCandidates.
+func (x *Index) acquireCandidates(probes []*probe) []candidate {
+	candidates := make([]candidate, len(probes))
+	for index, p := range probes {
+		candidates[index] = candidate{x.runs[p.runIndex], int(p.sectionIndex)}
+		candidates[index].run.referenceCount++
+	}
+	return candidates
+}
+
+func (x *Index) releaseCandidates(candidates []candidate) {
+	for _, c := range candidates {
+		x.releaseRun(c.run)
+	}
+}

@@ -1,0 +1,202 @@
+package keyindex
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	maxConcurrentMerges = 6
+	maxMergeInputs      = 64
+	// mergeBufferBlocks is the size of one read from an input.
+	mergeBufferBlocks = 32
+	// A merge may process mergeKeysPerPut keys for each Put, or else minMergeKeysPerSecond. It then ends just
+	// before the next merge of its size is due, and is no burst on the disk. Above relaxedRunCount runs,
+	// each of which a lookup probes, both rates rise with the square of the run count.
+	mergeKeysPerPut       = 1.25
+	minMergeKeysPerSecond = 100_000
+	relaxedRunCount       = 16
+	mergePollInterval     = 5 * time.Millisecond
+	// overdueRunCount is the run count above which merges get more of a congested disk. A lookup probes every run.
+	overdueRunCount = 28
+	// mergeRetryDelay follows a merge that lacked disk space.
+	mergeRetryDelay = 10 * time.Second
+)
+
+// mergeState is the part of Index that schedules merges.
+type mergeState struct {
+	mergeCount        int
+	planningScheduled bool
+}
+
+func (x *Index) scheduleMergePlanning() {
+	if x.planningScheduled {
+		return
+	}
+	x.planningScheduled = true
+	x.loop.Post(func() {
+		x.planningScheduled = false
+		if !x.closed {
+			x.planMerges()
+		}
+	})
+}
+
+func (x *Index) planMerges() {
+	for index := len(x.runs) - 1; index >= 0; index-- {
+		if r := x.runs[index]; r.liveKeyCount == 0 && !r.merging {
+			x.replaceRuns(index, index+1, nil, nil)
+		}
+	}
+	for start := 0; start < len(x.runs) && x.mergeCount < maxConcurrentMerges; start++ {
+		if inputCount := chooseMergeInputCount(x.runs[start:], x.options); inputCount > 0 {
+			x.startMerge(slices.Clone(x.runs[start : start+inputCount]))
+		}
+	}
+}
+
+// chooseMergeInputCount returns how many of the first runs to merge, or 0.
+func chooseMergeInputCount(runs []*run, options Options) int {
+	var totalKeyCount, largestKeyCount uint64
+	inputCount, growthFactor := 0, uint64(options.MergeFanout)
+	for _, r := range runs {
+		if r.merging {
+			break
+		}
+		if totalKeyCount+r.liveKeyCount > options.MaxRunKeys && inputCount > 0 || inputCount == maxMergeInputs {
+			growthFactor = 2 // Waiting cannot add inputs.
+			break
+		}
+		totalKeyCount, largestKeyCount = totalKeyCount+r.liveKeyCount, max(largestKeyCount, r.liveKeyCount)
+		inputCount++
+	}
+	switch {
+	case inputCount > 1 && totalKeyCount >= growthFactor*largestKeyCount:
+		return inputCount
+	case inputCount > 0 && 2*getSlotCount(runs[0].liveKeyCount) < uint64(runs[0].slotCount)-uint64(len(runs[0].sections)):
+		return 1 // Over half of the run's slots are unused, apart from rounding.
+	default:
+		return 0
+	}
+}
+
+func (x *Index) startMerge(inputs []*run) {
+	source := &mergeSource{filesystem: x.filesystem, directory: x.directory, inputs: inputs, horizons: maps.Clone(x.horizons)}
+	for _, r := range inputs {
+		r.merging = true
+		source.deadSections = append(source.deadSections, slices.Clone(r.deadSections))
+	}
+	x.mergeCount++
+	b := &build{priority: pacer.Maintenance, costBytes: 2 * stepBytes}
+	lastTime, lastPutCount, allowedKeyCount := x.loop.Now(), x.putCount, 0.0
+	b.scheduleStep = func(step func()) {
+		now, urgency := x.loop.Now(), max(1, float64(len(x.runs))/relaxedRunCount)
+		allowedKeyCount += urgency * urgency * max(mergeKeysPerPut*float64(x.putCount-lastPutCount), minMergeKeysPerSecond*(now-lastTime).Seconds())
+		lastTime, lastPutCount = now, x.putCount
+		if b.priority = pacer.Maintenance; len(x.runs) > overdueRunCount {
+			b.priority = pacer.OverdueMerge
+		}
+		if float64(b.writer.readKeyCount) <= allowedKeyCount || x.closed {
+			step()
+		} else {
+			x.loop.After(mergePollInterval, func() { b.scheduleStep(step) })
+		}
+	}
+	b.done = func(output *run, err error) {
+		x.mergeCount--
+		switch {
+		case err == nil:
+			start := slices.Index(x.runs, inputs[0])
+			x.replaceRuns(start, start+len(inputs), output, b.droppedLogs)
+		case vfs.IsNoSpace(err):
+			x.postponeMerge(inputs)
+		default:
+			x.options.OnFatal(err)
+		}
+	}
+	x.startBuild(b, source)
+}
+
+// postponeMerge keeps inputs out of merges for mergeRetryDelay. Newer runs are still merged meanwhile.
+func (x *Index) postponeMerge(inputs []*run) {
+	x.loop.After(mergeRetryDelay, func() {
+		for _, r := range inputs {
+			r.merging = false
+		}
+		x.scheduleMergePlanning()
+	})
+}
+
+// mergeSource merges the live sections of runs, without the keys below the horizons.
+type mergeSource struct {
+	filesystem   vfs.FS
+	directory    string
+	inputs       []*run
+	deadSections [][]bool // A copy for each input.
+	horizons     map[uint64]int64
+
+	sectionInputs [][]mergeInput // For each section of the output, oldest first.
+	mergingReader
+}
+
+type mergeInput struct {
+	reader       *runReader
+	sectionIndex int
+}
+
+func (m *mergeSource) planSections() ([]section, error) {
+	inputsByLog := map[uint64][]mergeInput{}
+	for inputIndex, r := range m.inputs {
+		reader := newRunReader(r, min(mergeBufferBlocks, len(r.blockSlots)))
+		reader.readAheadEnd = len(r.blockSlots)
+		for index, dead := range m.deadSections[inputIndex] {
+			if logID := r.sections[index].logID; !dead {
+				inputsByLog[logID] = append(inputsByLog[logID], mergeInput{reader, index})
+			}
+		}
+	}
+	var sections []section
+	var outputBytes uint64
+	for _, logID := range slices.Sorted(maps.Keys(inputsByLog)) {
+		merged := section{bounds: emptyBounds, logID: logID}
+		for _, input := range inputsByLog[logID] {
+			s := &input.reader.run.sections[input.sectionIndex]
+			merged.includeBounds(&s.bounds)
+			merged.keyCount += s.keyCount
+		}
+		if horizon, found := m.horizons[logID]; found {
+			merged.minTime = max(merged.minTime, horizon) // A live section has maxTime >= horizon.
+		}
+		outputBytes += uint64(merged.keyCount) * maxEntryBytes
+		sections, m.sectionInputs = append(sections, merged), append(m.sectionInputs, inputsByLog[logID])
+	}
+	return sections, m.checkFreeSpace(outputBytes)
+}
+
+// checkFreeSpace refuses a merge that could take over half of the free space from the WAL.
+func (m *mergeSource) checkFreeSpace(outputBytes uint64) error {
+	freeBytes, _, err := m.filesystem.GetSpace(m.directory)
+	if err == nil && outputBytes > freeBytes/2 {
+		err = syscall.ENOSPC
+	}
+	if err != nil {
+		return fmt.Errorf("check space for a key index merge of %d bytes: %w", outputBytes, err)
+	}
+	return nil
+}
+
+func (m *mergeSource) startSection(index int) error {
+	for _, input := range m.sectionInputs[index] {
+		input.reader.seekSection(input.sectionIndex, Hash{}, maxHash)
+		if err := m.addReader(input.reader); err != nil {
+			return err
+		}
+	}
+	return nil
+}

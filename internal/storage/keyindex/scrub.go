@@ -1,0 +1,63 @@
+package keyindex
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+)
+
+// scrubCursor is the next block that the scrub reads.
+type scrubCursor struct {
+	runID      uint64
+	blockIndex int
+}
+
+// ScrubNext reads and verifies the next 256 KiB of blocks. The calls cycle through the runs. The
+// first call, and the first after a merge has replaced the current run, start at a block that is
+// drawn from random. done receives the bytes read, and an error that wraps vfs.ErrCorrupt for
+// damage. Only one call may run at a time.
+func (x *Index) ScrubNext(random *rand.Rand, done func(sizeBytes int, err error)) {
+	source := x.advanceScrub(random)
+	if source == nil {
+		x.loop.Post(func() { done(0, nil) })
+		return
+	}
+	firstBlock := x.scrub.blockIndex
+	blockCount := min(stepBytes/blockBytes, len(source.blockSlots)-firstBlock)
+	x.scrub.blockIndex += blockCount
+	source.referenceCount++
+	var err error
+	x.pacer.Go(pacer.Maintenance, blockCount*blockBytes, func() {
+		reader := newRunReader(source, blockCount)
+		reader.nextBlock, reader.endBlock = firstBlock, firstBlock+blockCount
+		err = reader.fillBuffer()
+	}, func() {
+		x.releaseRun(source)
+		done(blockCount*blockBytes, err)
+	})
+}
+
+// advanceScrub moves the cursor to an existing block and returns its run, or nil if there is no block.
+func (x *Index) advanceScrub(random *rand.Rand) *run {
+	totalBlockCount, blockIndex := 0, -1 // Both count the blocks of all runs, in order.
+	for _, r := range x.runs {
+		if x.scrub != nil && r.id == x.scrub.runID {
+			blockIndex = totalBlockCount + x.scrub.blockIndex
+		}
+		totalBlockCount += len(r.blockSlots)
+	}
+	if totalBlockCount == 0 {
+		return nil
+	}
+	if blockIndex < 0 {
+		blockIndex = random.IntN(totalBlockCount)
+	}
+	blockIndex %= totalBlockCount
+	source := x.runs[slices.IndexFunc(x.runs, func(r *run) bool {
+		blockIndex -= len(r.blockSlots)
+		return blockIndex < 0
+	})]
+	x.scrub = &scrubCursor{runID: source.id, blockIndex: blockIndex + len(source.blockSlots)}
+	return source
+}

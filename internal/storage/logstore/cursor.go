@@ -1,0 +1,169 @@
+package logstore
+
+import (
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	// fencesPerPage fences are read at once.
+	fencesPerPage = vfs.BlockBytes / fenceBytes
+	// blockReadBytes is the most that a cursor reads ahead in a section.
+	blockReadBytes = 4 * vfs.BlockBytes
+)
+
+// cursor iterates over the entries of one log, first in tables and then in memory. With no tables it
+// does no I/O and can run on the loop.
+type cursor struct {
+	blockDecoder
+	files       *fileCache
+	incarnation uint64
+	tables      []*table   // Those not yet visited, oldest first.
+	memory      *blockList // Nil if there is none.
+
+	// The current source is section in tableNumber, or memory if section is nil.
+	tableNumber uint64
+	section     *section
+	blockIndex  int
+	blockCount  int
+
+	fencePage      []byte
+	fencePageIndex int
+	blocks         []byte // Bytes of the index file from blocksPosition on.
+	blocksPosition uint64
+}
+
+// seekOffset moves to the entry that contains offset, or to the first entry above it. It returns
+// false if there is none.
+func (c *cursor) seekOffset(offset uint64) (bool, error) {
+	isPassed := func(b Boundary) bool { return b.Offset <= offset }
+	found, err := c.seekBlock(isPassed)
+	for found && err == nil && isPassed(c.entry.end) {
+		found, err = c.advance()
+	}
+	return found, err
+}
+
+// seekBlock moves to the first entry of the block in which isPassed becomes false. It returns false
+// if isPassed holds at the end of the log. isPassed must be monotonic.
+func (c *cursor) seekBlock(isPassed func(Boundary) bool) (bool, error) {
+	if !c.selectSource(isPassed) {
+		return false, nil
+	}
+	low, high := 0, c.blockCount-1
+	for low < high {
+		middle := (low + high + 1) / 2
+		start, err := c.getBlockStart(middle)
+		if err != nil {
+			return false, err
+		}
+		if isPassed(start) {
+			low = middle
+		} else {
+			high = middle - 1
+		}
+	}
+	if err := c.loadBlock(low); err != nil {
+		return false, err
+	}
+	return true, c.decodeNext()
+}
+
+// selectSource moves to the first remaining source whose end is not passed.
+func (c *cursor) selectSource(isPassed func(Boundary) bool) bool {
+	c.fencePage, c.blocks = c.fencePage[:0], c.blocks[:0]
+	for len(c.tables) > 0 {
+		candidate := c.tables[0]
+		c.tables = c.tables[1:]
+		if found := candidate.findSection(c.incarnation); found != nil && !isPassed(found.end) {
+			c.tableNumber, c.section, c.blockCount = candidate.number, found, int(found.fenceCount)
+			return true
+		}
+	}
+	if c.memory == nil || c.memory.getBlockCount() == 0 || isPassed(c.memory.end) {
+		return false
+	}
+	c.section, c.blockCount = nil, c.memory.getBlockCount()
+	return true
+}
+
+// advance moves to the next entry. It returns false at the end of the log.
+func (c *cursor) advance() (bool, error) {
+	if c.hasNext() {
+		return true, c.decodeNext()
+	}
+	previousEnd := c.entry.end
+	var err error
+	if c.blockIndex+1 < c.blockCount {
+		if err = c.loadBlock(c.blockIndex + 1); err == nil {
+			err = c.decodeNext()
+		}
+	} else {
+		var found bool
+		if found, err = c.seekOffset(previousEnd.Offset); !found {
+			return false, err
+		}
+	}
+	if err == nil && c.entry.start.Offset != previousEnd.Offset {
+		err = fmt.Errorf("%w: index entry at offset %d follows offset %d", vfs.ErrCorrupt, c.entry.start.Offset, previousEnd.Offset)
+	}
+	return err == nil, err
+}
+
+func (c *cursor) getBlockStart(index int) (Boundary, error) {
+	if c.section == nil {
+		return c.memory.getBlock(index).start, nil
+	}
+	found, err := c.readFence(index)
+	return found.start, err
+}
+
+func (c *cursor) readFence(index int) (fence, error) {
+	if pageIndex := index / fencesPerPage; len(c.fencePage) == 0 || pageIndex != c.fencePageIndex {
+		first := pageIndex * fencesPerPage
+		c.fencePage, c.fencePageIndex = resizeBuffer(c.fencePage, min(fencesPerPage, c.blockCount-first)*fenceBytes), pageIndex
+		if err := c.files.readIndex(c.tableNumber, c.section.fencePosition+uint64(first*fenceBytes), c.fencePage); err != nil {
+			return fence{}, err
+		}
+	}
+	found, isValid := decodeFence(c.fencePage[index%fencesPerPage*fenceBytes:])
+	if !isValid || found.blockPosition > c.section.fencePosition || uint64(found.blockBytes) > c.section.fencePosition-found.blockPosition {
+		return fence{}, fmt.Errorf("%w: fence %d at position %d of index file %d fails verification",
+			vfs.ErrCorrupt, index, c.section.fencePosition, c.tableNumber)
+	}
+	return found, nil
+}
+
+func (c *cursor) loadBlock(index int) error {
+	c.blockIndex = index
+	if c.section == nil {
+		c.reset(c.memory.getBlock(index))
+		return nil
+	}
+	found, err := c.readFence(index)
+	if err != nil {
+		return err
+	}
+	if found.blockPosition < c.blocksPosition || found.blockPosition+uint64(found.blockBytes) > c.blocksPosition+uint64(len(c.blocks)) {
+		readBytes := max(uint64(found.blockBytes), min(blockReadBytes, c.section.fencePosition-found.blockPosition))
+		c.blocks, c.blocksPosition = resizeBuffer(c.blocks, int(readBytes)), found.blockPosition
+		if err := c.files.readIndex(c.tableNumber, c.blocksPosition, c.blocks); err != nil {
+			return err
+		}
+	}
+	data := c.blocks[found.blockPosition-c.blocksPosition:][:found.blockBytes]
+	if computeChecksum(data) != found.blockChecksum {
+		return fmt.Errorf("%w: block at position %d of index file %d fails its checksum", vfs.ErrCorrupt, found.blockPosition, c.tableNumber)
+	}
+	c.reset(block{start: found.start, data: data})
+	return nil
+}
+
+// resizeBuffer returns a buffer of sizeBytes with unspecified content, and reuses buffer if it can.
+func resizeBuffer(buffer []byte, sizeBytes int) []byte {
+	if cap(buffer) < sizeBytes {
+		return make([]byte, sizeBytes)
+	}
+	return buffer[:sizeBytes]
+}

@@ -1,0 +1,142 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	// MaxRangeCount is the most ranges of one ReadInterleaved. Each costs a seek in the index.
+	MaxRangeCount = 64
+	// maxInterleavedFragmentCount is maxReadFragmentCount for a ReadInterleaved, whose fragments share disk reads.
+	maxInterleavedFragmentCount = 4096
+)
+
+// ErrUnverified reports a ReadInterleaved that met a damaged or patched append. Read handles those.
+var ErrUnverified = errors.New("a stored append fails verification")
+
+// Range is the appends of a log from Offset, an append boundary, to the last one that starts below EndOffset.
+type Range struct {
+	LogID, Offset, EndOffset uint64
+}
+
+// rangeRead is one Range of a ReadInterleaved.
+type rangeRead struct {
+	Range
+	log  logState // The snapshot from when the read became active.
+	plan readPlan // Its fragments are relative to the range's own bytes.
+}
+
+// ReadInterleaved reads a prefix of each range, and passes done their concatenation and the size of each.
+// It takes appends in the order of their positions, so that logs which were written together share disk
+// reads. The prefix of an unknown log or a trimmed offset is empty. Otherwise it is like Read.
+func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, weight uint32, done func(data []byte, sizes []int, err error)) {
+	if len(ranges) == 0 || len(ranges) > MaxRangeCount {
+		panic(fmt.Sprintf("ReadInterleaved has %d ranges, expected 1 to %d", len(ranges), MaxRangeCount))
+	}
+	// The read is a flow of its own in the scheduler.
+	request := &readRequest{log: &openLog{}, ranges: make([]rangeRead, len(ranges)), maxBytes: min(max(maxBytes, 1), maxReadBytes), weight: max(weight, 1)}
+	for index, requested := range ranges {
+		request.ranges[index].Range = requested
+	}
+	request.done = func(data []byte, err error) {
+		var sizes []int
+		for index := 0; err == nil && index < len(ranges); index++ {
+			sizes = append(sizes, request.ranges[index].plan.getSizeBytes())
+		}
+		done(data, sizes, err)
+	}
+	if !s.enqueueRead(request) {
+		request.err = ErrBusy
+		s.loop.Post(func() { s.answerRead(request) })
+	}
+}
+
+// snapshotRanges runs on the loop when a read becomes active.
+func (s *Store) snapshotRanges(ranges []rangeRead) {
+	for index := range ranges {
+		r := &ranges[index]
+		r.log, r.plan = logState{}, readPlan{}
+		if log := s.logsByID[r.LogID]; log != nil {
+			r.log = log.logState
+		}
+	}
+}
+
+// rangeCursor is at the next entry of a range.
+type rangeCursor struct {
+	cursor
+	*rangeRead
+}
+
+// getOrder sorts data files before the WAL, whose appends are newer.
+func (c *rangeCursor) getOrder() uint64 { return c.entry.pieces[0].Position ^ compactedFlag }
+
+func (r *readRequest) openRangeCursors(files *fileCache) ([]*rangeCursor, error) {
+	var cursors []*rangeCursor
+	for index := range r.ranges {
+		next := &r.ranges[index]
+		if next.Offset < next.log.startOffset || next.Offset >= min(next.EndOffset, next.log.end.Offset) {
+			continue
+		}
+		opened := &rangeCursor{cursor{files: files, incarnation: next.log.incarnation, tables: r.tables, memory: &next.log.memory}, next}
+		found, err := opened.seekOffset(next.Offset)
+		if err == nil && (!found || opened.entry.start.Offset > next.Offset) {
+			err = fmt.Errorf("%w: the index of log %d lacks an entry at offset %d", vfs.ErrCorrupt, next.LogID, next.Offset)
+		}
+		if err != nil {
+			return nil, err
+		}
+		next.plan.start, next.plan.end = opened.entry.start, opened.entry.start
+		cursors = append(cursors, opened)
+	}
+	return cursors, nil
+}
+
+// makeInterleavedPlan plans each range, and returns the plan of their concatenation, which has no offsets.
+func (r *readRequest) makeInterleavedPlan(files *fileCache) (plan readPlan, err error) {
+	cursors, err := r.openRangeCursors(files)
+	for sizeBytes, pieceCount := 0, 0; err == nil && len(cursors) > 0 && pieceCount < maxInterleavedFragmentCount; {
+		for index, candidate := range cursors {
+			if candidate.getOrder() < cursors[0].getOrder() {
+				cursors[0], cursors[index] = candidate, cursors[0]
+			}
+		}
+		next := cursors[0]
+		if sizeBytes > 0 && sizeBytes+next.entry.getSizeBytes() > r.maxBytes {
+			break
+		}
+		sizeBytes, pieceCount = sizeBytes+next.entry.getSizeBytes(), pieceCount+len(next.entry.pieces)
+		next.plan.fragments, next.plan.end = appendFragments(next.plan.fragments, next.entry.pieces, next.plan.getSizeBytes()), next.entry.end
+		found := false
+		if next.plan.end.Offset < next.EndOffset {
+			found, err = next.advance()
+		}
+		if !found {
+			cursors = cursors[1:]
+		}
+	}
+	for index := range r.ranges {
+		part := &r.ranges[index].plan
+		for _, moved := range part.fragments {
+			moved.bufferOffset += uint32(plan.end.Byte)
+			plan.fragments = append(plan.fragments, moved)
+		}
+		plan.end.Byte += uint64(part.getSizeBytes())
+	}
+	return plan, err
+}
+
+func (r *readRequest) verifyRanges() error {
+	rest := r.data
+	for index := range r.ranges {
+		part := &r.ranges[index].plan
+		if verifyAppends(rest[:part.getSizeBytes()], part.start, part.end) != nil {
+			return ErrUnverified
+		}
+		rest = rest[part.getSizeBytes():]
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+package logstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const fenceBytes = 44
+
+// fence locates one block of a section. Fences have a fixed size, so that they can be searched on disk.
+type fence struct {
+	start         Boundary
+	blockPosition uint64
+	blockBytes    uint32
+	blockChecksum uint32
+}
+
+func (f fence) encode(buffer []byte) []byte {
+	start := len(buffer)
+	for _, field := range [...]uint64{f.start.Offset, f.start.Byte, uint64(f.start.PreviousCommitTime), f.blockPosition} {
+		buffer = binary.LittleEndian.AppendUint64(buffer, field)
+	}
+	buffer = binary.LittleEndian.AppendUint32(buffer, f.blockBytes)
+	buffer = binary.LittleEndian.AppendUint32(buffer, f.blockChecksum)
+	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:]))
+}
+
+// decodeFence decodes the first fenceBytes of data, and reports whether their checksum matches.
+func decodeFence(data []byte) (fence, bool) {
+	reader := codec.NewReader(data)
+	decoded := fence{
+		start:         Boundary{Offset: reader.ReadUint64(), Byte: reader.ReadUint64(), PreviousCommitTime: int64(reader.ReadUint64())},
+		blockPosition: reader.ReadUint64(),
+		blockBytes:    reader.ReadUint32(),
+		blockChecksum: reader.ReadUint32(),
+	}
+	checksum := reader.ReadUint32()
+	return decoded, reader.Err() == nil && checksum == computeChecksum(data[:fenceBytes-4])
+}
+
+// section is the directory entry for the consecutive appends of one log in a table.
+type section struct {
+	incarnation   uint64
+	start, end    Boundary
+	fencePosition uint64
+	fenceCount    uint64
+}
+
+// estimateBytesFrom returns the stored size of the appends from offset on. It interpolates if
+// offset is inside the section.
+func (s *section) estimateBytesFrom(offset uint64) uint64 {
+	switch sizeBytes := s.end.Byte - s.start.Byte; {
+	case offset >= s.end.Offset:
+		return 0
+	case offset <= s.start.Offset:
+		return sizeBytes
+	default:
+		return max(1, uint64(float64(sizeBytes)*float64(s.end.Offset-offset)/float64(s.end.Offset-s.start.Offset)))
+	}
+}
+
+// positionRange is the WAL positions [start, end).
+type positionRange struct{ start, end uint64 }
+
+// mergeRanges sorts ranges and joins those that touch, in place.
+func mergeRanges(ranges []positionRange) []positionRange {
+	slices.SortFunc(ranges, func(a, b positionRange) int { return cmp.Compare(a.start, b.start) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && next.start <= merged[last].end {
+			merged[last].end = max(merged[last].end, next.end)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+type dataFile struct{ number, sizeBytes uint64 }
+
+// tableHandle is what the manifest holds about a table.
+type tableHandle struct {
+	number            uint64
+	directoryPosition uint64
+	directoryBytes    uint64
+	directoryChecksum uint32
+}
+
+func (h tableHandle) getFileBytes() uint64 {
+	return vfs.AlignUp(h.directoryPosition + h.directoryBytes)
+}
+
+// table is an index file and its decoded directory. Only the loop may use referenceCount; the other
+// fields are immutable.
+type table struct {
+	tableHandle
+	flushTime int64           // Wall clock of the newest Flush whose entries the table holds.
+	walRanges []positionRange // The WAL segments that the entries point into.
+	dataFiles []dataFile      // The data files that the entries point into.
+	sections  []section       // Sorted by incarnation.
+
+	referenceCount int
+}
+
+func getNewestFlushTime(tables []*table) int64 {
+	newest := int64(0)
+	for _, t := range tables {
+		newest = max(newest, t.flushTime)
+	}
+	return newest
+}
+
+func (t *table) getWALBytes() uint64 {
+	sum := uint64(0)
+	for _, walRange := range t.walRanges {
+		sum += walRange.end - walRange.start
+	}
+	return sum
+}
+
+func (t *table) isInWAL() bool { return len(t.walRanges) > 0 }
+
+func (t *table) findSection(incarnation uint64) *section {
+	index, found := slices.BinarySearchFunc(t.sections, incarnation, func(s section, target uint64) int {
+		return cmp.Compare(s.incarnation, target)
+	})
+	if !found {
+		return nil
+	}
+	return &t.sections[index]
+}
+
+func (t *table) encodeDirectory() []byte {
+	buffer := codec.AppendUvarints(nil, uint64(t.flushTime), uint64(len(t.walRanges)))
+	for _, walRange := range t.walRanges {
+		buffer = codec.AppendUvarints(buffer, walRange.start, walRange.end-walRange.start)
+	}
+	buffer = codec.AppendUvarints(buffer, uint64(len(t.dataFiles)))
+	for _, file := range t.dataFiles {
+		buffer = codec.AppendUvarints(buffer, file.number, file.sizeBytes)
+	}
+	buffer = codec.AppendUvarints(buffer, uint64(len(t.sections)))
+	for _, s := range t.sections {
+		buffer = codec.AppendUvarints(buffer, s.incarnation, s.fencePosition, s.fenceCount)
+		buffer = s.end.encode(s.start.encode(buffer))
+	}
+	return buffer
+}
+
+// decodeList reads a count and that many items, each of at least one byte.
+func decodeList[Item any](reader *codec.Reader, decodeItem func() Item) []Item {
+	count := reader.ReadUvarint()
+	items := make([]Item, 0, min(count, uint64(reader.Len())))
+	for ; count > 0 && reader.Err() == nil; count-- {
+		items = append(items, decodeItem())
+	}
+	return items
+}
+
+func decodeDirectory(handle tableHandle, data []byte) (*table, error) {
+	reader := codec.NewReader(data)
+	decoded := &table{tableHandle: handle, flushTime: int64(reader.ReadUvarint())}
+	decoded.walRanges = decodeList(&reader, func() positionRange {
+		start := reader.ReadUvarint()
+		return positionRange{start, start + reader.ReadUvarint()}
+	})
+	decoded.dataFiles = decodeList(&reader, func() dataFile { return dataFile{reader.ReadUvarint(), reader.ReadUvarint()} })
+	decoded.sections = decodeList(&reader, func() section {
+		return section{
+			incarnation: reader.ReadUvarint(), fencePosition: reader.ReadUvarint(), fenceCount: reader.ReadUvarint(),
+			start: decodeBoundary(&reader), end: decodeBoundary(&reader),
+		}
+	})
+	if reader.Err() != nil || reader.Len() > 0 {
+		return nil, fmt.Errorf("%w: directory of index file %d is malformed", vfs.ErrCorrupt, handle.number)
+	}
+	return decoded, nil
+}
+
+// loadTable reads and verifies a table's directory, and the size and header of each of its files.
+func loadTable(directory storeDirectory, handle tableHandle) (*table, error) {
+	name := getIndexFileName(handle.number)
+	if err := verifyFile(directory, name, indexFileHeader, handle.getFileBytes()); err != nil {
+		return nil, err
+	}
+	files := fileCache{directory: directory}
+	defer files.closeFiles()
+	data := make([]byte, handle.directoryBytes)
+	if err := files.readIndex(handle.number, handle.directoryPosition, data); err != nil {
+		return nil, err
+	}
+	if computeChecksum(data) != handle.directoryChecksum {
+		return nil, fmt.Errorf("%w: directory of %q fails its checksum", vfs.ErrCorrupt, directory.getPath(name))
+	}
+	loaded, err := decodeDirectory(handle, data)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range loaded.dataFiles {
+		if err := verifyFile(directory, getDataFileName(file.number), dataFileHeader, file.sizeBytes); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, nil
+}
+
+// verifyFile checks the size and header of a listed file.
+func verifyFile(directory storeDirectory, name, expectedHeader string, expectedBytes uint64) error {
+	file, err := directory.openListedFile(name, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	sizeBytes, err := file.GetSize()
+	if err != nil {
+		return fmt.Errorf("get size of %q: %w", directory.getPath(name), err)
+	}
+	if uint64(sizeBytes) != expectedBytes {
+		return fmt.Errorf("%w: file %q has %d bytes, expected %d", vfs.ErrCorrupt, directory.getPath(name), sizeBytes, expectedBytes)
+	}
+	header := make([]byte, len(expectedHeader))
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return fmt.Errorf("read header of %q: %w", directory.getPath(name), err)
+	}
+	if string(header) != expectedHeader {
+		return fmt.Errorf("%w: file %q has the header %q, expected %q", vfs.ErrCorrupt, directory.getPath(name), header, expectedHeader)
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package wal
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	maxBufferBytes    = 1 << 20
+	maxCacheBytes     = 16 << 20
+	pinnedCacheFactor = 10
+	// poolTrimInterval is how long a pooled buffer stays unused before it is released.
+	poolTrimInterval = 2 * time.Second
+	// poolReserveCount is the number of buffers that the pool keeps ready while the WAL is written.
+	poolReserveCount = 6
+)
+
+// bufferMemory is the reusable part of a buffer.
+type bufferMemory struct {
+	data []byte
+	page *vfs.HugePage // Keeps data mapped; nil if data is on the Go heap.
+}
+
+// buffer is the image of consecutive frames of one segment.
+type buffer struct {
+	bufferMemory
+	position uint64 // Of data[0].
+	end      uint64 // End of the last record.
+	limit    uint64 // Upper bound of end.
+	pinCount int    // Readers that hold the buffer.
+}
+
+// bufferList is ordered by position.
+type bufferList []*buffer
+
+// findBytes returns the bytes of location, or false if no buffer holds them.
+func (l bufferList) findBytes(location Location) ([]byte, bool) {
+	index := sort.Search(len(l), func(index int) bool { return l[index].position > location.Position }) - 1
+	if index < 0 || location.End()-l[index].position > uint64(len(l[index].data)) {
+		return nil, false
+	}
+	return l[index].data[location.Position-l[index].position:][:location.Length], true
+}
+
+// cache holds every buffer with unsynced records, and the newest synced ones. Append writes into
+// the buffer that goes to the disk, so a payload is copied once.
+type cache struct {
+	loop        eventloop.Loop
+	bufferBytes uint64
+	targetBytes int
+	// Synced buffers from pinnedPosition on stay until the cache has pinnedCacheFactor times its target.
+	pinnedPosition uint64
+	buffers        bufferList
+	sizeBytes      int
+
+	pool         []bufferMemory
+	unusedCount  int // Minimum of len(pool) since the last trim.
+	keptCount    int // Unused buffers that the next trim keeps.
+	hasTrimTimer bool
+	isRefilling  bool
+}
+
+func newCache(loop eventloop.Loop, segmentBytes uint64) cache {
+	return cache{
+		loop:           loop,
+		bufferBytes:    min(maxBufferBytes, vfs.AlignUp(segmentBytes/8)),
+		pinnedPosition: math.MaxUint64,
+		targetBytes:    min(maxCacheBytes, int(segmentBytes/2)),
+	}
+}
+
+// getBuffer returns a buffer for a frame of at least frameBytes at position, which ends by
+// segmentLimit.
+func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
+	// A frame does not start in the last eighth of a buffer, so that most flushes are one write.
+	if count := len(c.buffers); count > 0 && position+max(frameBytes, c.bufferBytes/8) <= c.buffers[count-1].limit {
+		return c.buffers[count-1]
+	}
+	var memory bufferMemory
+	if count := len(c.pool); count > 0 && frameBytes <= c.bufferBytes {
+		memory, c.pool[count-1] = c.pool[count-1], bufferMemory{}
+		c.pool = c.pool[:count-1]
+		c.unusedCount = min(c.unusedCount, count-1)
+	} else {
+		memory.data = vfs.AllocateAligned(int(max(c.bufferBytes, vfs.AlignUp(frameBytes))))
+	}
+	added := &buffer{bufferMemory: memory, position: position, limit: min(position+uint64(len(memory.data)), segmentLimit)}
+	c.buffers = append(c.buffers, added)
+	c.sizeBytes += len(memory.data)
+	c.keptCount = poolReserveCount
+	c.refillPool()
+	return added
+}
+
+// refillPool allocates the reserve in a job. When a disk turns slow, the cache grows at the write rate,
+// and the page faults of new buffers would take a quarter of the loop's time. See journal/batching.md.
+func (c *cache) refillPool() {
+	if c.isRefilling || len(c.pool) >= poolReserveCount {
+		return
+	}
+	c.isRefilling = true
+	var allocated []bufferMemory
+	c.loop.Go(func() {
+		allocated = c.allocateMemory()
+		for _, memory := range allocated {
+			for offset := 0; offset < len(memory.data); offset += vfs.BlockBytes {
+				memory.data[offset] = 0
+			}
+		}
+	}, func() {
+		c.pool, c.isRefilling = append(c.pool, allocated...), false
+		c.refillPool()
+	})
+}
+
+// usesHugePages reports whether the pool holds only parts of huge pages. They are not worth it for small segments.
+func (c *cache) usesHugePages() bool { return c.bufferBytes == maxBufferBytes }
+
+// allocateMemory returns the memory of at least one pooled buffer. It runs in a job.
+func (c *cache) allocateMemory() (allocated []bufferMemory) {
+	if !c.usesHugePages() {
+		return []bufferMemory{{data: vfs.AllocateAligned(int(c.bufferBytes))}}
+	}
+	page := vfs.AllocateHugePage()
+	for data := range slices.Chunk(page.Data, maxBufferBytes) {
+		allocated = append(allocated, bufferMemory{data, page})
+	}
+	return allocated
+}
+
+// evictBuffers drops the oldest synced buffers until the cache is within its target.
+func (c *cache) evictBuffers(durablePosition uint64) {
+	count := 0
+	for ; c.sizeBytes > c.targetBytes && count < len(c.buffers)-1 && c.buffers[count].end <= durablePosition; count++ {
+		evicted := c.buffers[count]
+		if evicted.end > c.pinnedPosition && c.sizeBytes <= pinnedCacheFactor*c.targetBytes {
+			break
+		}
+		c.sizeBytes -= len(evicted.data)
+		if evicted.pinCount == 0 && uint64(len(evicted.data)) == c.bufferBytes && c.usesHugePages() == (evicted.page != nil) {
+			c.pool = append(c.pool, evicted.bufferMemory)
+		}
+	}
+	c.buffers = slices.Delete(c.buffers, 0, count)
+	c.scheduleTrim()
+}
+
+func (c *cache) scheduleTrim() {
+	if c.hasTrimTimer || len(c.pool) <= 1 {
+		return
+	}
+	c.hasTrimTimer, c.unusedCount, c.keptCount = true, len(c.pool), 1
+	c.loop.After(poolTrimInterval, func() {
+		c.hasTrimTimer = false
+		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-c.keptCount, 0))
+		c.scheduleTrim()
+	})
+}
+
+// PinCache keeps the records from position on in memory, up to 160 MiB, so that a follower which
+// returns after a few seconds catches up without disk reads. math.MaxUint64 pins nothing.
+func (w *WAL) PinCache(position uint64) { w.cache.pinnedPosition = position }
+
+// GetCached returns the bytes of location if they are in memory, which includes all that is not
+// durable. The result is read-only and valid until the current loop event ends.
+func (w *WAL) GetCached(location Location) ([]byte, bool) {
+	if location.End() > w.endPosition {
+		return nil, false
+	}
+	return w.cache.buffers.findBytes(location)
+}
+
+// ReadCached copies location to destination if it is in memory.
+func (w *WAL) ReadCached(location Location, destination []byte) bool {
+	data, isCached := w.GetCached(location)
+	copy(destination[:len(data)], data)
+	return isCached
+}

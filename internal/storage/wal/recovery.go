@@ -1,0 +1,201 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// ValidateSegmentBytes returns an error if segmentBytes is not a valid segment size.
+func ValidateSegmentBytes(segmentBytes uint64) error {
+	if segmentBytes < MinSegmentBytes || segmentBytes > MaxSegmentBytes || segmentBytes%vfs.BlockBytes != 0 {
+		return fmt.Errorf("SegmentBytes is %d, but must be a multiple of %d from %d to %d", segmentBytes, vfs.BlockBytes, MinSegmentBytes, MaxSegmentBytes)
+	}
+	return nil
+}
+
+// Open finds and syncs the end of the last epoch, and begins a new epoch in the next segment. It
+// blocks, and starts no job. The caller must store GetEpochs durably before the first Flush.
+// Damage gives an error that wraps vfs.ErrCorrupt.
+func Open(options Options) (*WAL, error) {
+	layout := layout{options.FS, options.Directory, cmp.Or(options.SegmentBytes, DefaultSegmentBytes)}
+	if err := ValidateSegmentBytes(layout.segmentBytes); err != nil {
+		return nil, err
+	}
+	numbers, err := layout.listSegments()
+	if err != nil {
+		return nil, err
+	}
+	epochs, start := slices.Clone(options.Epochs), layout.getStart(firstSegmentNumber)
+	if len(epochs) > 0 {
+		if start, err = layout.recoverEpoch(&epochs[len(epochs)-1], numbers, options.SyncedPosition); err != nil {
+			return nil, err
+		}
+		if err := layout.checkSegmentsExist(numbers, max(options.RetainPosition, epochs[0].StartPosition), start); err != nil {
+			return nil, err
+		}
+	} else if len(numbers) == 0 {
+		numbers = append(numbers, firstSegmentNumber)
+		if err := layout.createFirstSegment(); err != nil {
+			return nil, err
+		}
+	}
+	index, _ := slices.BinarySearch(numbers, layout.getNumber(start))
+	writable, err := layout.openPreparedSegments(numbers[index:], layout.getNumber(start))
+	if err != nil {
+		return nil, errors.Join(err, closeSegments(writable))
+	}
+	return &WAL{
+		options:           options,
+		loop:              options.Loop,
+		layout:            layout,
+		epochs:            append(epochs, Epoch{Salt: options.Salt, StartPosition: start, EndPosition: start}),
+		endPosition:       start,
+		submittedPosition: start,
+		durablePosition:   start,
+		cache:             newCache(options.Loop, layout.segmentBytes),
+		segments:          segmentSet{numbers: numbers[:index+1], writable: writable, generations: []*readerGeneration{{}}},
+	}, nil
+}
+
+// GetEpochs returns Options.Epochs, with the recovered end of the last one, and the new epoch.
+func (w *WAL) GetEpochs() []Epoch { return slices.Clone(w.epochs) }
+
+// listSegments returns the ascending segment numbers and checks each segment's size. It removes
+// newly allocated spares, whose size may not be durable.
+func (l layout) listSegments() ([]uint64, error) {
+	if err := l.fs.MakeDirectory(l.directory); err != nil {
+		return nil, err
+	}
+	names, err := l.fs.List(l.directory)
+	if err != nil {
+		return nil, err
+	}
+	var numbers []uint64
+	for _, name := range names {
+		path := filepath.Join(l.directory, name)
+		if number, isSegment := parseSegmentName(name); isSegment {
+			sizeBytes, err := vfs.GetFileSize(l.fs, path)
+			if err != nil {
+				return nil, err
+			}
+			if uint64(sizeBytes) != l.segmentBytes {
+				return nil, fmt.Errorf("%w: WAL segment %q has %d bytes, expected %d", vfs.ErrCorrupt, path, sizeBytes, l.segmentBytes)
+			}
+			numbers = append(numbers, number)
+		} else if strings.HasSuffix(name, spareSuffix) {
+			if err := l.fs.Remove(path); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return numbers, nil
+}
+
+func (l layout) createFirstSegment() error {
+	sparePath := l.getPath(0, spareSuffix)
+	if err := vfs.AllocateFile(l.fs, sparePath, int64(l.segmentBytes)); err != nil {
+		return err
+	}
+	return l.fs.Rename(sparePath, l.getPath(firstSegmentNumber, segmentSuffix))
+}
+
+func (l layout) checkSegmentsExist(numbers []uint64, firstPosition, lastPosition uint64) error {
+	for number := l.getNumber(firstPosition); number <= l.getNumber(lastPosition); number++ {
+		if _, exists := slices.BinarySearch(numbers, number); !exists {
+			return fmt.Errorf("%w: WAL segment %q is missing", vfs.ErrCorrupt, l.getPath(number, segmentSuffix))
+		}
+	}
+	return nil
+}
+
+// openPreparedSegments opens the consecutive segments from firstNumber, removes those after a gap,
+// which an interrupted preparation leaves, and syncs the directory.
+func (l layout) openPreparedSegments(numbers []uint64, firstNumber uint64) (writable []*segmentFile, err error) {
+	if len(numbers) == 0 || numbers[0] != firstNumber {
+		return nil, fmt.Errorf("%w: WAL segment %q is missing", vfs.ErrCorrupt, l.getPath(firstNumber, segmentSuffix))
+	}
+	for index, number := range numbers {
+		if number != firstNumber+uint64(index) {
+			if err := l.fs.Remove(l.getPath(number, segmentSuffix)); err != nil {
+				return writable, err
+			}
+			continue
+		}
+		segment, err := l.openSegment(number)
+		if err != nil {
+			return writable, err
+		}
+		writable = append(writable, segment)
+	}
+	return writable, l.fs.SyncDirectory(l.directory)
+}
+
+// recoverEpoch sets epoch.EndPosition, makes everything before it durable, and returns the start
+// of the next epoch. It reads only the segments that may hold unsynced frames; Replay verifies the
+// earlier ones.
+func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint64) (nextStart uint64, err error) {
+	window := &window{blockReader: blockReader{layout: l}}
+	defer window.closeFile()
+	syncedPosition = max(syncedPosition, epoch.StartPosition)
+	var lastWrittenNumber uint64
+	block := vfs.AllocateAligned(vfs.BlockBytes)
+	firstIndex, _ := slices.BinarySearch(numbers, l.getNumber(syncedPosition))
+	for _, number := range numbers[firstIndex:] {
+		if err := window.readBlocks(l.getStart(number), block); err != nil {
+			return 0, err
+		}
+		if header, isValid := decodeFrameHeader(block, epoch.Salt, l.getStart(number)); isValid {
+			syncedPosition, lastWrittenNumber = max(syncedPosition, header.syncedPosition), number
+		}
+	}
+	frames, err := newScanner(window, epoch.Salt, syncedPosition)
+	if err != nil {
+		return 0, err
+	}
+	for isFound := true; isFound; {
+		if isFound, err = frames.readNextFrame(); err != nil {
+			return 0, err
+		}
+	}
+	// The search includes a segment whose first header is the damaged one.
+	searchEnd := l.getStart(max(lastWrittenNumber, l.getNumber(frames.end)+1) + 1)
+	for position := vfs.AlignUp(frames.end); position < searchEnd; position += vfs.BlockBytes {
+		if _, exists := slices.BinarySearch(numbers, l.getNumber(position)); !exists {
+			continue
+		}
+		data, err := window.readBytes(position, frameHeaderBytes)
+		if err != nil {
+			return 0, err
+		}
+		if header, isValid := decodeFrameHeader(data, epoch.Salt, position); isValid {
+			syncedPosition = max(syncedPosition, header.syncedPosition)
+		}
+	}
+	if frames.end < syncedPosition {
+		return 0, l.newDamageError(frames.end, syncedPosition)
+	}
+	if epoch.EndPosition = frames.end; epoch.EndPosition == epoch.StartPosition {
+		return epoch.StartPosition, nil
+	}
+	return l.getNextStart(epoch.EndPosition), l.syncSegments(l.getNumber(syncedPosition), l.getNumber(epoch.EndPosition))
+}
+
+// syncSegments makes durable what a killed process wrote and did not sync.
+func (l layout) syncSegments(firstNumber, lastNumber uint64) error {
+	for number := firstNumber; number <= lastNumber; number++ {
+		segment, err := l.openSegment(number)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(segment.file.Sync(), segment.file.Close()); err != nil {
+			return fmt.Errorf("fsync recovered WAL segment %d: %w", number, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	// The number of prepared segments after the current one is minPreparedCount, plus one for each
+	// rollover within rolloverWindow.
+	minPreparedCount = 2
+	maxPreparedCount = 8
+	rolloverWindow   = 2 * time.Second
+	busyWindow       = 10 * time.Second
+
+	maxAllocationJobs    = 4
+	allocationRetryDelay = 200 * time.Millisecond
+
+	maxSpareCount = 32
+	// spareLifetime is how long the pool of an idle WAL keeps spares. A busy one keeps them: on a
+	// filesystem with online discard, freeing blocks delays writes.
+	spareLifetime = 30 * time.Second
+	// busyRemovalInterval separates the removals of a busy WAL's spares above maxSpareCount.
+	busyRemovalInterval = 2 * time.Second
+)
+
+// sparePool holds files of the segment size, freed or newly allocated. Preparing a spare renames
+// it to a future segment number and syncs the directory, so a rollover needs no I/O.
+type sparePool struct {
+	paths           []string
+	lastSpareNumber uint64
+	rolloverExpiry  [maxPreparedCount - minPreparedCount]time.Duration
+	rolloverCount   int
+	busyUntil       time.Duration
+
+	allocatingCount int
+	renamingCount   int
+	isRemoving      bool
+	nextRemoval     time.Duration // Earliest time for a busy WAL.
+	isBackingOff    bool          // Waiting to retry after ENOSPC.
+	isSpaceLow      bool
+
+	hasExpiryTimer bool
+	unusedCount    int // Minimum of len(paths) since the expiry timer was set.
+	expiredCount   int // Spares that are due for removal.
+}
+
+func (p *sparePool) recordRollover(now time.Duration) {
+	p.rolloverExpiry[p.rolloverCount%len(p.rolloverExpiry)] = now + rolloverWindow
+	p.rolloverCount++
+	p.busyUntil = now + busyWindow
+}
+
+func (p *sparePool) getPreparedTarget(now time.Duration) int {
+	target := minPreparedCount
+	for _, expiry := range p.rolloverExpiry {
+		if now < expiry && !p.isSpaceLow {
+			target++
+		}
+	}
+	return target
+}
+
+func (p *sparePool) takeSpares(count int) []string {
+	taken := slices.Clone(p.paths[:count])
+	p.paths = slices.Delete(p.paths, 0, count)
+	p.unusedCount, p.expiredCount = min(p.unusedCount, len(p.paths)), max(p.expiredCount-count, 0)
+	return taken
+}
+
+// Start begins to prepare segments. Otherwise the first Flush does, and waits for them.
+func (w *WAL) Start() { w.prepareSegments() }
+
+// SetSpaceLow makes the WAL keep as few spare and prepared segments as possible.
+func (w *WAL) SetSpaceLow(isLow bool) {
+	w.spares.isSpaceLow = isLow
+	w.removeExcessSpares()
+}
+
+// prepareSegments starts the jobs that bring the number of prepared segments to its target.
+func (w *WAL) prepareSegments() {
+	spares := &w.spares
+	if w.isStopped || spares.isBackingOff {
+		return
+	}
+	nextNumber := w.segments.writable[len(w.segments.writable)-1].number + 1
+	preparedCount := int(nextNumber-w.layout.getNumber(w.submittedPosition)) - 1 + spares.renamingCount
+	missingCount := spares.getPreparedTarget(w.loop.Now()) - preparedCount
+	for len(spares.paths)+spares.allocatingCount < missingCount && spares.allocatingCount < maxAllocationJobs {
+		w.allocateSpare()
+	}
+	if count := min(missingCount, len(spares.paths)); count > 0 && spares.renamingCount == 0 {
+		w.renameSpares(spares.takeSpares(count), nextNumber)
+	}
+}
+
+func (w *WAL) allocateSpare() {
+	w.spares.allocatingCount++
+	w.spares.lastSpareNumber++
+	path := w.layout.getPath(w.spares.lastSpareNumber, spareSuffix)
+	var err error
+	w.loop.Go(func() { err = vfs.AllocateFile(w.layout.fs, path, int64(w.layout.segmentBytes)) }, func() {
+		w.spares.allocatingCount--
+		if err == nil {
+			w.spares.paths = append(w.spares.paths, path)
+		}
+		w.finishPreparation(err)
+	})
+}
+
+func (w *WAL) renameSpares(paths []string, firstNumber uint64) {
+	w.spares.renamingCount = len(paths)
+	var prepared []*segmentFile
+	var renameErr, err error
+	w.loop.Go(func() {
+		for index, path := range paths {
+			number := firstNumber + uint64(index)
+			if renameErr = w.layout.fs.Rename(path, w.layout.getPath(number, segmentSuffix)); renameErr != nil {
+				break
+			}
+			var segment *segmentFile
+			if segment, err = w.layout.openSegment(number); err != nil {
+				return
+			}
+			prepared = append(prepared, segment)
+		}
+		err = w.layout.fs.SyncDirectory(w.layout.directory)
+	}, func() {
+		if err != nil {
+			w.stopWithError(fmt.Errorf("prepare WAL segment %d: %w", firstNumber, err))
+		}
+		if w.isStopped {
+			_ = closeSegments(prepared) // Nothing was written to them.
+			return
+		}
+		w.spares.renamingCount = 0
+		w.spares.paths = append(w.spares.paths, paths[len(prepared):]...)
+		w.segments.writable = append(w.segments.writable, prepared...)
+		w.finishPreparation(renameErr)
+		w.startJobs()
+	})
+}
+
+func (w *WAL) finishPreparation(err error) {
+	switch {
+	case w.isStopped:
+	case err == nil:
+		w.prepareSegments()
+	case !vfs.IsNoSpace(err):
+		w.stopWithError(fmt.Errorf("prepare WAL segment: %w", err))
+	case !w.spares.isBackingOff:
+		w.spares.isBackingOff = true
+		w.loop.After(allocationRetryDelay, func() {
+			w.spares.isBackingOff = false
+			w.prepareSegments()
+		})
+		if w.options.OnNoSpace != nil {
+			w.options.OnNoSpace(w.health.isWaiting && len(w.flushes) == 0)
+		}
+	}
+}
+
+// removeExcessSpares removes, one at a time, the spares that are expired or above the pool's bound.
+func (w *WAL) removeExcessSpares() {
+	spares := &w.spares
+	if w.isStopped || spares.isRemoving || len(spares.paths) == 0 {
+		return
+	}
+	limit := maxSpareCount
+	if spares.isSpaceLow {
+		limit = 1
+	}
+	if len(spares.paths) <= limit && spares.expiredCount == 0 {
+		w.scheduleSpareExpiry()
+		return
+	}
+	if now := w.loop.Now(); w.isBusy() && !spares.isSpaceLow {
+		if now < spares.nextRemoval {
+			return
+		}
+		spares.nextRemoval = now + busyRemovalInterval
+		w.loop.After(busyRemovalInterval, w.removeExcessSpares)
+	}
+	spares.isRemoving = true
+	w.options.Pacer.RemoveFile(w.layout.fs, spares.takeSpares(1)[0], func(err error) {
+		if err != nil {
+			w.stopWithError(fmt.Errorf("remove spare WAL segment: %w", err))
+		}
+		spares.isRemoving = false
+		w.removeExcessSpares()
+	})
+}
+
+// isBusy reports whether the WAL has filled a segment within busyWindow.
+func (w *WAL) isBusy() bool {
+	return w.loop.Now() < w.spares.busyUntil
+}
+
+func (w *WAL) scheduleSpareExpiry() {
+	spares := &w.spares
+	if spares.hasExpiryTimer {
+		return
+	}
+	spares.hasExpiryTimer, spares.unusedCount = true, len(spares.paths)
+	w.loop.After(spareLifetime, func() {
+		spares.hasExpiryTimer = false
+		if !w.isBusy() {
+			spares.expiredCount = spares.unusedCount
+		}
+		w.removeExcessSpares()
+	})
+}

@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"sync"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/bench/report"
+	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
+)
+
+const (
+	// maxSenderRate is the open-loop rate above which a client gets another sender.
+	maxSenderRate = 250_000
+	// maxDrainDuration bounds the wait for operations in flight after the load ends. Those that remain are canceled.
+	maxDrainDuration = 2 * time.Minute
+)
+
+// logClient is the part of the SDK that the load and the verification use.
+type logClient interface {
+	AppendAsync(ctx context.Context, request client.AppendRequest, done func(client.AppendResult, error))
+	Read(ctx context.Context, request client.ReadRequest) (client.ReadResult, error)
+	ResolveKey(ctx context.Context, request client.KeyRequest) (client.KeyResult, error)
+	Close() error
+}
+
+// generator offers one shard of a workload's load, and records every operation.
+type generator struct {
+	workload     *workload.Workload
+	sendInterval time.Duration
+	clock        clock
+	pool         payloadPool
+	tenants      []*tenant
+	populations  []*population // Those with tenants in this shard.
+	senders      []*sender
+	clients      []logClient
+	closeClients func()
+	activities   map[uint32]*groupActivity // By group ID.
+	measurement  *report.Measurement
+	failures     failureList
+}
+
+var unsafeNameCharacters = regexp.MustCompile(`[^A-Za-z0-9_-]+`)
+
+// newGenerator plans the tenants of one shard: those whose index in their population is ShardIndex
+// modulo ShardCount. Each tenant's rate is the same as without shards.
+func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *generator {
+	g := &generator{
+		workload:     w,
+		sendInterval: options.SendInterval,
+		pool:         getPayloadPool(),
+		activities:   map[uint32]*groupActivity{},
+		measurement:  report.NewMeasurement(w),
+	}
+	g.measurement.ShardIndex, g.measurement.ShardCount = options.ShardIndex, options.ShardCount
+	g.closeClients = sync.OnceFunc(func() {
+		for _, c := range g.clients {
+			_ = c.Close()
+		}
+	})
+	tenantsByOwner := map[string][]*tenant{}
+	for populationIndex, spec := range w.Populations {
+		label := unsafeNameCharacters.ReplaceAllString(spec.Name, "_")
+		for index := options.ShardIndex; spec.SameTenantsAs == "" && index < spec.Tenants; index += options.ShardCount {
+			t := &tenant{
+				name:      fmt.Sprintf("%sp%d-%.64s-%d", tenantPrefix, populationIndex+1, label, index+1),
+				index:     uint32(len(g.tenants)),
+				weight:    uint32(spec.Weight),
+				retention: *spec.Retention,
+			}
+			g.tenants = append(g.tenants, t)
+			tenantsByOwner[spec.Name] = append(tenantsByOwner[spec.Name], t)
+		}
+	}
+	for index, spec := range w.Populations {
+		tenants := tenantsByOwner[cmp.Or(spec.SameTenantsAs, spec.Name)]
+		if options.ShardIndex < spec.Tenants {
+			g.addPopulation(spec, tenants, g.measurement.Populations[index])
+		}
+	}
+	return g
+}
+
+func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, measurement *report.PopulationMeasurement) {
+	p := &population{Population: spec, workload: g.workload, measurement: measurement}
+	if spec.Class != workload.ClassRead {
+		p.records = newRecordSource(g.pool, *spec.RecordBytes, spec.RecordsPerAppend)
+	}
+	var totalShare, cumulativeRate float64
+	for index := range spec.Tenants {
+		totalShare += spec.GetTenantShare(index)
+	}
+	for index := g.measurement.ShardIndex; index < spec.Tenants; index += g.measurement.ShardCount {
+		t := tenants[len(p.members)]
+		t.hasLastAckReader = t.hasLastAckReader || spec.Class == workload.ClassRead && spec.Read.From == workload.ReadFromLastAck
+		if size := spec.RecordBytes; size != nil {
+			t.largeRecordBytes = max(t.largeRecordBytes, uint64(min(float64(size.Median)*math.Exp(4*size.Sigma), fairlogv1.MaxPayloadBytes)))
+		}
+		p.members = append(p.members, member{tenant: t, latencies: new(report.Histogram)})
+		cumulativeRate += spec.Rate * spec.GetTenantShare(index) / totalShare
+		p.cumulativeRates = append(p.cumulativeRates, cumulativeRate)
+	}
+	g.populations = append(g.populations, p)
+}
+
+// setGroup records the group in which the cluster created t.
+func (g *generator) setGroup(t *tenant, groupID uint32) {
+	if g.activities[groupID] == nil {
+		g.activities[groupID] = newGroupActivity(groupID, g.workload.Duration+maxDrainDuration)
+	}
+	t.groupID, t.activity = groupID, g.activities[groupID]
+}
+
+// connect creates each population's clients and senders. newClient returns a client that is ready for those tenants.
+func (g *generator) connect(newClient func(tenantNames []string) (logClient, error)) error {
+	random := rand.New(rand.NewPCG(uint64(g.workload.Seed), uint64(g.measurement.ShardIndex)))
+	for _, p := range g.populations {
+		tenantNames := make([]string, len(p.members))
+		for index := range p.members {
+			tenantNames[index] = p.members[index].name
+		}
+		firstClient := len(g.clients)
+		for range p.Clients {
+			c, err := newClient(tenantNames)
+			if err != nil {
+				return fmt.Errorf("connect a client of population %q: %w", p.Name, err)
+			}
+			g.clients = append(g.clients, c)
+		}
+		senderCount := p.Clients * max(1, int(math.Ceil(p.getRate()/float64(p.Clients)/maxSenderRate)))
+		for index := range senderCount {
+			g.senders = append(g.senders, newSender(g, p, g.clients[firstClient+index%p.Clients], index, senderCount, random))
+		}
+	}
+	return nil
+}
+
+// generateLoad offers the load from the clock's start, and returns when every operation has its outcome.
+func (g *generator) generateLoad(ctx context.Context) {
+	readContext, cancelReads := context.WithCancel(ctx)
+	defer cancelReads()
+	// Appends have no cancelable context, which would cost a registration for each. Closing their clients ends them.
+	defer context.AfterFunc(readContext, g.closeClients)()
+	drainTimer := time.AfterFunc(g.workload.Duration+maxDrainDuration-g.clock.getElapsed(), cancelReads)
+	defer drainTimer.Stop()
+	defer g.startCollectors()()
+	var senders sync.WaitGroup
+	for _, s := range g.senders {
+		senders.Go(func() { s.run(readContext) })
+	}
+	senders.Wait()
+	g.closeClients()
+}
+
+// finishMeasurement adds the figures that are derived from the whole run.
+func (g *generator) finishMeasurement() {
+	m := g.measurement
+	for _, s := range g.senders {
+		m.GeneratorLag.Merge(&s.lag)
+	}
+	for _, p := range g.populations {
+		p.measurement.Outcomes.Acknowledged = p.acknowledgedCount.Load()
+		for index := range p.members {
+			p.measurement.AddTenant(p.members[index].latencies)
+		}
+	}
+	for _, activity := range g.activities {
+		if outage := activity.findLongestOutage(g.workload.Warmup); outage.Duration > m.MaxOutage.Duration {
+			m.MaxOutage = outage
+		}
+	}
+	m.Failures = g.failures.getMessages()
+}

@@ -1,0 +1,209 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/tools/bench/report"
+)
+
+const sampleTimeout = 900 * time.Millisecond
+
+// nodeUsage accumulates a node's process counters across its restarts, from its first sample.
+type nodeUsage struct {
+	figures         report.Node
+	last            *fairlogv1.ProcessReport
+	lastReceiveTime time.Time
+	earlierFsyncP99 report.Milliseconds // The highest of the processes before the last.
+}
+
+// addSample accounts for a report whose request was sent at sendTime. CPU time that falls shows a restart.
+func (u *nodeUsage) addSample(process *fairlogv1.ProcessReport, sendTime time.Time) {
+	last := u.last
+	hasLessCPU := process.GetCpuSeconds() < last.GetCpuSeconds()
+	switch {
+	case last == nil:
+		last = process
+	case sendTime.Before(u.lastReceiveTime) && (hasLessCPU || process.GetDiskWriteBytes() < last.GetDiskWriteBytes()):
+		return // The two requests overlapped, so this may be the older report.
+	case hasLessCPU:
+		last = nil
+		u.figures.RestartCount++
+	}
+	u.figures.CPUSeconds += process.GetCpuSeconds() - last.GetCpuSeconds()
+	if process.GetDiskWriteBytes() < last.GetDiskWriteBytes() { // A node that re-executes itself keeps its CPU time only.
+		last = nil
+	}
+	u.figures.DiskWriteBytes += process.GetDiskWriteBytes() - last.GetDiskWriteBytes()
+	u.figures.PeakRSSBytes = max(u.figures.PeakRSSBytes, process.GetPeakRssBytes())
+	if last == nil {
+		u.earlierFsyncP99 = u.figures.UninjectedFsyncP99
+	}
+	u.figures.UninjectedFsyncP99 = max(u.earlierFsyncP99, report.Milliseconds(process.GetUninjectedFsyncP99Ms()))
+	u.last, u.lastReceiveTime = process, time.Now()
+}
+
+// monitor samples the nodes and the generator's own CPU time.
+type monitor struct {
+	benchRun *run
+
+	mutex  sync.Mutex
+	usages map[*node]*nodeUsage
+}
+
+// newMonitor returns a monitor of every node for shard 0, and of none for the other shards.
+func newMonitor(r *run) *monitor {
+	m := &monitor{benchRun: r, usages: map[*node]*nodeUsage{}}
+	for _, n := range m.getNodes() {
+		m.usages[n] = &nodeUsage{figures: report.Node{ID: n.id, Zone: n.zone}}
+	}
+	return m
+}
+
+func (m *monitor) getNodes() []*node {
+	if m.benchRun.options.ShardIndex != 0 {
+		return nil
+	}
+	return m.benchRun.cluster.nodes
+}
+
+// sampleNode returns nil if the node does not answer within timeout.
+func (m *monitor) sampleNode(ctx context.Context, n *node, timeout time.Duration) *fairlogv1.NodeReport {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sendTime := time.Now()
+	nodeReport, err := n.service.GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
+	if err != nil || nodeReport.GetProcess() == nil {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.usages[n].addSample(nodeReport.GetProcess(), sendTime)
+	return nodeReport
+}
+
+// sampleNodes returns the result of sampleNode for each node, in order.
+func (m *monitor) sampleNodes(ctx context.Context, timeout time.Duration) []*fairlogv1.NodeReport {
+	reports := make([]*fairlogv1.NodeReport, len(m.getNodes()))
+	var samples sync.WaitGroup
+	for index, n := range m.getNodes() {
+		samples.Go(func() { reports[index] = m.sampleNode(ctx, n, timeout) })
+	}
+	samples.Wait()
+	return reports
+}
+
+// run records the timeline and the usage of the scored window, and returns when the load ends.
+func (m *monitor) run(ctx context.Context) {
+	r := m.benchRun
+	var timeline sync.WaitGroup
+	defer timeline.Wait()
+	timeline.Go(func() {
+		previousStealTime, _ := readStealTime() // An error repeats below.
+		for second := 1; time.Duration(second)*time.Second <= r.workload.Duration; second++ {
+			if !r.clock.sleepUntil(ctx, time.Duration(second)*time.Second) {
+				return
+			}
+			if stealTime, err := readStealTime(); err == nil {
+				r.measurement.StealPercents = append(r.measurement.StealPercents, float64((stealTime-previousStealTime).Milliseconds())/10)
+				previousStealTime = stealTime
+			}
+			m.extendTimeline(second-1, m.sampleNodes(ctx, sampleTimeout))
+		}
+	})
+	// The counters are subtracted at the start of the scored window and added at its end.
+	for _, boundary := range []struct {
+		instant time.Duration
+		sign    int
+	}{{r.workload.Warmup, -1}, {r.workload.Duration, 1}} {
+		r.clock.sleepUntil(ctx, boundary.instant)
+		r.measurement.GeneratorCPUSeconds += float64(boundary.sign) * getOwnCPUSeconds()
+		m.sampleNodes(ctx, sampleTimeout)
+		m.mutex.Lock()
+		for _, usage := range m.usages {
+			usage.figures.ScoredCPUSeconds += float64(boundary.sign) * usage.figures.CPUSeconds
+			usage.figures.ScoredDiskWriteBytes += uint64(boundary.sign) * usage.figures.DiskWriteBytes
+		}
+		m.mutex.Unlock()
+	}
+}
+
+func (m *monitor) extendTimeline(second int, reports []*fairlogv1.NodeReport) {
+	pids := map[uint32]int{}
+	if local := m.benchRun.cluster.local; local != nil {
+		for _, n := range local.GetDescription().Nodes {
+			pids[n.ID] = n.PID
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, n := range m.getNodes() {
+		if reports[index] == nil {
+			continue
+		}
+		figures := &m.usages[n].figures
+		sample := report.NodeSecond{
+			Second:        second,
+			RSSBytes:      reports[index].GetProcess().GetPeakRssBytes(),
+			DiskUsedBytes: reports[index].GetDisk().GetUsedBytes(),
+			CPUSeconds:    figures.CPUSeconds,
+		}
+		if rssBytes, err := readRSSBytes(pids[n.id]); err == nil {
+			sample.RSSBytes = rssBytes
+		}
+		for _, replica := range reports[index].GetReplicas() {
+			if replica.GetRole() == "leader" {
+				sample.LeaderCount++
+			}
+		}
+		figures.Timeline = append(figures.Timeline, sample)
+	}
+}
+
+// finish takes the last sample. For an external cluster, it also checks that no node exited by itself.
+func (m *monitor) finish(ctx context.Context) {
+	r := m.benchRun
+	timeout := sampleTimeout
+	isExitChecked := r.cluster.local == nil && !r.options.ExternalFaults
+	if isExitChecked {
+		timeout = requestTimeout
+	}
+	for index, nodeReport := range m.sampleNodes(ctx, timeout) {
+		figures := m.usages[m.getNodes()[index]].figures
+		r.measurement.Nodes = append(r.measurement.Nodes, figures)
+		if isExitChecked && (nodeReport == nil || figures.RestartCount > 0) {
+			r.failures.addf("node %d restarted or is down; if that was intended, pass --external-faults", figures.ID)
+		}
+	}
+}
+
+// readRSSBytes returns the current resident memory of a process. It fails without Linux's /proc.
+func readRSSBytes(pid int) (uint64, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	stat, err := process.Stat()
+	return uint64(stat.ResidentMemory()), err
+}
+
+// readStealTime returns the mean steal time of this machine's processors since its boot. It fails without Linux's /proc.
+func readStealTime() (time.Duration, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := filesystem.Stat()
+	return time.Duration(stat.CPUTotal.Steal / float64(max(len(stat.CPU), 1)) * float64(time.Second)), err
+}
+
+func getOwnCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}

@@ -1,0 +1,145 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/tools/bench/report"
+	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
+)
+
+// tenant is one tenant of this generator.
+type tenant struct {
+	name      string
+	index     uint32 // In generator.tenants.
+	weight    uint32
+	groupID   uint32
+	activity  *groupActivity
+	retention workload.Retention
+	// largeRecordBytes exceeds the mean record size of every population that writes to the tenant.
+	largeRecordBytes uint64
+	// hasLastAckReader says that a population reads from last_ack, so that writers maintain lastAck.
+	hasLastAckReader bool
+
+	mutex   sync.Mutex
+	lastAck acknowledgedAppend
+}
+
+// acknowledgedAppend identifies a stored append. Its zero value is none.
+type acknowledgedAppend struct {
+	key         string
+	offset      uint64
+	recordCount uint32
+}
+
+func (t *tenant) updateLastAck(ack acknowledgedAppend) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if ack.offset >= t.lastAck.offset {
+		t.lastAck = ack
+	}
+}
+
+func (t *tenant) getLastAck() acknowledgedAppend {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastAck
+}
+
+// member is a tenant's state within one population.
+type member struct {
+	*tenant
+	latencies  *report.Histogram
+	readOffset atomic.Uint64 // The next page of a population that reads from start.
+}
+
+// population is this generator's part of a workload population, and records its results.
+type population struct {
+	*workload.Population
+	workload *workload.Workload
+	records  *recordSource // nil for a read population.
+	members  []member
+	// cumulativeRates has, for each member, the sum of the open-loop rates up to and including its own.
+	cumulativeRates []float64
+	measurement     *report.PopulationMeasurement
+	// hasCollector says that completions are queued for runCollector, not recorded by their callbacks.
+	hasCollector bool
+
+	_                 cpu.CacheLinePad // Senders read the fields above, and the collector writes those below.
+	acknowledgedCount atomic.Uint64    // Without the warmup.
+	failedCount       atomic.Uint64    // The warmup included.
+	reasonMutex       sync.Mutex       // Protects the maps of measurement.Outcomes.
+}
+
+// getRate returns this generator's part of the open-loop rate.
+func (p *population) getRate() float64 { return p.cumulativeRates[len(p.cumulativeRates)-1] }
+
+func (p *population) drawMember(random *rand.Rand) *member {
+	if p.Skew == nil {
+		return &p.members[random.IntN(len(p.members))]
+	}
+	index, _ := slices.BinarySearch(p.cumulativeRates, random.Float64()*p.getRate())
+	return &p.members[index]
+}
+
+func (p *population) recordSuccess(m *member, scheduled, end time.Duration, payloadBytes int) {
+	p.recordLatency(m, scheduled, end, end-scheduled)
+	if scheduled >= p.workload.Warmup {
+		p.acknowledgedCount.Add(1)
+	}
+	if end >= p.workload.Duration {
+		return
+	}
+	goodput := report.Throughput{Count: 1, Bytes: uint64(payloadBytes)}
+	p.measurement.Seconds[end/time.Second].Goodput.Add(goodput)
+	if end >= p.workload.Warmup {
+		p.measurement.Goodput.Add(goodput)
+	}
+	if recovery := p.workload.Expect.Recovery; recovery != nil && recovery.Population == p.Name {
+		if recovery.Before.Contains(end) {
+			p.measurement.RecoveryBefore.Add(goodput)
+		}
+		if recovery.After.Contains(end) {
+			p.measurement.RecoveryAfter.Add(goodput)
+		}
+	}
+}
+
+// recordFailure records an operation that ended with failure, or that was never sent if failure is nil.
+func (p *population) recordFailure(m *member, scheduled, end time.Duration, failure *fairlogv1.Failure) {
+	p.recordLatency(m, scheduled, end, report.Infinite)
+	p.failedCount.Add(1)
+	if scheduled < p.workload.Warmup {
+		return
+	}
+	p.reasonMutex.Lock()
+	defer p.reasonMutex.Unlock()
+	outcomes := &p.measurement.Outcomes
+	switch {
+	case failure == nil:
+		outcomes.Unsent++
+	case failure.GetOutcome() == fairlogv1.Outcome_NOT_STORED:
+		outcomes.Refused++
+		outcomes.RefusalsByReason[failure.GetReason().String()]++
+	default:
+		outcomes.Unknown++
+		outcomes.UnknownsByReason[failure.GetReason().String()]++
+	}
+}
+
+func (p *population) recordLatency(m *member, scheduled, end, latency time.Duration) {
+	p.measurement.Seconds[scheduled/time.Second].Latency.Record(latency)
+	if w := p.workload; scheduled >= w.Warmup && !w.Expect.Skip.Contains(scheduled) {
+		p.measurement.Windows[(scheduled-w.Warmup)/report.WindowDuration].Record(latency)
+		m.latencies.Record(latency)
+	}
+	if p.InShare && p.Class != workload.ClassRead {
+		m.activity.recordWrite(scheduled, end, latency != report.Infinite)
+	}
+}

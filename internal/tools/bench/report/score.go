@@ -1,0 +1,183 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
+)
+
+// Build scores m. The report of one shard of several embeds m and leaves the expect keys to Merge.
+func Build(w *workload.Workload, m *Measurement) *Report {
+	scoredSeconds := (w.Duration - w.Warmup).Seconds()
+	r := &Report{
+		Failures:        append([]string{}, m.Failures...),
+		Name:            w.Name,
+		Scale:           w.Scale,
+		StartTime:       m.StartTime,
+		DurationSeconds: w.Duration.Seconds(),
+		WarmupSeconds:   w.Warmup.Seconds(),
+		Setup:           m.Setup,
+		GeneratorLagP99: m.GeneratorLag.GetPercentile(99),
+		GeneratorCores:  m.GeneratorCPUSeconds / scoredSeconds,
+		MaxOutage:       m.MaxOutage,
+		Checks:          []Check{},
+		Verification:    m.Verification,
+		Populations:     map[string]*Population{},
+		Nodes:           append([]Node{}, m.Nodes...),
+		Faults:          append([]Fault{}, m.Faults...),
+		StealPercents:   m.StealPercents,
+	}
+	var written Throughput
+	for index, p := range w.Populations {
+		r.PopulationNames = append(r.PopulationNames, p.Name)
+		r.Populations[p.Name] = buildPopulation(w, p, m.Populations[index])
+		if p.Class != workload.ClassRead {
+			written.Add(m.Populations[index].Goodput)
+		}
+	}
+	var cpuSeconds, diskBytes float64
+	for _, node := range m.Nodes {
+		cpuSeconds += node.ScoredCPUSeconds
+		diskBytes += float64(node.ScoredDiskWriteBytes)
+	}
+	r.NodeCores = cpuSeconds / scoredSeconds
+	if m.ShardCount > 1 {
+		r.Measurement = m
+	} else {
+		r.NodeCPUMicrosecondsPerWrite = divideOrZero(cpuSeconds*1e6, float64(written.Count))
+		r.DiskBytesPerPayloadByte = divideOrZero(diskBytes, float64(written.Bytes))
+		r.checkLatencies(w)
+		r.checkGoodput(w, m)
+		r.checkMemory(w)
+	}
+	r.Passed = len(r.Failures) == 0
+	return r
+}
+
+func divideOrZero(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return dividend / divisor
+}
+
+func buildPopulation(w *workload.Workload, p *workload.Population, m *PopulationMeasurement) *Population {
+	activeSeconds := p.Active.GetOverlap(w.GetScoredWindow()).Seconds()
+	result := &Population{
+		InShare:            p.InShare,
+		WorstTenantP99:     max(m.WorstTenantP99, m.SmallTenants.GetPercentile(99)),
+		Outcomes:           m.Outcomes,
+		GoodputPerSecond:   divideOrZero(float64(m.Goodput.Count), activeSeconds),
+		GoodputMBPerSecond: divideOrZero(float64(m.Goodput.Bytes)/1e6, activeSeconds),
+	}
+	total := new(Histogram)
+	for index := range m.Windows {
+		total.Merge(&m.Windows[index])
+		result.WindowP99 = append(result.WindowP99, m.Windows[index].GetPercentile(99))
+	}
+	result.P50, result.P99, result.P999 = total.GetPercentile(50), total.GetPercentile(99), total.GetPercentile(99.9)
+	result.WorstWindowP99 = slices.Max(result.WindowP99)
+	for index := range m.Seconds {
+		second := &m.Seconds[index]
+		lengthSeconds := min(1, w.Duration.Seconds()-float64(index))
+		result.Timeline = append(result.Timeline, Second{
+			Second:             index,
+			Scheduled:          second.Latency.GetCount(),
+			Failed:             second.Latency.GetInfiniteCount(),
+			P50:                second.Latency.GetPercentile(50),
+			P99:                second.Latency.GetPercentile(99),
+			GoodputPerSecond:   float64(second.Goodput.Count) / lengthSeconds,
+			GoodputMBPerSecond: float64(second.Goodput.Bytes) / 1e6 / lengthSeconds,
+		})
+	}
+	return result
+}
+
+func (r *Report) addCheck(passed bool, format string, arguments ...any) {
+	description := fmt.Sprintf(format, arguments...)
+	r.Checks = append(r.Checks, Check{Passed: passed, Description: description})
+	if !passed {
+		r.Failures = append(r.Failures, description)
+	}
+}
+
+func (r *Report) checkLatencies(w *workload.Workload) {
+	checkLimit := func(subject string, actual Milliseconds, limit *time.Duration) {
+		if limit != nil {
+			r.addCheck(actual < ToMilliseconds(*limit), "%s is %v ms, expected under %v", subject, actual, *limit)
+		}
+	}
+	for _, name := range r.PopulationNames {
+		if p := r.Populations[name]; p.InShare {
+			checkLimit("p99 of "+name, p.P99, w.Expect.P99)
+			checkLimit("p999 of "+name, p.P999, w.Expect.P999)
+			checkLimit("worst_tenant_p99 of "+name, p.WorstTenantP99, w.Expect.WorstTenantP99)
+			windowStart := w.Warmup + time.Duration(slices.Index(p.WindowP99, p.WorstWindowP99))*WindowDuration
+			checkLimit(fmt.Sprintf("worst_window_p99 of %s (from %v)", name, windowStart), p.WorstWindowP99, w.Expect.WorstWindowP99)
+		}
+	}
+	if limit := w.Expect.MaxOutage; limit != nil {
+		r.addCheck(r.MaxOutage.Duration <= ToMilliseconds(*limit), "max_outage is %v, expected at most %v", r.MaxOutage, *limit)
+	}
+}
+
+func (o Outage) String() string {
+	if o.Duration == 0 {
+		return "0 ms"
+	}
+	return fmt.Sprintf("%.0f ms (group %d, from %.1fs)", float64(o.Duration), o.GroupID, o.FromSeconds)
+}
+
+func (r *Report) checkGoodput(w *workload.Workload, m *Measurement) {
+	for _, name := range r.PopulationNames {
+		floor, ok := w.Expect.MinGoodput[name]
+		if !ok {
+			continue
+		}
+		actual := workload.Goodput{PerSecond: r.Populations[name].GoodputPerSecond, IsBytes: floor.IsBytes}
+		if floor.IsBytes {
+			actual.PerSecond = r.Populations[name].GoodputMBPerSecond * 1e6
+		}
+		r.addCheck(actual.PerSecond >= floor.PerSecond, "min_goodput of %s is %v, expected at least %v", name, actual, floor)
+	}
+	// A division by zero gives NaN or infinity, which fails both of the following checks.
+	if expected := w.Expect.GoodputRatio; expected != nil {
+		getTenantGoodput := func(name string) float64 {
+			return r.Populations[name].GoodputMBPerSecond / float64(w.GetPopulation(name).Tenants)
+		}
+		ratio, maximum := getTenantGoodput(expected.Of)/getTenantGoodput(expected.To), cmp.Or(expected.Max, math.Inf(1))
+		r.addCheck(ratio >= expected.Min && ratio <= maximum && !math.IsInf(ratio, 1),
+			"goodput_ratio of %s to %s is %.3f, expected %v to %v", expected.Of, expected.To, ratio, expected.Min, maximum)
+	}
+	if expected := w.Expect.Recovery; expected != nil {
+		p := m.Populations[slices.Index(r.PopulationNames, expected.Population)]
+		before := float64(p.RecoveryBefore.Count) / (expected.Before.To - expected.Before.From).Seconds()
+		after := float64(p.RecoveryAfter.Count) / (expected.After.To - expected.After.From).Seconds()
+		r.addCheck(before > 0 && after/before >= expected.MinRatio,
+			"recovery of %s is %.3f (%.0f/s before, %.0f/s after), expected at least %v",
+			expected.Population, after/before, before, after, expected.MinRatio)
+	}
+}
+
+func (r *Report) checkMemory(w *workload.Workload) {
+	if w.Expect.MaxNodeRSS == nil {
+		return
+	}
+	limit := uint64(*w.Expect.MaxNodeRSS)
+	var largest Node
+	for _, node := range r.Nodes {
+		if node.PeakRSSBytes == 0 {
+			r.addCheck(false, "max_node_rss is not known: node %d never reported its memory", node.ID)
+		} else if node.PeakRSSBytes > largest.PeakRSSBytes {
+			largest = node
+		}
+	}
+	r.addCheck(largest.PeakRSSBytes < limit, "max_node_rss is %s (node %d), expected under %s",
+		humanize.IBytes(largest.PeakRSSBytes), largest.ID, humanize.IBytes(limit))
+}

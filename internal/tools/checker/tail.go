@@ -1,0 +1,95 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/checker/history"
+)
+
+// errTailTrimmed restarts a tail at the new start offset of one tenant.
+var errTailTrimmed = errors.New("the tail's offset was trimmed")
+
+// tailCursor records the batches of one consumer of all tenants.
+type tailCursor struct {
+	*session
+	route   string
+	nodeID  uint32
+	offsets map[string]uint64
+}
+
+func (s *session) newTailCursor(routeName string) *tailCursor {
+	cursor := &tailCursor{session: s, route: routeName, offsets: map[string]uint64{}}
+	for _, t := range s.tenants {
+		cursor.offsets[t.name] = 0
+	}
+	return cursor
+}
+
+// recordBatch returns errTailTrimmed, or the error of a batch that ends its tenant's tail.
+func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, nextOffset uint64, err error) error {
+	operation := &history.Operation{Kind: history.Tail, Tenant: tenant, Route: c.route, NodeID: c.nodeID, Offset: c.offsets[tenant], Start: c.getElapsedTime()}
+	operation.Response = describeRead(&fairlogv1.ReadResponse{Records: records, NextOffset: nextOffset}, err)
+	c.addOperation(operation)
+	c.offsets[tenant] = max(operation.Offset, operation.NextOffset, operation.StartOffset)
+	if operation.Reason == "OFFSET_TRIMMED" {
+		return errTailTrimmed
+	}
+	return err
+}
+
+// followWithSDK tails every tenant until ctx ends. The SDK must resume by itself after every fault.
+func (s *session) followWithSDK(ctx context.Context, sdk *client.Client) {
+	cursor := s.newTailCursor("sdk")
+	for sleepFor(ctx, pollInterval) {
+		err := sdk.Tail(ctx, client.TailRequest{Offsets: cursor.offsets}, func(batch client.TailBatch) error {
+			err := cursor.recordBatch(batch.Tenant, convertRecords(batch.Records), batch.NextOffset, batch.Err)
+			for _, t := range s.tenants {
+				t.tailOffset.Store(cursor.offsets[t.name])
+			}
+			return err
+		})
+		// A new Tail may fail to locate a leader during an outage.
+		if ctx.Err() == nil && !errors.Is(err, errTailTrimmed) && client.GetFailure(err).GetReason() != fairlogv1.Reason_UNAVAILABLE {
+			s.addEvent(history.Error, "Tail returned %v", err)
+			return
+		}
+	}
+}
+
+// followThroughNodes tails every tenant until ctx ends, through one forwarding node after another.
+func (s *session) followThroughNodes(ctx context.Context, sdk *client.Client, random *rand.Rand) {
+	cursor := s.newTailCursor("grpc")
+	for sleepFor(ctx, pollInterval) {
+		cursor.nodeID = drawElement(random, *s.nodes.Load()).Id
+		streamContext, cancel := context.WithTimeout(ctx, drawDuration(random, 0, 4*time.Second))
+		_ = cursor.receiveStream(streamContext, sdk) // A stream may end at any time.
+		cancel()
+	}
+}
+
+func (c *tailCursor) receiveStream(ctx context.Context, sdk *client.Client) error {
+	connection, err := sdk.ConnectNode(ctx, c.nodeID)
+	if err != nil {
+		return err
+	}
+	request := &fairlogv1.TailRequest{MaxBytes: 64 << 10}
+	for tenant, offset := range c.offsets {
+		request.Positions = append(request.Positions, &fairlogv1.TailPosition{Tenant: tenant, Offset: offset})
+	}
+	stream, err := fairlogv1.NewLogServiceClient(connection).Tail(ctx, request)
+	for err == nil {
+		var response *fairlogv1.TailResponse
+		if response, err = stream.Recv(); err == nil {
+			if response.Failure != nil {
+				err = client.NewError(response.Failure)
+			}
+			err = c.recordBatch(response.Tenant, response.Records, response.NextOffset, err)
+		}
+	}
+	return err
+}

@@ -1,0 +1,213 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+// logTailBytes bounds the part of a node's log that an Exit carries.
+const logTailBytes = 4096
+
+type node struct {
+	description NodeDescription // Immutable; PID is 0.
+	connection  *grpc.ClientConn
+	process     *process // Protected by Cluster.mutex. nil while the node is down.
+}
+
+// process is one run of a node. It leads its own process group, which includes a wrapper's children.
+type process struct {
+	pid    int
+	exited chan struct{}
+	// Protected by Cluster.mutex.
+	isStopping bool
+	isPaused   bool
+}
+
+// Exit describes a node that exited without Kill or Stop.
+type Exit struct {
+	NodeID  uint32
+	Status  string // For example "exit status 1" or "signal: killed".
+	LogFile string
+	LogTail string
+}
+
+// Error names the node and its status, and includes the end of its log.
+func (e Exit) Error() string {
+	return fmt.Sprintf("node %d exited by itself (%s); its log ends with:\n%s", e.NodeID, e.Status, e.LogTail)
+}
+
+func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
+	connection, err := NewConnection(nodeSpec.GRPCAddress, c.adminToken, c.clientTLS)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	n := &node{connection: connection, description: NodeDescription{
+		ID:            nodeSpec.ID,
+		Zone:          nodeSpec.Zone,
+		GRPCAddress:   nodeSpec.GRPCAddress,
+		HTTPAddress:   nodeSpec.HTTPAddress,
+		PeerAddress:   nodeSpec.PeerAddress,
+		DataDirectory: c.getDataDirectory(nodeSpec.ID),
+		LogFile:       filepath.Join(c.options.LogDirectory, fmt.Sprintf("node-%d.log", nodeSpec.ID)),
+		Command:       c.makeCommandLocked(nodeSpec),
+	}}
+	c.nodes = append(c.nodes, n)
+	return n, nil
+}
+
+func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
+	nodeID := strconv.Itoa(int(nodeSpec.ID))
+	var command, peerAddresses []string
+	for _, argument := range c.wrapper {
+		command = append(command, strings.ReplaceAll(argument, "{id}", nodeID))
+	}
+	for _, peer := range c.spec.Nodes {
+		peerAddresses = append(peerAddresses, peer.PeerAddress)
+	}
+	command = append(command, c.options.Binary, "serve", "--node-id", nodeID,
+		"--data-dir", c.getDataDirectory(nodeSpec.ID), "--cluster-key-file", c.getPath(keyFileName),
+		"--grpc-address", nodeSpec.GRPCAddress, "--http-address", nodeSpec.HTTPAddress,
+		"--peer-address", nodeSpec.PeerAddress, "--join", strings.Join(peerAddresses, ","))
+	addIf := func(condition bool, arguments ...string) {
+		if condition {
+			command = append(command, arguments...)
+		}
+	}
+	model := c.options.Model
+	addIf(c.clientTLS != nil, "--tls-dir", c.getPath(tlsDirectoryName))
+	addIf(c.options.Admission != "", "--admission", c.options.Admission)
+	addIf(c.options.EnableFaultInjection, "--enable-fault-injection")
+	addIf(model.FsyncLatency > 0, "--model-fsync-latency", model.FsyncLatency.String())
+	addIf(model.BandwidthBytes > 0, "--model-disk-bandwidth", strconv.FormatUint(model.BandwidthBytes, 10))
+	addIf(model.ZoneRoundTrip > 0, "--model-zone-rtt", model.ZoneRoundTrip.String())
+	return append(command, c.options.ExtraArguments...)
+}
+
+// hostCoreCount is read before a load generator in this process lowers its own GOMAXPROCS.
+var hostCoreCount = runtime.GOMAXPROCS(0)
+
+// getNodeProcessorCount returns the GOMAXPROCS of each of nodeCount nodes that share coreCount cores.
+// With every core for every node, idle Go schedulers spin and one node's garbage collector delays the others.
+// With fewer than 8, a checkpoint's jobs and a collection together delay the event loop.
+func getNodeProcessorCount(coreCount, nodeCount int) int {
+	return min(coreCount, max(8, (coreCount+nodeCount-1)/nodeCount))
+}
+
+// Restart starts a node that is down. It does not wait until the node is ready.
+func (c *Cluster) Restart(nodeID uint32) error {
+	n, err := c.getNode(nodeID)
+	if err != nil {
+		return err
+	}
+	logFile, err := os.OpenFile(n.description.LogFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = logFile.Close() }()
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
+		return errors.New("the cluster is stopped")
+	}
+	if n.process != nil {
+		return fmt.Errorf("node %d is already running", nodeID)
+	}
+	command := exec.Command(n.description.Command[0], n.description.Command[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if os.Getenv("GOMAXPROCS") == "" {
+		processorCount := getNodeProcessorCount(hostCoreCount, len(c.nodes))
+		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(processorCount))
+	}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start node %d: %w", nodeID, err)
+	}
+	n.process = &process{pid: command.Process.Pid, exited: make(chan struct{})}
+	c.updateWatchdogLocked()
+	go c.waitForExit(n, n.process, command)
+	if c.isDescribed {
+		return writeDescription(c.directory, c.describeLocked())
+	}
+	return nil
+}
+
+func (c *Cluster) waitForExit(n *node, p *process, command *exec.Cmd) {
+	_ = command.Wait()
+	_ = syscall.Kill(-p.pid, syscall.SIGKILL) // A wrapper's children must not outlive it.
+	exit := Exit{
+		NodeID:  n.description.ID,
+		Status:  command.ProcessState.String(),
+		LogFile: n.description.LogFile,
+		LogTail: readLogTail(n.description.LogFile),
+	}
+	c.mutex.Lock()
+	n.process = nil
+	c.updateWatchdogLocked()
+	isUnexpected := !p.isStopping
+	if isUnexpected {
+		c.exits = append(c.exits, exit)
+	}
+	c.mutex.Unlock()
+	close(p.exited)
+	if isUnexpected && c.options.OnExit != nil {
+		c.options.OnExit(exit)
+	}
+}
+
+func (c *Cluster) updateWatchdogLocked() {
+	var groupIDs []int
+	for _, n := range c.nodes {
+		if n.process != nil {
+			groupIDs = append(groupIDs, n.process.pid)
+		}
+	}
+	c.watchdog.setProcessGroups(groupIDs)
+}
+
+// stopNode sends signal, and SIGKILL after stopTimeout. It returns when the node is down.
+func (c *Cluster) stopNode(n *node, signal syscall.Signal) {
+	c.mutex.Lock()
+	p := n.process
+	if p != nil {
+		p.isStopping = true
+		_ = syscall.Kill(-p.pid, signal)
+		_ = syscall.Kill(-p.pid, syscall.SIGCONT)
+	}
+	c.mutex.Unlock()
+	if p == nil {
+		return
+	}
+	select {
+	case <-p.exited:
+	case <-time.After(stopTimeout):
+		_ = syscall.Kill(-p.pid, syscall.SIGKILL)
+		<-p.exited
+	}
+}
+
+func readLogTail(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer func() { _ = file.Close() }()
+	_, _ = file.Seek(-logTailBytes, io.SeekEnd) // Fails for a shorter file, which is then read from its start.
+	data, _ := io.ReadAll(io.LimitReader(file, logTailBytes))
+	return strings.TrimSpace(strings.ToValidUTF8(string(data), ""))
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+)
+
+const abandonedReplayLog = "log: a follower lags by more than its group retains, and gets a snapshot"
+
+// startSteadyWrites sends 20 MB/s to a new tenant, until finishRun.
+func (s *script) startSteadyWrites(groupID uint32, retentionBytes uint64) *load {
+	l, t := &load{}, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID, RetentionBytes: retentionBytes})
+	s.workload.isRunning = true
+	s.repeat(2*time.Millisecond, func() {
+		if s.workload.isRunning && !l.isStopped {
+			s.sendLoadWrite(l, s.newWrite(t, 1, 40_000), func() {})
+		}
+	})
+	return l
+}
+
+func TestFollowerGetsASnapshotOnlyIfItLagsByMoreThanIsRetained(t *testing.T) {
+	for name, retentionBytes := range map[string]uint64{"short retention": 2 << 20, "no retention": 0} {
+		t.Run(name, func(t *testing.T) {
+			runLoadScript(t, func(s *script) {
+				s.startSteadyWrites(scriptGroupID, retentionBytes)
+				s.c.disk.isStalled = true
+				s.advance(5 * time.Second)
+				s.c.disk.isStalled = false
+				s.waitFor("the catch-up", func() bool {
+					return s.c.getReplicaReport().AppliedIndex+10 > s.waitForLeader().getReplicaReport().AppliedIndex
+				})
+				abandonedCount, snapshotCount := s.counts[abandonedReplayLog], s.counts["log: copied a snapshot"]
+				s.assertTrue(abandonedCount == min(int(retentionBytes), 1) && snapshotCount >= abandonedCount,
+					"abandonedCount = %d and snapshotCount = %d with retentionBytes = %d", abandonedCount, snapshotCount, retentionBytes)
+			})
+		})
+	}
+}
+
+func TestAbandonedReplayWaitsForAnotherGroupsCopyOnlyUntilATimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.storage.SegmentBytes = 3, 8<<20
+	runScriptWith(t, sizes, func(s *script) {
+		var loads []*load
+		for groupID := range uint32(3) {
+			loads = append(loads, s.startSteadyWrites(groupID+1, 2<<20))
+		}
+		s.c.disk.isStalled = true
+		s.waitFor("three abandoned replays", func() bool { return s.counts[abandonedReplayLog] == 3 })
+		for _, l := range loads {
+			l.isStopped = true
+		}
+		// Two nodes lead the three groups, and no copy can end.
+		for _, expected := range []int{2, 3} {
+			s.advance(20 * time.Second)
+			actual := s.counts["log: copying a snapshot"]
+			s.assertTrue(actual == expected, "%d copies have begun, expected %d", actual, expected)
+		}
+	})
+}
+
+func TestRebuildCopiesSeveralSnapshotsFromOneSource(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 3
+	runScriptWith(t, sizes, func(s *script) {
+		for groupID := range uint32(3) {
+			s.store(s.newWrite(s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID + 1}), 1, 1000))
+		}
+		// Two nodes lead the three groups, and no copy can end.
+		isFetched := map[uint32]bool{}
+		for _, source := range []*machine{s.a, s.b} {
+			s.getLink(s.c.id, source.id).dropsFrame = func(class transport.Class, frame []byte) bool {
+				envelope := &peerpb.Envelope{}
+				if class != transport.Bulk || envelope.UnmarshalVT(frame[1:]) != nil || envelope.GetRequest().GetMethod() != peerpb.Request_FETCH_RECORDS {
+					return false
+				}
+				isFetched[envelope.Request.GroupId] = true
+				return true
+			}
+		}
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.advance(8 * time.Second)
+		s.assertTrue(len(isFetched) == 3, "%d copies have begun, expected 3", len(isFetched))
+	})
+}

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sort"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/placement"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// attemptMarker and an attempt's ID end the headers of its append. Headers are not part of the
+// digest, so the attempts of one key are duplicates of each other, yet the log shows which was stored.
+var attemptMarker = []byte("\xf7attempt")
+
+// model is what has been committed, as the first replica to apply it reported.
+type model struct {
+	tenants     []*tenant
+	tenantsByID map[uint64]*tenant
+	attempts    []*attempt // Indexed by ID.
+	raft        raftHistory
+}
+
+func newModel() model {
+	return model{tenantsByID: map[uint64]*tenant{}, raft: raftHistory{
+		appliedHashes: map[entryKey]uint64{}, sentHashes: map[entryKey]uint64{}, votes: map[entryKey]uint64{},
+		leaders: map[entryKey]*process{}, candidates: map[entryKey]*process{}, unwitnessed: map[entryKey]time.Duration{},
+	}}
+}
+
+// tenant is the model of one log.
+type tenant struct {
+	id        uint64
+	request   *fairlogv1.CreateTenantRequest
+	isDeleted bool // Its deletion has been requested.
+
+	appends            []*storedAppend
+	endOffset, endByte uint64
+	keys               []*key
+	// The start offset is at least observedStart, and trims explain at most requestedStart.
+	observedStart, requestedStart uint64
+
+	leaderHint     uint32 // The clients' guess.
+	scanRetryCount int
+}
+
+// key is the state of one idempotency key.
+type key struct {
+	name          []byte
+	firstSentTime int64
+	stored        *storedAppend
+	isResolving   bool   // A ResolveKey has been sent.
+	fenceToken    uint64 // The newest that a ResolveKey has returned.
+}
+
+// storedAppend is a committed append. Its envelope has no slices.
+type storedAppend struct {
+	record.Append
+	attempt *attempt
+}
+
+func (a *storedAppend) String() string {
+	return fmt.Sprintf("attempt %d at offset %d", a.attempt.id, a.FirstOffset)
+}
+
+// attempt is one request to store a write.
+type attempt struct {
+	id          uint64
+	write       *write
+	fenceToken  uint64
+	syncedNodes uint64 // Bit set of the nodes that have synced it in their WAL.
+	refusal     *fairlogv1.Failure
+}
+
+func (m *model) recordSynced(nodeID uint32, attemptIDs []uint64) {
+	for _, id := range attemptIDs {
+		if id < uint64(len(m.attempts)) { // A record boundary can split the ID of a copied append.
+			m.attempts[id].syncedNodes |= 1 << nodeID
+		}
+	}
+}
+
+func (a *attempt) encodeHeaders() []byte {
+	return record.EncodeHeaders(map[string]string{"id": string(binary.LittleEndian.AppendUint64(slices.Clone(attemptMarker), a.id))})
+}
+
+func (m *model) findAttempt(envelope *record.Append) *attempt {
+	return m.attempts[binary.LittleEndian.Uint64(envelope.Headers[len(envelope.Headers)-8:])]
+}
+
+// findAppendIndex returns the index of the append that contains offset, or len(t.appends).
+func (t *tenant) findAppendIndex(offset uint64) int {
+	return sort.Search(len(t.appends), func(index int) bool { return t.appends[index].GetEndOffset() > offset })
+}
+
+// isEqual reports whether envelope describes the append a.
+func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
+	return m.findAttempt(envelope) == a.attempt && bytes.Equal(envelope.Key, a.attempt.write.key.name) && envelope.FirstOffset == a.FirstOffset &&
+		envelope.FirstByte == a.FirstByte && envelope.CommitTime == a.CommitTime && envelope.Digest == a.Digest && envelope.RecordCount == a.RecordCount
+}
+
+// ObserveAppend implements node.Observer.
+func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
+	t := s.model.tenantsByID[tenantID]
+	if index := t.findAppendIndex(envelope.FirstOffset); index < len(t.appends) {
+		if !t.appends[index].isEqual(&s.model, &envelope) {
+			s.fail(checkOrder, "tenant %d has two appends at offset %d: keys %s and %s", t.id, envelope.FirstOffset, t.appends[index].attempt.write.key.name, envelope.Key)
+		}
+		return
+	}
+	stored := &storedAppend{Append: envelope, attempt: s.model.findAttempt(&envelope)}
+	s.checkNewAppend(t, stored)
+	t.endOffset, t.endByte = envelope.GetEndOffset(), envelope.FirstByte+uint64(envelope.GetStoredSize())
+	stored.Key, stored.Headers = nil, nil
+	t.appends, stored.attempt.write.key.stored = append(t.appends, stored), stored
+}
+
+// checkNewAppend checks an append at the moment of its commit.
+func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
+	a, w := stored.attempt, stored.attempt.write
+	switch name := w.key.name; {
+	case 2*bits.OnesCount64(a.syncedNodes) <= min(placement.ReplicaCount, s.settings.nodeCount):
+		s.fail(checkDurability, "key %s was committed while only the nodes in bit set %b had synced it", name, a.syncedNodes)
+	case stored.FirstOffset != t.endOffset || stored.FirstByte != t.endByte:
+		s.fail(checkOrder, "key %s is at offset %d, but tenant %d ends at %d", name, stored.FirstOffset, t.id, t.endOffset)
+	case w.tenant != t || !bytes.Equal(stored.Key, name) || stored.Digest != w.digest || int(stored.RecordCount) != len(w.records):
+		s.fail(checkOrder, "the append at offset %d of tenant %d differs from the request with key %s", stored.FirstOffset, t.id, name)
+	case len(t.appends) > 0 && stored.CommitTime < t.appends[len(t.appends)-1].CommitTime:
+		s.fail(checkOrder, "the commit time of tenant %d decreases at offset %d", t.id, stored.FirstOffset)
+	case w.hasExpectedOffset && w.expectedOffset != stored.FirstOffset:
+		s.fail(checkOrder, "key %s has expected_offset %d, but is stored at %d", name, w.expectedOffset, stored.FirstOffset)
+	case w.predecessor != nil && w.predecessor.key.stored == nil:
+		s.fail(checkIssueOrder, "key %s is stored ahead of its after_key %s", name, w.predecessor.key.name)
+	case w.key.stored != nil:
+		s.fail(checkIdempotency, "key %s is stored at offsets %d and %d", name, w.key.stored.FirstOffset, stored.FirstOffset)
+	case a.refusal != nil:
+		s.fail(checkRefusal, "an attempt of key %s is stored after its refusal: %v", name, a.refusal)
+	case a.fenceToken < w.key.fenceToken:
+		s.fail(checkResolution, "key %s is stored with fence token %d, after ResolveKey returned NOT_STORED with token %d", name, a.fenceToken, w.key.fenceToken)
+	}
+}
+
+// getLatestAgreedTime returns the latest wall time that the clocks of two nodes can have shown.
+func (s *simulation) getLatestAgreedTime() int64 {
+	var offsets []time.Duration
+	for _, m := range s.machines {
+		offsets = append(offsets, m.maxClockOffset)
+	}
+	slices.Sort(offsets)
+	return s.getWallTime() + int64(offsets[max(len(offsets)-2, 0)])
+}
+
+// mayBeTrimmed reports whether a trim or the tenant's retention can have dropped a.
+func (s *simulation) mayBeTrimmed(t *tenant, a *storedAppend) bool {
+	age, sizeBytes := t.request.RetentionAge.AsDuration(), t.request.RetentionBytes
+	return a.GetEndOffset() <= t.requestedStart || sizeBytes > 0 && t.endByte-a.FirstByte > sizeBytes ||
+		age > 0 && a.CommitTime < s.getLatestAgreedTime()-int64(age)
+}
+
+// mayBeExpired reports whether the tenant is allowed to have forgotten k.
+func (s *simulation) mayBeExpired(t *tenant, k *key) bool {
+	return k.firstSentTime < s.getLatestAgreedTime()-int64(metadata.MinKeyRetention) && (k.stored == nil || s.mayBeTrimmed(t, k.stored))
+}

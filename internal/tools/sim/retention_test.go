@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+)
+
+func TestLeaderWithStaleMetadataDoesNotApplyARemovedRetentionLimit(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionBytes: 100})
+		leader, metadataLeader := s.a, s.findLeader(metadata.GroupID)
+		if leader == metadataLeader {
+			leader = s.b
+			s.moveLeader(leader)
+		}
+		s.advance(time.Second)
+		for _, other := range s.machines {
+			s.getLink(other.id, leader.id).dropsFrame = func(class transport.Class, frame []byte) bool {
+				isDropped := class == transport.Bulk
+				visitRaftMessages(frame, &replica.Message{}, func(message *replica.Message) {
+					isDropped = isDropped || message.GroupID == metadata.GroupID && len(message.Entries) > 0
+				})
+				return isDropped
+			}
+		}
+		update := &fairlogv1.UpdateTenantRequest{Name: s.tenant.request.Name, RetentionBytes: new(uint64(0))}
+		isUpdated := func() bool { return s.metadata.GetTenant(s.tenant.id).RetentionBytes == 0 }
+		s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_UpdateTenant{UpdateTenant: update}}, isUpdated, nil)
+		s.waitFor("the update", isUpdated)
+		s.submitTo(leader, s.newPayment()).expectSuccess()
+		s.advance(3 * time.Second)
+		record := leader.process.metadata.GetTenant(s.tenant.id)
+		startOffset := leader.process.engine.GetGroupState(scriptGroupID).Logs[record.LogId].Start.Offset
+		s.assertTrue(record.RetentionBytes == 100 && startOffset == 0,
+			"the leader has retention_bytes %d and start offset %d, expected the stale 100 and 0", record.RetentionBytes, startOffset)
+	})
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+var zones = []string{"a", "b", "c"}
+
+// settings are the sizes and rates of one run.
+type settings struct {
+	nodeCount, groupCount, tenantCount int
+	storage                            storage.Options // Only its sizes and intervals are set.
+
+	networkDelay  time.Duration // One way, between half and all of this.
+	linkBandwidth float64       // Bytes per second of each connection.
+	syncTime      time.Duration // Of a healthy disk, between half and all of this.
+	diskBandwidth float64       // Bytes per second.
+
+	requestInterval time.Duration // Mean time between client operations.
+	faultInterval   time.Duration // Mean time between faults.
+	faultTime       time.Duration
+}
+
+// drawSettings makes the storage small, so that a short run recycles segments, merges and compacts.
+func drawSettings(random *rand.Rand) settings {
+	const millisecond = time.Millisecond
+	return settings{
+		nodeCount:   drawElement(random, 3, 3, 3, 4, 4, 5, 6, 7),
+		groupCount:  1 + random.IntN(3),
+		tenantCount: 1 + random.IntN(4),
+		storage: storage.Options{
+			SegmentBytes:       drawElement[uint64](random, 512<<10, 512<<10, 1<<20),
+			CheckpointInterval: drawElement(random, 200*millisecond, time.Second, 3*time.Second),
+			ScrubPeriod:        drawElement(random, 0, 0, 0, 20*time.Second),
+			Logs: logstore.Options{
+				MemtableBytes: drawElement(random, 4<<10, 1<<20),
+				CompactionAge: drawElement(random, time.Second, 5*time.Second, time.Minute),
+			},
+			Keys: keyindex.Options{
+				MemtableKeys:      drawElement(random, 32, 256, 4096),
+				MergeFanout:       drawElement(random, 2, 8),
+				FilterBudgetBytes: drawElement[uint64](random, 1, 0),
+			},
+		},
+		networkDelay:    drawElement(random, millisecond/10, millisecond/2, 3*millisecond),
+		linkBandwidth:   drawElement(random, 20e6, 1e9),
+		syncTime:        drawElement(random, millisecond/5, millisecond, 8*millisecond),
+		diskBandwidth:   drawElement(random, 100e6, 1e9),
+		requestInterval: drawElement(random, 10*millisecond, 20*millisecond, 60*millisecond),
+		faultInterval:   drawElement(random, 150*millisecond, 400*millisecond, time.Second),
+		faultTime:       drawElement(random, 5*time.Second, 10*time.Second, 20*time.Second),
+	}
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+func TestTwoZonesResumeAfterPowerLossOnAllNodes(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.startPayments(2 * time.Millisecond)
+		s.advance(500 * time.Millisecond)
+		for _, m := range s.machines {
+			m.stopNode(true)
+		}
+		s.b.restartNode()
+		s.c.restartNode()
+		s.appendRecords(1)
+		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
+	})
+}
+
+func TestPowerLossOnTheOnlySharedMemberOfTwoQuorumsLosesNothing(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.setIsolated(true)
+		s.appendRecords(20)
+		s.b.stopNode(true)
+		s.a.process.isPaused = true
+		s.c.setIsolated(false)
+		s.b.restartNode()
+		s.assertTrue(s.waitForLeader(s.a) == s.b, "the replica that lacks the writes was elected")
+		s.readFrom(s.b, nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
+	})
+}
+
+// The recovery check fails a node that stops or quarantines itself here.
+func TestNodeStartsAfterATornTail(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.startPayments(4 * time.Millisecond)
+		s.startWriters(1, 4, 5000)
+		for crashCount := 1; crashCount <= 24; crashCount++ {
+			p := s.b.process
+			s.b.disk.crashCountdown = crashCount
+			s.waitFor("the restart", func() bool { return p.isDead && s.b.process.isServing() })
+			s.waitFor("the catch-up", func() bool { return s.b.process.engine.GetReport().Ready })
+		}
+	})
+}
+
+func TestDamageOnAMinorityIsRepaired(t *testing.T) {
+	for name, findPath := range map[string]func(m *machine) string{
+		"segment":      func(m *machine) string { return m.disk.memory.ListFiles(walDirectory)[0] },
+		"offset index": func(m *machine) string { return m.disk.memory.ListFiles(dataDirectory + "/offset-index")[0] },
+		"key index":    func(m *machine) string { return m.disk.memory.ListFiles(dataDirectory + "/key-index")[0] },
+		"checkpoint":   func(*machine) string { return dataDirectory + "/checkpoint" },
+	} {
+		for kind, kindName := range []string{flippedBit: "flipped bit", truncatedFile: "truncated", missingFile: "missing"} {
+			t.Run(fmt.Sprint(name, " ", kindName), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					s.store(s.newWrite(s.tenant, 30, 60000))
+					s.advance(3 * time.Second)
+					s.a.stopNode(false)
+					offset := int64(20)
+					if name == "segment" {
+						offset = 500000 // In the large append.
+					}
+					s.a.damageFile(findPath(s.a), damageKind(kind), offset)
+					s.finishRun()
+					expectedCount := 1
+					if name == "segment" && damageKind(kind) == flippedBit {
+						expectedCount = 0 // Only the append is replaced.
+						s.waitForRepairs(s.a, 1)
+					}
+					s.assertTrue(s.counts["quarantine"] == expectedCount, "quarantine count = %d, expected %d", s.counts["quarantine"], expectedCount)
+				})
+			})
+		}
+	}
+}
+
+func TestDiskThatLostCommitsDoesNotHelpAStaleReplicaWin(t *testing.T) {
+	for _, loss := range []string{"wiped", "file-level copy", "block-level copy"} {
+		t.Run(loss, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				oldDiskID, b := s.b.diskID, s.b.takeBackup(loss == "block-level copy")
+				// Only a witness can reveal a block-level copy, so in that case c still hears from b.
+				s.c.setIsolated(true)
+				s.getLink(s.b.id, s.c.id).isCut = !b.isBlockLevel
+				s.appendRecords(20)
+				s.advance(200 * time.Millisecond)
+				if loss == "wiped" {
+					s.b.eraseDisk()
+				} else {
+					s.b.rollBackDisk(b)
+				}
+				s.a.stopNode(false)
+				s.c.setIsolated(false)
+				s.b.restartNode()
+				for range 100 {
+					s.advance(100 * time.Millisecond)
+					s.assertTrue(s.findLeader(scriptGroupID) == nil, "the group has a leader without its only complete replica")
+				}
+				s.finishRun()
+				s.assertTrue(s.b.diskID != oldDiskID && !s.b.hasLostData(), "the node has not been refilled under a new disk ID")
+			})
+		})
+	}
+}
+
+func TestFullDisksRefuseWritesByNameAndServeReadsAndTrims(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.store(s.newWrite(s.tenant, 50, 60000))
+		fillDisk := func(m *machine) {
+			for range 100 { // The other program also takes the spare segments that the node frees.
+				m.disk.setFreeBytes(0)
+				s.advance(10 * time.Millisecond)
+			}
+		}
+		fillDisk(s.b)
+		s.appendRecords(300)
+		fillDisk(s.c)
+		s.submitTo(s.a, s.newPayment()).expectReason(fairlogv1.Reason_DISK_FULL)
+		s.readFrom(s.a, nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
+		s.trimAt(s.a, s.tenant.endOffset/2).expectSuccess()
+		s.c.process.crash(false)
+		s.c.disk.setFreeBytes(0)
+		s.waitFor("a restart on the full disk", func() bool { return s.c.process.isServing() })
+	})
+}
+
+func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.stopNode(false)
+		s.advance(5 * time.Second) // Until the checkpoints have ended, so that the next sync is the WAL's.
+		p, w := s.b.process, s.newPayment()
+		s.b.disk.failingOperation, s.b.isHeldDown = vfs.OperationSync, true
+		s.submitTo(s.a, w).expectReason(fairlogv1.Reason_LEADERSHIP_LOST)
+		s.assertTrue(p.isDead && w.key.stored == nil, "isDead = %v and stored = %v, expected a stopped node and no commit", p.isDead, w.key.stored)
+	})
+}
+
+func TestSnapshotCopyResumesSoonAfterItsSourceRestarts(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendRecords(20)
+		isFetching, link := false, s.getLink(s.c.id, s.a.id)
+		link.dropsFrame = func(class transport.Class, frame []byte) bool {
+			envelope := &peerpb.Envelope{}
+			isFetch := class == transport.Bulk && envelope.UnmarshalVT(frame[1:]) == nil &&
+				envelope.GetRequest().GetMethod() == peerpb.Request_FETCH_RECORDS
+			isFetching = isFetching || isFetch
+			return isFetch
+		}
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.waitFor("the first fetch", func() bool { return isFetching })
+		s.a.stopNode(false)
+		link.dropsFrame = nil
+		s.a.restartNode()
+		restartTime := s.now
+		s.waitFor("the refill", func() bool { return s.c.getReplicaReport().Role == "follower" })
+		s.assertTrue(s.now-restartTime < 5*time.Second, "the refill took %v after the restart of its source, expected under 5s", s.now-restartTime)
+	})
+}
+
+// Two nodes of one group start without their volumes, and then with them.
+func TestGroupRecoversWhenTwoNodesStartOnEmptyDirectoriesByMistake(t *testing.T) {
+	const groupID = 2 // It has no node of the metadata group.
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	runScriptWith(t, sizes, func(s *script) {
+		s.createTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID})
+		s.waitFor("the tenant", func() bool { return len(s.model.tenants) == 2 })
+		s.tenant = s.model.tenants[1]
+		s.appendRecords(3)
+		var mountVolumes []func()
+		for _, replicaID := range s.metadata.GetGroup(groupID).DesiredReplicas[:2] {
+			m := s.machines[metadata.GetNodeID(replicaID)-1]
+			m.stopNode(false)
+			volume := m.takeBackup(true)
+			m.eraseDisk()
+			m.restartNode()
+			mountVolumes = append(mountVolumes, func() { m.rollBackDisk(volume); m.restartNode() })
+		}
+		for _, mountVolume := range mountVolumes {
+			s.advance(5 * time.Second)
+			mountVolume()
+		}
+		s.appendRecords(1)
+	})
+}
