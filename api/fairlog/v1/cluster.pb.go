@@ -888,6 +888,130 @@ func (x *AddNodeRequest) GetHttpAddress() string {
 	return ""
 }
 
+// UpdateNodeRequest changes the addresses that are not empty.
+type UpdateNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	PeerAddress   string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	GrpcAddress   string                 `protobuf:"bytes,3,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	HttpAddress   string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateNodeRequest) Reset() {
+	*x = UpdateNodeRequest{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateNodeRequest) ProtoMessage() {}
+
+func (x *UpdateNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateNodeRequest.ProtoReflect.Descriptor instead.
+func (*UpdateNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UpdateNodeRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *UpdateNodeRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *UpdateNodeRequest) GetGrpcAddress() string {
+	if x != nil {
+		return x.GrpcAddress
+	}
+	return ""
+}
+
+func (x *UpdateNodeRequest) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+// UpdateClusterRequest changes the fields that are set.
+type UpdateClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Point cost per second that each node is rated for.
+	PointCapacity *uint64 `protobuf:"varint,1,opt,name=point_capacity,json=pointCapacity,proto3,oneof" json:"point_capacity,omitempty"`
+	// The p99 commit latency that in-share appends are to meet: 1 ms to 10 s.
+	LatencyTarget *durationpb.Duration `protobuf:"bytes,2,opt,name=latency_target,json=latencyTarget,proto3" json:"latency_target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateClusterRequest) Reset() {
+	*x = UpdateClusterRequest{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateClusterRequest) ProtoMessage() {}
+
+func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
+func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *UpdateClusterRequest) GetPointCapacity() uint64 {
+	if x != nil && x.PointCapacity != nil {
+		return *x.PointCapacity
+	}
+	return 0
+}
+
+func (x *UpdateClusterRequest) GetLatencyTarget() *durationpb.Duration {
+	if x != nil {
+		return x.LatencyTarget
+	}
+	return nil
+}
+
 type NodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -897,7 +1021,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1033,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1046,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeRequest) GetNodeId() uint32 {
@@ -943,7 +1067,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1079,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1092,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -994,7 +1118,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1130,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1143,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1040,7 +1164,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1176,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1189,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1096,7 +1220,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1232,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1245,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1156,7 +1280,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1292,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1305,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1214,7 +1338,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1350,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1363,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -1268,7 +1392,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1404,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1417,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -1362,7 +1486,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1498,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1540,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1552,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1600,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1612,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1736,16 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fgrpc_address\x18\x04 \x01(\tR\vgrpcAddress\x12!\n" +
-	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\"&\n" +
+	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\"\x95\x01\n" +
+	"\x11UpdateNodeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
+	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
+	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\x97\x01\n" +
+	"\x14UpdateClusterRequest\x12*\n" +
+	"\x0epoint_capacity\x18\x01 \x01(\x04H\x00R\rpointCapacity\x88\x01\x01\x12@\n" +
+	"\x0elatency_target\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rlatencyTargetB\x11\n" +
+	"\x0f_point_capacity\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"G\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +
@@ -1683,7 +1816,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),        // 1: fairlog.v1.GetRoutesRequest
@@ -1698,84 +1831,87 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*MoveTenantRequest)(nil),       // 10: fairlog.v1.MoveTenantRequest
 	(*DeleteTenantRequest)(nil),     // 11: fairlog.v1.DeleteTenantRequest
 	(*AddNodeRequest)(nil),          // 12: fairlog.v1.AddNodeRequest
-	(*NodeRequest)(nil),             // 13: fairlog.v1.NodeRequest
-	(*CheckSafeToStopResponse)(nil), // 14: fairlog.v1.CheckSafeToStopResponse
-	(*AddGroupsRequest)(nil),        // 15: fairlog.v1.AddGroupsRequest
-	(*TransferLeaderRequest)(nil),   // 16: fairlog.v1.TransferLeaderRequest
-	(*CreateTokenRequest)(nil),      // 17: fairlog.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 18: fairlog.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),      // 19: fairlog.v1.RevokeTokenRequest
-	(*SetFaultsRequest)(nil),        // 20: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),  // 21: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil), // 22: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil), // 23: fairlog.v1.GetRoutesResponse.Route
-	(*durationpb.Duration)(nil),     // 24: google.protobuf.Duration
-	(*TenantUsage)(nil),             // 25: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),   // 26: google.protobuf.Timestamp
-	(*GetStatusRequest)(nil),        // 27: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),    // 28: fairlog.v1.GetNodeReportRequest
-	(*GetStatusResponse)(nil),       // 29: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),              // 30: fairlog.v1.NodeReport
+	(*UpdateNodeRequest)(nil),       // 13: fairlog.v1.UpdateNodeRequest
+	(*UpdateClusterRequest)(nil),    // 14: fairlog.v1.UpdateClusterRequest
+	(*NodeRequest)(nil),             // 15: fairlog.v1.NodeRequest
+	(*CheckSafeToStopResponse)(nil), // 16: fairlog.v1.CheckSafeToStopResponse
+	(*AddGroupsRequest)(nil),        // 17: fairlog.v1.AddGroupsRequest
+	(*TransferLeaderRequest)(nil),   // 18: fairlog.v1.TransferLeaderRequest
+	(*CreateTokenRequest)(nil),      // 19: fairlog.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 20: fairlog.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),      // 21: fairlog.v1.RevokeTokenRequest
+	(*SetFaultsRequest)(nil),        // 22: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),  // 23: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil), // 24: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil), // 25: fairlog.v1.GetRoutesResponse.Route
+	(*durationpb.Duration)(nil),     // 26: google.protobuf.Duration
+	(*TenantUsage)(nil),             // 27: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),   // 28: google.protobuf.Timestamp
+	(*GetStatusRequest)(nil),        // 29: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),    // 30: fairlog.v1.GetNodeReportRequest
+	(*GetStatusResponse)(nil),       // 31: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),              // 32: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	21, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	22, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	23, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	24, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	24, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	25, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	24, // 6: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	24, // 7: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	23, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	24, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	25, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	26, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	26, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	27, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	26, // 6: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	26, // 7: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
 	4,  // 8: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 9: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	24, // 10: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	24, // 11: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	24, // 12: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	26, // 13: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	24, // 14: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	1,  // 15: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 16: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 17: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 18: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 19: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 20: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 21: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 22: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	27, // 23: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	28, // 24: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	12, // 25: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	13, // 26: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	13, // 27: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	13, // 28: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	15, // 29: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	16, // 30: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	17, // 31: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	19, // 32: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	20, // 33: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 34: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 35: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 36: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 37: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 38: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 39: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 40: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 41: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	29, // 42: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	30, // 43: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 44: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 45: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 46: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	14, // 47: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 48: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 49: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	18, // 50: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 51: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 52: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	34, // [34:53] is the sub-list for method output_type
-	15, // [15:34] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	26, // 10: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	26, // 11: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	26, // 12: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	26, // 13: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	28, // 14: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	26, // 15: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	1,  // 16: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 17: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 18: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 19: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 20: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 21: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 22: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 23: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	29, // 24: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	30, // 25: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	12, // 26: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	15, // 27: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	15, // 28: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	15, // 29: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	17, // 30: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	18, // 31: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	19, // 32: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	21, // 33: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	22, // 34: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 35: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 36: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 37: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 38: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 39: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 40: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 41: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 42: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	31, // 43: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	32, // 44: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 45: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 46: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 47: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	16, // 48: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 49: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 50: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	20, // 51: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 52: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 53: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	35, // [35:54] is the sub-list for method output_type
+	16, // [16:35] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }
@@ -1785,13 +1921,14 @@ func file_api_fairlog_v1_cluster_proto_init() {
 	}
 	file_api_fairlog_v1_status_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

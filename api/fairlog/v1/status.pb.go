@@ -46,8 +46,12 @@ type NodeReport struct {
 	InShareP99Ms  float64        `protobuf:"fixed64,14,opt,name=in_share_p99_ms,json=inShareP99Ms,proto3" json:"in_share_p99_ms,omitempty"`
 	ElectionCount uint64         `protobuf:"varint,15,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	Process       *ProcessReport `protobuf:"bytes,16,opt,name=process,proto3" json:"process,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version of the node's program.
+	Build string `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
+	// The highest format version that the program supports. 0 means 1.
+	MaxFormatVersion uint32 `protobuf:"varint,31,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -190,6 +194,20 @@ func (x *NodeReport) GetProcess() *ProcessReport {
 		return x.Process
 	}
 	return nil
+}
+
+func (x *NodeReport) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *NodeReport) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
 }
 
 type DiskReport struct {
@@ -1117,7 +1135,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\"\x81\x06\n" +
+	"fairlog.v1\"\xc5\x06\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -1138,7 +1156,9 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fin_share_p50_ms\x18\r \x01(\x01R\finShareP50Ms\x12%\n" +
 	"\x0fin_share_p99_ms\x18\x0e \x01(\x01R\finShareP99Ms\x12%\n" +
 	"\x0eelection_count\x18\x0f \x01(\x04R\relectionCount\x123\n" +
-	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x1a@\n" +
+	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x12\x14\n" +
+	"\x05build\x18\x1e \x01(\tR\x05build\x12,\n" +
+	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8e\x04\n" +

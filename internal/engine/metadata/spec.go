@@ -39,7 +39,9 @@ func NewCluster(spec Spec) (*metadatapb.Cluster, error) {
 		return nil, fmt.Errorf("cluster spec: point_capacity is %d, expected at most %d", spec.PointCapacity, uint64(maxRate))
 	}
 	s := NewState()
-	s.Restore(&metadatapb.Cluster{Version: 1, NextId: 1, PointCapacity: cmp.Or(spec.PointCapacity, DefaultPointCapacity)})
+	s.Restore(&metadatapb.Cluster{
+		Version: 1, NextId: 1, FormatVersion: MaxFormatVersion, PointCapacity: cmp.Or(spec.PointCapacity, DefaultPointCapacity),
+	})
 	for _, node := range spec.Nodes {
 		request := &fairlogv1.AddNodeRequest{
 			NodeId: node.ID, Zone: node.Zone,

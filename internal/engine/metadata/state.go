@@ -32,6 +32,8 @@ func GetNodeID(replicaID uint64) uint32 { return uint32(replicaID & MaxNodeID) }
 type State struct {
 	version         atomic.Uint64
 	topologyVersion atomic.Uint64
+	formatVersion   atomic.Uint32 // As in metadatapb.Cluster.
+	latencyTargetNs atomic.Int64  // As in metadatapb.Cluster.
 
 	mutex           sync.RWMutex
 	nextID          uint64
@@ -60,6 +62,8 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextID, s.pointCapacity = cluster.NextId, cluster.PointCapacity
+	s.formatVersion.Store(cluster.FormatVersion)
+	s.latencyTargetNs.Store(cluster.LatencyTargetNs)
 	s.orderedTenants = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool { return a.Name < b.Name })
 	s.tenantsByID = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.tenantsByName = make(map[string]*metadatapb.Tenant, len(cluster.Tenants))
@@ -84,6 +88,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 	defer s.mutex.RUnlock()
 	cluster := &metadatapb.Cluster{
 		Version: s.version.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
+		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups),
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
 	}
@@ -132,6 +137,12 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return s.addGroups(int(operation.AddGroups.Count))
 	case *metadatapb.Command_RevokeToken:
 		return s.revokeToken(operation.RevokeToken.TokenId)
+	case *metadatapb.Command_RaiseFormatVersion:
+		return s.raiseFormatVersion(operation.RaiseFormatVersion)
+	case *metadatapb.Command_UpdateCluster:
+		return s.updateCluster(operation.UpdateCluster)
+	case *metadatapb.Command_UpdateNode:
+		return s.updateNode(operation.UpdateNode)
 	default:
 		panic("metadata: ValidateCommand accepted an operation that Apply does not handle")
 	}

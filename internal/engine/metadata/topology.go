@@ -94,15 +94,23 @@ func (s *State) addNode(request *fairlogv1.AddNodeRequest, diskID uint64) *fairl
 	if findNode(s.nodes, request.NodeId) != nil {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_ALREADY_EXISTS, "node_id %d already exists, and node IDs are never reused", request.NodeId)
 	}
-	for _, node := range s.nodes {
-		if node.Lifecycle != metadatapb.Node_REMOVED && node.PeerAddress == request.PeerAddress {
-			return fairlogv1.NewRefusal(fairlogv1.Reason_ALREADY_EXISTS, "peer_address %q belongs to node %d", request.PeerAddress, node.Id)
-		}
+	if failure := s.checkPeerAddressUnused(request.NodeId, request.PeerAddress); failure != nil {
+		return failure
 	}
 	s.setNode(&metadatapb.Node{
 		Id: request.NodeId, Zone: request.Zone, DiskId: diskID,
 		PeerAddress: request.PeerAddress, GrpcAddress: request.GrpcAddress, HttpAddress: request.HttpAddress,
 	})
+	return nil
+}
+
+// checkPeerAddressUnused refuses the peer address of any node but nodeID.
+func (s *State) checkPeerAddressUnused(nodeID uint32, address string) *fairlogv1.Failure {
+	for _, node := range s.nodes {
+		if node.Id != nodeID && node.Lifecycle != metadatapb.Node_REMOVED && node.PeerAddress == address {
+			return fairlogv1.NewRefusal(fairlogv1.Reason_ALREADY_EXISTS, "peer_address %q belongs to node %d", address, node.Id)
+		}
+	}
 	return nil
 }
 
@@ -212,13 +220,23 @@ func hasReplicaOn(replicaIDs []uint64, nodeID uint32) bool {
 	return slices.ContainsFunc(replicaIDs, func(replicaID uint64) bool { return GetNodeID(replicaID) == nodeID })
 }
 
-func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failure {
-	node := findNode(s.nodes, request.NodeId)
-	switch {
+// findMemberNode returns a node that exists and was not removed.
+func (s *State) findMemberNode(nodeID uint32) (*metadatapb.Node, *fairlogv1.Failure) {
+	switch node := findNode(s.nodes, nodeID); {
 	case node == nil:
-		return newUnknownNodeFailure(request.NodeId)
+		return nil, newUnknownNodeFailure(nodeID)
 	case node.Lifecycle == metadatapb.Node_REMOVED:
-		return newPreconditionFailure("node %d was removed", node.Id)
+		return nil, newPreconditionFailure("node %d was removed", nodeID)
+	default:
+		return node, nil
+	}
+}
+
+func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failure {
+	node, failure := s.findMemberNode(request.NodeId)
+	switch {
+	case failure != nil:
+		return failure
 	case node.DiskId == request.DiskId:
 		return nil
 	case node.DiskId != request.PreviousDiskId:

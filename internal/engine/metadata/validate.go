@@ -70,6 +70,12 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateRange("count", operation.AddGroups.GetCount(), 1, MaxGroupCount)
 	case *metadatapb.Command_RevokeToken:
 		return validateRange("length of token_id", len(operation.RevokeToken.GetTokenId()), 1, maxTokenIDBytes)
+	case *metadatapb.Command_RaiseFormatVersion:
+		return validateRange("format_version", operation.RaiseFormatVersion.GetFormatVersion(), FormatVersion2, MaxFormatVersion)
+	case *metadatapb.Command_UpdateCluster:
+		return validateUpdateCluster(operation.UpdateCluster)
+	case *metadatapb.Command_UpdateNode:
+		return validateUpdateNode(operation.UpdateNode)
 	default:
 		return newArgumentFailure("the metadata command has no known operation")
 	}

@@ -25,6 +25,7 @@ type membership struct {
 	registering     bool
 	isRefusalLogged bool // Of a registration.
 	cleanedUp       bool
+	isRaisingFormat bool
 }
 
 func (n *Node) isMetadataCurrent() bool {
@@ -54,6 +55,9 @@ func (n *Node) tickMembership(now time.Duration) {
 		n.stop(fmt.Errorf("%w: node %d has registered another data directory since this one was last used", vfs.ErrCorrupt, n.id))
 	case !m.registering && record.Lifecycle != metadatapb.Node_REMOVED && n.isTickDue(4, 0):
 		n.registerDisk(record)
+	}
+	if n.isTickDue(ticksPerSecond, 0) {
+		n.raiseFormatVersionIfSupported(now)
 	}
 	if !m.cleanedUp && n.isTickDue(ticksPerSecond, 0) && n.isReady() && !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.hasCaughtUp }) {
 		m.cleanedUp = true

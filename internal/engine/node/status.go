@@ -33,6 +33,7 @@ func (n *Node) sendStatus(p *peer, needsReply bool) {
 	status := n.self.status.CloneVT()
 	status.DiskId, status.BootId, status.UnixNano = n.mark.DiskID, n.mark.BootID, n.loop.UnixNano()
 	status.WitnessedBootId, status.WitnessedMark = p.status.BootId, n.marks.GetMark(p.id, p.status.DiskId).Encode(nil)
+	status.MaxFormatVersion = metadata.MaxFormatVersion
 	status.NeedsReply, status.IsCopy = needsReply || p.witnessDiskID == 0, n.store.IsCopy()
 	if p.witnessDiskID != 0 {
 		status.Mark = n.mark.Encode(nil)

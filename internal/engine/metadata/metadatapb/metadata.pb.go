@@ -84,8 +84,12 @@ type Cluster struct {
 	RevokedTokenIds []string  `protobuf:"bytes,6,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
 	// Point cost per second that each node's disk is rated for. Guaranteed rates divide it.
 	PointCapacity uint64 `protobuf:"varint,7,opt,name=point_capacity,json=pointCapacity,proto3" json:"point_capacity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The format version that every registered node supports. 0 means 1.
+	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The p99 commit latency that in-share appends are to meet. 0 selects the default.
+	LatencyTargetNs int64 `protobuf:"varint,9,opt,name=latency_target_ns,json=latencyTargetNs,proto3" json:"latency_target_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -163,6 +167,20 @@ func (x *Cluster) GetRevokedTokenIds() []string {
 func (x *Cluster) GetPointCapacity() uint64 {
 	if x != nil {
 		return x.PointCapacity
+	}
+	return 0
+}
+
+func (x *Cluster) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Cluster) GetLatencyTargetNs() int64 {
+	if x != nil {
+		return x.LatencyTargetNs
 	}
 	return 0
 }
@@ -359,6 +377,8 @@ type Tenant struct {
 	// Set during a move.
 	TargetGroupId uint32 `protobuf:"varint,12,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
 	TargetLogId   uint64 `protobuf:"varint,13,opt,name=target_log_id,json=targetLogId,proto3" json:"target_log_id,omitempty"`
+	// The epochs after the first, oldest first.
+	Epochs        []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +504,66 @@ func (x *Tenant) GetTargetLogId() uint64 {
 	return 0
 }
 
+func (x *Tenant) GetEpochs() []*LogEpoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+// LogEpoch begins when a log may have lost its last records. Offsets from start_offset on can be assigned again.
+type LogEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartOffset   uint64                 `protobuf:"varint,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEpoch) Reset() {
+	*x = LogEpoch{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEpoch) ProtoMessage() {}
+
+func (x *LogEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
+func (*LogEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogEpoch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LogEpoch) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -500,6 +580,9 @@ type Command struct {
 	//	*Command_SettleGroup
 	//	*Command_AddGroups
 	//	*Command_RevokeToken
+	//	*Command_RaiseFormatVersion
+	//	*Command_UpdateCluster
+	//	*Command_UpdateNode
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -507,7 +590,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +602,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +615,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -650,6 +733,33 @@ func (x *Command) GetRevokeToken() *v1.RevokeTokenRequest {
 	return nil
 }
 
+func (x *Command) GetRaiseFormatVersion() *RaiseFormatVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RaiseFormatVersion); ok {
+			return x.RaiseFormatVersion
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdateCluster() *v1.UpdateClusterRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateCluster); ok {
+			return x.UpdateCluster
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdateNode() *v1.UpdateNodeRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateNode); ok {
+			return x.UpdateNode
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -702,6 +812,18 @@ type Command_RevokeToken struct {
 	RevokeToken *v1.RevokeTokenRequest `protobuf:"bytes,12,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Command_RaiseFormatVersion struct {
+	RaiseFormatVersion *RaiseFormatVersion `protobuf:"bytes,20,opt,name=raise_format_version,json=raiseFormatVersion,proto3,oneof"`
+}
+
+type Command_UpdateCluster struct {
+	UpdateCluster *v1.UpdateClusterRequest `protobuf:"bytes,21,opt,name=update_cluster,json=updateCluster,proto3,oneof"`
+}
+
+type Command_UpdateNode struct {
+	UpdateNode *v1.UpdateNodeRequest `protobuf:"bytes,22,opt,name=update_node,json=updateNode,proto3,oneof"`
+}
+
 func (*Command_CreateTenants) isCommand_Operation() {}
 
 func (*Command_UpdateTenant) isCommand_Operation() {}
@@ -726,6 +848,12 @@ func (*Command_AddGroups) isCommand_Operation() {}
 
 func (*Command_RevokeToken) isCommand_Operation() {}
 
+func (*Command_RaiseFormatVersion) isCommand_Operation() {}
+
+func (*Command_UpdateCluster) isCommand_Operation() {}
+
+func (*Command_UpdateNode) isCommand_Operation() {}
+
 // CompleteMove makes the target of a move the tenant's group, if target_log_id still matches.
 type CompleteMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +865,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +877,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +890,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -792,7 +920,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +932,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +945,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -852,7 +980,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +992,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1005,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -894,11 +1022,65 @@ func (x *SettleGroup) GetReplicas() []uint64 {
 	return nil
 }
 
+// RaiseFormatVersion sets the cluster's format version, if node_ids includes every registered node.
+type RaiseFormatVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The nodes that have reported support for format_version.
+	NodeIds       []uint32 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFormatVersion) Reset() {
+	*x = RaiseFormatVersion{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFormatVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFormatVersion) ProtoMessage() {}
+
+func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
+func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *RaiseFormatVersion) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xa2\x02\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xf5\x02\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -906,7 +1088,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x17.fairlog.metadata.GroupR\x06groups\x122\n" +
 	"\atenants\x18\x05 \x03(\v2\x18.fairlog.metadata.TenantR\atenants\x12*\n" +
 	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12%\n" +
-	"\x0epoint_capacity\x18\a \x01(\x04R\rpointCapacity\"\xca\x02\n" +
+	"\x0epoint_capacity\x18\a \x01(\x04R\rpointCapacity\x12%\n" +
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\x12*\n" +
+	"\x11latency_target_ns\x18\t \x01(\x03R\x0flatencyTargetNs\"\xca\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -925,7 +1109,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x10initial_replicas\x18\x02 \x03(\x04R\x0finitialReplicas\x12)\n" +
 	"\x10desired_replicas\x18\x03 \x03(\x04R\x0fdesiredReplicas\x12'\n" +
-	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\"\xa8\x03\n" +
+	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\"\xdc\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -941,7 +1125,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	" \x01(\x04R\x0eretentionBytes\x12(\n" +
 	"\x10key_retention_ns\x18\v \x01(\x03R\x0ekeyRetentionNs\x12&\n" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12\"\n" +
-	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\"\xb8\x06\n" +
+	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
+	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\"=\n" +
+	"\bLogEpoch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
+	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\x9f\b\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -959,7 +1147,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	" \x01(\v2\x1d.fairlog.metadata.SettleGroupH\x00R\vsettleGroup\x12=\n" +
 	"\n" +
 	"add_groups\x18\v \x01(\v2\x1c.fairlog.v1.AddGroupsRequestH\x00R\taddGroups\x12C\n" +
-	"\frevoke_token\x18\f \x01(\v2\x1e.fairlog.v1.RevokeTokenRequestH\x00R\vrevokeTokenB\v\n" +
+	"\frevoke_token\x18\f \x01(\v2\x1e.fairlog.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12X\n" +
+	"\x14raise_format_version\x18\x14 \x01(\v2$.fairlog.metadata.RaiseFormatVersionH\x00R\x12raiseFormatVersion\x12I\n" +
+	"\x0eupdate_cluster\x18\x15 \x01(\v2 .fairlog.v1.UpdateClusterRequestH\x00R\rupdateCluster\x12@\n" +
+	"\vupdate_node\x18\x16 \x01(\v2\x1d.fairlog.v1.UpdateNodeRequestH\x00R\n" +
+	"updateNodeB\v\n" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
@@ -970,7 +1162,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10previous_disk_id\x18\x03 \x01(\x04R\x0epreviousDiskId\"D\n" +
 	"\vSettleGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\x04R\breplicasBCZAgithub.com/hollowmere/fairlog/internal/engine/metadata/metadatapbb\x06proto3"
+	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
+	"\x12RaiseFormatVersion\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIdsBCZAgithub.com/hollowmere/fairlog/internal/engine/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_engine_metadata_metadatapb_metadata_proto_rawDescOnce sync.Once
@@ -985,48 +1180,56 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
 	(*Node)(nil),                    // 2: fairlog.metadata.Node
 	(*Group)(nil),                   // 3: fairlog.metadata.Group
 	(*Tenant)(nil),                  // 4: fairlog.metadata.Tenant
-	(*Command)(nil),                 // 5: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 6: fairlog.metadata.CompleteMove
-	(*RegisterDisk)(nil),            // 7: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 8: fairlog.metadata.SettleGroup
-	(*v1.CreateTenantsRequest)(nil), // 9: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 10: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 11: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 12: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 13: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 14: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 15: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 16: fairlog.v1.RevokeTokenRequest
+	(*LogEpoch)(nil),                // 5: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 6: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 7: fairlog.metadata.CompleteMove
+	(*RegisterDisk)(nil),            // 8: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 9: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 10: fairlog.metadata.RaiseFormatVersion
+	(*v1.CreateTenantsRequest)(nil), // 11: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 12: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 13: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 14: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 15: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 16: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 17: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 18: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 19: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 20: fairlog.v1.UpdateNodeRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	4,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	0,  // 3: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	9,  // 4: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	10, // 5: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	11, // 6: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	12, // 7: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	6,  // 8: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	13, // 9: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	14, // 10: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	14, // 11: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	7,  // 12: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	8,  // 13: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	15, // 14: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	16, // 15: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 4: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	11, // 5: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	12, // 6: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	13, // 7: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	14, // 8: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	7,  // 9: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	15, // 10: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	16, // 11: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	16, // 12: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	8,  // 13: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	9,  // 14: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	17, // 15: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	18, // 16: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	10, // 17: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	19, // 18: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	20, // 19: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -1034,7 +1237,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -1047,6 +1250,9 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_SettleGroup)(nil),
 		(*Command_AddGroups)(nil),
 		(*Command_RevokeToken)(nil),
+		(*Command_RaiseFormatVersion)(nil),
+		(*Command_UpdateCluster)(nil),
+		(*Command_UpdateNode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1054,7 +1260,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -189,9 +189,11 @@ type Status struct {
 	// The fraction by which elastic work should stay below its limits on the sender's disk, which has been stalling.
 	Headroom float64 `protobuf:"fixed64,20,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// The cost per second and unit of weight at which the sender serves a lasting backlog of point writes; 0 without one.
-	FairRate      float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
+	// The highest format version that the sender supports. 0 means 1.
+	MaxFormatVersion uint32 `protobuf:"varint,22,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -367,6 +369,13 @@ func (x *Status) GetHeadroom() float64 {
 func (x *Status) GetFairRate() float64 {
 	if x != nil {
 		return x.FairRate
+	}
+	return 0
+}
+
+func (x *Status) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
 	}
 	return 0
 }
@@ -674,7 +683,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bEnvelope\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.fairlog.peer.StatusR\x06status\x12/\n" +
 	"\arequest\x18\x02 \x01(\v2\x15.fairlog.peer.RequestR\arequest\x122\n" +
-	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xb8\x05\n" +
+	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xe6\x05\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -699,7 +708,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12:\n" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x12\x1a\n" +
 	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
-	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\"\x80\x04\n" +
+	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12,\n" +
+	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +

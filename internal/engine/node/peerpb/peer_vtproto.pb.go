@@ -65,6 +65,7 @@ func (m *Status) CloneVT() *Status {
 	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
 	r.Headroom = m.Headroom
 	r.FairRate = m.FairRate
+	r.MaxFormatVersion = m.MaxFormatVersion
 	if rhs := m.Mark; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -281,6 +282,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FairRate != 0 {
 		i -= 8
@@ -778,6 +786,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.FairRate != 0 {
 		n += 10
+	}
+	if m.MaxFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1503,6 +1514,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.FairRate = float64(math.Float64frombits(v))
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFormatVersion", wireType)
+			}
+			m.MaxFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2831,6 +2861,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.FairRate = float64(math.Float64frombits(v))
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFormatVersion", wireType)
+			}
+			m.MaxFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// raiseFormatVersionIfSupported makes the metadata leader raise the cluster's format version once
+// every registered node is running a program that supports it.
+func (n *Node) raiseFormatVersionIfSupported(now time.Duration) {
+	isLeader := n.GetLeader(metadata.GroupID) == n.id
+	if !isLeader || n.membership.isRaisingFormat || n.metadata.HasFormatVersion(metadata.MaxFormatVersion) {
+		return
+	}
+	request := &metadatapb.RaiseFormatVersion{FormatVersion: metadata.MaxFormatVersion}
+	isSupportedByAll := true
+	for _, record := range n.metadata.GetNodes() {
+		if !metadata.IsRegistered(record) {
+			continue
+		}
+		p := n.getPeer(record.Id)
+		isSupported := p.isHeard(now, contactTimeout) && p.status.MaxFormatVersion >= request.FormatVersion
+		if p != n.self && !isSupported {
+			isSupportedByAll = false
+			n.sendStatus(p, true) // An idle node that shares no group with this one sends no status by itself.
+		}
+		request.NodeIds = append(request.NodeIds, record.Id)
+	}
+	if !isSupportedByAll {
+		return
+	}
+	n.membership.isRaisingFormat = true
+	command := &metadatapb.Command{Operation: &metadatapb.Command_RaiseFormatVersion{RaiseFormatVersion: request}}
+	n.ProposeMetadata(command, func(failure *fairlogv1.Failure) {
+		n.membership.isRaisingFormat = false
+		if failure == nil {
+			n.logger.Info("raised the cluster's format version", "format_version", request.FormatVersion)
+		}
+	})
+}
