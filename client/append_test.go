@@ -16,6 +16,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 var (
@@ -321,8 +322,11 @@ func TestIncompleteUploadIsNotStored(t *testing.T) {
 
 func TestForwardAppendAddsNothing(t *testing.T) {
 	cluster := startCluster(t)
-	c, ctx := cluster.newClient(client.Config{}), newContext(t)
-	_, err := c.ForwardAppend(ctx, &fairlogv1.AppendRequest{Tenant: "a", Records: [][]byte{{1}}})
+	ctx := newContext(t)
+	c, err := clientcore.New(ctx, client.Config{Endpoints: []string{cluster.nodes[3].address}, Token: mockToken})
+	requireNoError(t, err)
+	defer func() { _ = c.Close() }()
+	_, err = c.ForwardAppend(ctx, &fairlogv1.AppendRequest{Tenant: "a", Records: [][]byte{{1}}})
 	requireFailure(t, err, client.ErrNotStored, fairlogv1.Reason_INVALID_ARGUMENT)
 	response, err := c.ForwardAppend(ctx, &fairlogv1.AppendRequest{Tenant: "a", BinaryIdempotencyKey: []byte{0xff}, Records: [][]byte{{1}}})
 	requireNoError(t, err)

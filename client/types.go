@@ -1,131 +1,61 @@
 package client
 
-import (
-	"time"
+import "github.com/hollowmere/fairlog/internal/serving/clientcore"
 
-	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-)
+// Config configures a Client. Only Endpoints is required. [clientcore.Config] documents the fields.
+type Config = clientcore.Config
 
-// AppendRequest is one atomic append. Records, Headers and the values behind pointers are not
-// copied, and must not be modified until the call has finished.
-type AppendRequest struct {
-	Tenant string
-	// Key is the idempotency key: 1 to 255 bytes of any content. The default is NewKey().
-	Key string
-	// Records has 1 to 65,536 records, of at most 16 MiB in total.
-	Records [][]byte
-	// Headers has at most 16 entries, of at most 4 KiB in total.
-	Headers map[string]string
-	// ExpectedOffset, if set, must equal the log's end offset.
-	ExpectedOffset *uint64
-	// AfterKey, if set, is the key of an append that must precede this one. A Writer sets it itself.
-	AfterKey string
-	// FenceToken is the token from ResolveKey, if that fenced Key.
-	FenceToken uint64
-	// FirstSentTime is when Key was first sent. The default is now. Set it when repeating an old append.
-	FirstSentTime time.Time
-	// Bulk asks for the bulk class whatever the size.
-	Bulk bool
-	// TenantID, if not 0, must be the ID of Tenant.
-	TenantID uint64
-	// Retry, if set, replaces the client's policy.
-	Retry *RetryPolicy
-	// OnProgress, if set, is called after each chunk of a bulk append. sentBytes restarts with each attempt.
-	OnProgress func(sentBytes, totalBytes int)
-}
+// RetryPolicy decides how often a call is sent. The zero value retries for 30 s (a bulk append for
+// 10 minutes) and honors retry hints. [clientcore.RetryPolicy] documents the fields.
+type RetryPolicy = clientcore.RetryPolicy
 
-// AppendResult describes a stored append. Key, FirstSentTime and AttemptCount are also set with an error.
-type AppendResult struct {
-	FirstOffset uint64
-	RecordCount uint32
-	// Duplicate reports that an earlier attempt or call stored the append.
-	Duplicate bool
+// WriterOptions configures a Writer. [clientcore.WriterOptions] documents the fields.
+type WriterOptions = clientcore.WriterOptions
 
-	Key           string
-	FirstSentTime time.Time
-	AttemptCount  int
-}
+// AppendRequest is one atomic append. Only Tenant and Records are required. Records, Headers and the
+// values behind pointers are not copied, and must not be modified until the call has finished.
+// [clientcore.AppendRequest] documents the fields.
+type AppendRequest = clientcore.AppendRequest
 
-// KeyRequest names an idempotency key.
-type KeyRequest struct {
-	Tenant string
-	Key    string
-	// FirstSentTime is when Key was first sent. Without it, a key that has expired looks like one that was never stored.
-	FirstSentTime time.Time
-	// Retry, if set, replaces the client's policy.
-	Retry *RetryPolicy
-}
+// AppendResult has the FirstOffset and RecordCount of a stored append, and whether it was a Duplicate.
+// Key, FirstSentTime and AttemptCount are also set with an error.
+type AppendResult = clientcore.AppendResult
+
+// KeyRequest names an idempotency key by Tenant and Key. [clientcore.KeyRequest] documents the other fields.
+type KeyRequest = clientcore.KeyRequest
+
+// KeyResult has the State of a key, with the FirstOffset and RecordCount of one that is KeyStored, or
+// the FenceToken of one that is KeyNotStored.
+type KeyResult = clientcore.KeyResult
 
 // KeyState is the answer to a key query.
-type KeyState = fairlogv1.KeyResponse_State
+type KeyState = clientcore.KeyState
 
 // The states of a key.
 const (
-	KeyStored    = fairlogv1.KeyResponse_STORED
-	KeyNotStored = fairlogv1.KeyResponse_NOT_STORED // ResolveKey only.
-	KeyExpired   = fairlogv1.KeyResponse_EXPIRED
-	KeyNotFound  = fairlogv1.KeyResponse_NOT_FOUND // LookupKey only.
+	KeyStored    = clientcore.KeyStored
+	KeyNotStored = clientcore.KeyNotStored // ResolveKey only.
+	KeyExpired   = clientcore.KeyExpired
+	KeyNotFound  = clientcore.KeyNotFound // LookupKey only.
 )
 
-// KeyResult has the offsets of a key that is KeyStored, or the fence token of one that is KeyNotStored.
-type KeyResult struct {
-	State       KeyState
-	FirstOffset uint64
-	RecordCount uint32
-	FenceToken  uint64
-}
+// ReadRequest asks for the records of Tenant from Offset on. [clientcore.ReadRequest] documents the other fields.
+type ReadRequest = clientcore.ReadRequest
 
-// ReadRequest asks for the records from Offset on.
-type ReadRequest struct {
-	Tenant string
-	Offset uint64
-	// MaxBytes is exceeded only by a single append. The default is 1 MiB, and the maximum 16 MiB.
-	MaxBytes int
-	// Retry, if set, replaces the client's policy.
-	Retry *RetryPolicy
-}
-
-// ReadResult is a page of a log that ends on an append boundary.
-type ReadResult struct {
-	Records     []Record
-	NextOffset  uint64
-	StartOffset uint64
-	EndOffset   uint64
-}
+// ReadResult is a page of Records that ends on an append boundary, with the NextOffset to read and the
+// log's StartOffset and EndOffset.
+type ReadResult = clientcore.ReadResult
 
 // Record is one committed record. Data and Key share memory with the other records of their response.
-type Record struct {
-	Offset     uint64
-	Data       []byte
-	CommitTime time.Time
+// [clientcore.Record] documents the fields.
+type Record = clientcore.Record
 
-	// The append that the record belongs to.
-	Key               string
-	Headers           map[string]string
-	AppendFirstOffset uint64
-	AppendRecordCount uint32
-}
+// TailRequest names the tenants to follow. [clientcore.TailRequest] documents the fields.
+type TailRequest = clientcore.TailRequest
 
-// TailRequest names the tenants to follow.
-type TailRequest struct {
-	// Offsets has the first offset to deliver, by tenant.
-	Offsets map[string]uint64
-	// MaxBytes limits a batch, as in ReadRequest.
-	MaxBytes int
-}
+// TailBatch has whole appends of one Tenant in Records, or the Err that ends that tenant's part of the tail.
+type TailBatch = clientcore.TailBatch
 
-// TailBatch has whole appends of one tenant, or the error that ends that tenant's part of the tail.
-type TailBatch struct {
-	Tenant     string
-	Records    []Record
-	NextOffset uint64
-	Err        error
-}
-
-// WriterOptions configures a Writer.
-type WriterOptions struct {
-	// MaxPendingAppends limits the unfinished appends. At the limit, appends block. The default is 1,024.
-	MaxPendingAppends int
-	// Retry, if set, replaces the client's policy. Its TotalTimeout starts when an append's predecessor is stored.
-	Retry *RetryPolicy
-}
+// NoForwardHeader is the gRPC metadata key or HTTP header that, with the value "1", asks a node to
+// answer NOT_LEADER instead of forwarding the call.
+const NoForwardHeader = clientcore.NoForwardHeader

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -159,7 +159,7 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	failure = result.Failure
 	for attemptCount := 0; attemptCount < maxForwardCount && shouldForward(ctx, failure); attemptCount++ {
 		var forwardedFailure *fairlogv1.Failure
-		response, forwardedFailure = forwardRequest(ctx, s, (*client.Client).ForwardAppend, request)
+		response, forwardedFailure = forwardRequest(ctx, s, (*clientcore.Client).ForwardAppend, request)
 		if failure = mergeFailures(failure, forwardedFailure); forwardedFailure.GetOutcome() != fairlogv1.Outcome_UNKNOWN {
 			break
 		}

@@ -13,35 +13,35 @@ import (
 	grpcmetadata "google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 // remoteWatchTimeout limits how long a forwarded Tail waits at a leader that has gone silent.
 const remoteWatchTimeout = 2 * time.Second
 
-// peerClient calls other nodes through the SDK, with this node's credential. The calls have been
+// peerClient calls other nodes with this node's credential. The calls have been
 // authorized here, and the receiver never forwards them again.
 type peerClient struct {
-	config   client.Config
+	config   clientcore.Config
 	metadata *metadata.State
 
 	mutex  sync.Mutex
-	client *client.Client // Created on first use, because an added node starts without metadata.
+	client *clientcore.Client // Created on first use, because an added node starts without metadata.
 	closed bool
 }
 
 func newPeerClient(options Options) (*peerClient, error) {
 	token, err := auth.MintNodeToken(options.Key, options.NodeID)
-	return &peerClient{metadata: options.Metadata, config: client.Config{
+	return &peerClient{metadata: options.Metadata, config: clientcore.Config{
 		Token: token, TLS: options.ClientTLS,
-		Retry: client.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
+		Retry: clientcore.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
 	}}, err
 }
 
-func (p *peerClient) getClient() (*client.Client, *fairlogv1.Failure) {
+func (p *peerClient) getClient() (*clientcore.Client, *fairlogv1.Failure) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.closed {
@@ -52,7 +52,7 @@ func (p *peerClient) getClient() (*client.Client, *fairlogv1.Failure) {
 		for _, node := range getMemberNodes(p.metadata) {
 			config.Endpoints = append(config.Endpoints, node.GrpcAddress)
 		}
-		created, err := client.New(context.Background(), config)
+		created, err := clientcore.New(context.Background(), config)
 		if err != nil {
 			return nil, newUnavailable("the node cannot reach the cluster yet: %v", err)
 		}
@@ -62,11 +62,11 @@ func (p *peerClient) getClient() (*client.Client, *fairlogv1.Failure) {
 }
 
 func (p *peerClient) connectNode(ctx context.Context, nodeID uint32) (grpc.ClientConnInterface, *fairlogv1.Failure) {
-	sdk, failure := p.getClient()
+	core, failure := p.getClient()
 	if failure != nil {
 		return nil, failure
 	}
-	connection, err := sdk.ConnectNode(ctx, nodeID)
+	connection, err := core.ConnectNode(ctx, nodeID)
 	if err != nil {
 		return nil, newUnavailable("connect to node %d: %v", nodeID, err)
 	}
@@ -93,17 +93,17 @@ func shouldForward(ctx context.Context, failure *fairlogv1.Failure) bool {
 	return isMisrouted(failure) && getCaller(ctx).mayForward && ctx.Err() == nil
 }
 
-// forwardRequest calls one of the SDK's Forward methods.
+// forwardRequest calls one of the Forward methods.
 func forwardRequest[Request, Response any](
-	ctx context.Context, s *Server, method func(*client.Client, context.Context, Request) (*Response, error), request Request,
+	ctx context.Context, s *Server, method func(*clientcore.Client, context.Context, Request) (*Response, error), request Request,
 ) (*Response, *fairlogv1.Failure) {
-	sdk, failure := s.peers.getClient()
+	core, failure := s.peers.getClient()
 	if failure != nil {
 		return nil, failure
 	}
 	s.counters.forwardedRequests.Inc()
-	response, err := method(sdk, ctx, request)
-	if failure = client.GetFailure(err); isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+	response, err := method(core, ctx, request)
+	if failure = clientcore.GetFailure(err); isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
 		// This node resolved the name from stale metadata, and another tenant may have it now.
 		failure = cmp.Or(s.syncMetadata(ctx), newUnavailable("node %d had stale metadata: %s", s.options.NodeID, failure.Message))
 	}
@@ -125,7 +125,7 @@ func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, cal
 		tried[nodeID] = true
 		connection, failure := s.peers.connectNode(ctx, nodeID)
 		if failure == nil {
-			failure = client.GetFailure(call(connection))
+			failure = clientcore.GetFailure(call(connection))
 		}
 		if !isMisrouted(failure) {
 			return failure

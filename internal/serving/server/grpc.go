@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
@@ -72,7 +72,7 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 		return ctx, newStatusError(failure)
 	}
 	c := getCaller(admitted)
-	c.mayForward = c.mayForward && getHeader(client.NoForwardHeader) != "1"
+	c.mayForward = c.mayForward && getHeader(clientcore.NoForwardHeader) != "1"
 	c.watchOnly = c.NodeID != 0 && getHeader(watchOnlyHeader) == "1"
 	return admitted, nil
 }

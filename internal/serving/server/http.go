@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 const (
@@ -97,7 +97,7 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			return
 		}
 		c := getCaller(ctx)
-		c.mayForward = c.mayForward && request.Header.Get(client.NoForwardHeader) != "1"
+		c.mayForward = c.mayForward && request.Header.Get(clientcore.NoForwardHeader) != "1"
 		if text := request.URL.Query().Get(timeoutParameter); text != "" {
 			timeout, err := time.ParseDuration(text)
 			if err != nil || timeout <= 0 || timeout > maxHTTPTimeout {
@@ -149,7 +149,7 @@ type messagePointer[T any] interface {
 func adaptMethod[T any, Request messagePointer[T], Response proto.Message](method func(context.Context, Request) (Response, error)) httpHandler {
 	return adaptLogMethod(func(ctx context.Context, request Request) (Response, *fairlogv1.Failure) {
 		response, err := method(ctx, request)
-		return response, client.GetFailure(err)
+		return response, clientcore.GetFailure(err)
 	})
 }
 

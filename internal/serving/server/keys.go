@@ -4,9 +4,9 @@ import (
 	"context"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 func (s *Server) resolveKey(ctx context.Context, request *fairlogv1.KeyRequest) (*fairlogv1.KeyResponse, *fairlogv1.Failure) {
@@ -38,9 +38,9 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 		return response, failure
 	case resolve:
 		// The local fence can still commit, so a refusal of the forwarded attempt is not the call's outcome.
-		response, forwardedFailure := forwardRequest(ctx, s, (*client.Client).ForwardResolveKey, request)
+		response, forwardedFailure := forwardRequest(ctx, s, (*clientcore.Client).ForwardResolveKey, request)
 		return response, mergeFailures(failure, forwardedFailure)
 	default:
-		return forwardRequest(ctx, s, (*client.Client).ForwardLookupKey, request)
+		return forwardRequest(ctx, s, (*clientcore.Client).ForwardLookupKey, request)
 	}
 }

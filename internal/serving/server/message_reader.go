@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 // messageReader reads the messages of a gRPC call in two steps, unlike RecvMsg, so that a handler
@@ -75,7 +75,7 @@ func (r *messageReader) readMessage(maxBytes int) ([]byte, error) {
 
 // convertReceiveError returns the refusal of a request that was not received completely.
 func convertReceiveError(err error) *fairlogv1.Failure {
-	if failure := client.GetFailure(err); failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+	if failure := clientcore.GetFailure(err); failure.Outcome == fairlogv1.Outcome_NOT_STORED {
 		return failure
 	}
 	return fairlogv1.NewRefusal(fairlogv1.Reason_CONNECTION_LOST, "the request was not received completely: %s", formatError(err))

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -124,7 +124,7 @@ func (s *Server) fetchRecords(ctx context.Context, request *fairlogv1.ReadReques
 		return nil, false, failure
 	}
 	defer s.forwardSlots.release(query.TenantID, 1)
-	response, failure = forwardRequest(ctx, s, (*client.Client).ForwardRead, request)
+	response, failure = forwardRequest(ctx, s, (*clientcore.Client).ForwardRead, request)
 	return response, true, failure
 }
 

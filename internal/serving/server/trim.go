@@ -4,8 +4,8 @@ import (
 	"context"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, *fairlogv1.Failure) {
@@ -18,7 +18,7 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 		s.engine.Trim(tenant.Id, request.Offset, done)
 	})
 	if shouldForward(ctx, failure) {
-		response, forwardedFailure := forwardRequest(ctx, s, (*client.Client).ForwardTrim, request)
+		response, forwardedFailure := forwardRequest(ctx, s, (*clientcore.Client).ForwardTrim, request)
 		return response, mergeFailures(failure, forwardedFailure)
 	}
 	return &fairlogv1.TrimResponse{StartOffset: startOffset}, failure

@@ -1,4 +1,4 @@
-package client
+package clientcore
 
 import (
 	"context"
@@ -20,12 +20,6 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, err
 		return ReadResult{}, err
 	}
 	return ReadResult{Records: convertRecords(response.Records), NextOffset: response.NextOffset, StartOffset: response.StartOffset, EndOffset: response.EndOffset}, nil
-}
-
-// Trim drops the whole appends below offset, and returns the log's new start offset.
-func (c *Client) Trim(ctx context.Context, tenant string, offset uint64) (startOffset uint64, err error) {
-	response, err := c.ForwardTrim(ctx, &fairlogv1.TrimRequest{Tenant: tenant, Offset: offset})
-	return response.GetStartOffset(), err
 }
 
 // ResolveKey gives the final outcome of a key. If it is KeyNotStored, no earlier attempt can be

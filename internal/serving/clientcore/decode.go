@@ -1,4 +1,4 @@
-package client
+package clientcore
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"

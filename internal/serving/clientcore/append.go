@@ -1,4 +1,4 @@
-package client
+package clientcore
 
 import (
 	"context"
@@ -17,11 +17,6 @@ func (c *Client) Append(ctx context.Context, request AppendRequest) (AppendResul
 	call := &call{ctx: ctx, request: request, finishedSignal: make(chan struct{})}
 	c.submitAppend(call, call.applyDefaults())
 	return c.awaitCall(call)
-}
-
-// AppendRecord appends one record under a new key.
-func (c *Client) AppendRecord(ctx context.Context, tenant string, record []byte) (AppendResult, error) {
-	return c.Append(ctx, AppendRequest{Tenant: tenant, Records: [][]byte{record}})
 }
 
 // AppendAsync starts an append, and blocks only while the client's buffer is full. Concurrent appends

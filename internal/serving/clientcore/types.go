@@ -1,0 +1,131 @@
+package clientcore
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// AppendRequest is one atomic append. Records, Headers and the values behind pointers are not
+// copied, and must not be modified until the call has finished.
+type AppendRequest struct {
+	Tenant string
+	// Key is the idempotency key: 1 to 255 bytes of any content. The default is NewKey().
+	Key string
+	// Records has 1 to 65,536 records, of at most 16 MiB in total.
+	Records [][]byte
+	// Headers has at most 16 entries, of at most 4 KiB in total.
+	Headers map[string]string
+	// ExpectedOffset, if set, must equal the log's end offset.
+	ExpectedOffset *uint64
+	// AfterKey, if set, is the key of an append that must precede this one. A Writer sets it itself.
+	AfterKey string
+	// FenceToken is the token from ResolveKey, if that fenced Key.
+	FenceToken uint64
+	// FirstSentTime is when Key was first sent. The default is now. Set it when repeating an old append.
+	FirstSentTime time.Time
+	// Bulk asks for the bulk class whatever the size.
+	Bulk bool
+	// TenantID, if not 0, must be the ID of Tenant.
+	TenantID uint64
+	// Retry, if set, replaces the client's policy.
+	Retry *RetryPolicy
+	// OnProgress, if set, is called after each chunk of a bulk append. sentBytes restarts with each attempt.
+	OnProgress func(sentBytes, totalBytes int)
+}
+
+// AppendResult describes a stored append. Key, FirstSentTime and AttemptCount are also set with an error.
+type AppendResult struct {
+	FirstOffset uint64
+	RecordCount uint32
+	// Duplicate reports that an earlier attempt or call stored the append.
+	Duplicate bool
+
+	Key           string
+	FirstSentTime time.Time
+	AttemptCount  int
+}
+
+// KeyRequest names an idempotency key.
+type KeyRequest struct {
+	Tenant string
+	Key    string
+	// FirstSentTime is when Key was first sent. Without it, a key that has expired looks like one that was never stored.
+	FirstSentTime time.Time
+	// Retry, if set, replaces the client's policy.
+	Retry *RetryPolicy
+}
+
+// KeyState is the answer to a key query.
+type KeyState = fairlogv1.KeyResponse_State
+
+// The states of a key.
+const (
+	KeyStored    = fairlogv1.KeyResponse_STORED
+	KeyNotStored = fairlogv1.KeyResponse_NOT_STORED // ResolveKey only.
+	KeyExpired   = fairlogv1.KeyResponse_EXPIRED
+	KeyNotFound  = fairlogv1.KeyResponse_NOT_FOUND // LookupKey only.
+)
+
+// KeyResult has the offsets of a key that is KeyStored, or the fence token of one that is KeyNotStored.
+type KeyResult struct {
+	State       KeyState
+	FirstOffset uint64
+	RecordCount uint32
+	FenceToken  uint64
+}
+
+// ReadRequest asks for the records from Offset on.
+type ReadRequest struct {
+	Tenant string
+	Offset uint64
+	// MaxBytes is exceeded only by a single append. The default is 1 MiB, and the maximum 16 MiB.
+	MaxBytes int
+	// Retry, if set, replaces the client's policy.
+	Retry *RetryPolicy
+}
+
+// ReadResult is a page of a log that ends on an append boundary.
+type ReadResult struct {
+	Records     []Record
+	NextOffset  uint64
+	StartOffset uint64
+	EndOffset   uint64
+}
+
+// Record is one committed record. Data and Key share memory with the other records of their response.
+type Record struct {
+	Offset     uint64
+	Data       []byte
+	CommitTime time.Time
+
+	// The append that the record belongs to.
+	Key               string
+	Headers           map[string]string
+	AppendFirstOffset uint64
+	AppendRecordCount uint32
+}
+
+// TailRequest names the tenants to follow.
+type TailRequest struct {
+	// Offsets has the first offset to deliver, by tenant.
+	Offsets map[string]uint64
+	// MaxBytes limits a batch, as in ReadRequest.
+	MaxBytes int
+}
+
+// TailBatch has whole appends of one tenant, or the error that ends that tenant's part of the tail.
+type TailBatch struct {
+	Tenant     string
+	Records    []Record
+	NextOffset uint64
+	Err        error
+}
+
+// WriterOptions configures a Writer.
+type WriterOptions struct {
+	// MaxPendingAppends limits the unfinished appends. At the limit, appends block. The default is 1,024.
+	MaxPendingAppends int
+	// Retry, if set, replaces the client's policy. Its TotalTimeout starts when an append's predecessor is stored.
+	Retry *RetryPolicy
+}
