@@ -183,7 +183,9 @@ type Tenant struct {
 	// Set during a move.
 	TargetGroupId uint32 `protobuf:"varint,12,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
 	// Set by GetTenant if the tenant's leader answers.
-	Usage         *TenantUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *TenantUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Trim and DeleteTenant are refused, and retention deletes nothing.
+	Hold          bool `protobuf:"varint,14,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *Tenant) GetUsage() *TenantUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Tenant) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
 }
 
 type CreateTenantRequest struct {
@@ -625,6 +634,7 @@ type UpdateTenantRequest struct {
 	RetentionAge   *durationpb.Duration   `protobuf:"bytes,6,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`
 	RetentionBytes *uint64                `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3,oneof" json:"retention_bytes,omitempty"`
 	KeyRetention   *durationpb.Duration   `protobuf:"bytes,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
+	Hold           *bool                  `protobuf:"varint,9,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -713,6 +723,13 @@ func (x *UpdateTenantRequest) GetKeyRetention() *durationpb.Duration {
 		return x.KeyRetention
 	}
 	return nil
+}
+
+func (x *UpdateTenantRequest) GetHold() bool {
+	if x != nil && x.Hold != nil {
+		return *x.Hold
+	}
+	return false
 }
 
 type MoveTenantRequest struct {
@@ -811,6 +828,145 @@ func (x *DeleteTenantRequest) GetName() string {
 	return ""
 }
 
+// CheckDeletionRequest selects the records that any of its limits would delete. A limit of 0 selects none.
+type CheckDeletionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// An offset above the log's end selects every record.
+	TrimOffset     uint64               `protobuf:"varint,2,opt,name=trim_offset,json=trimOffset,proto3" json:"trim_offset,omitempty"`
+	RetentionAge   *durationpb.Duration `protobuf:"bytes,3,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`
+	RetentionBytes uint64               `protobuf:"varint,4,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CheckDeletionRequest) Reset() {
+	*x = CheckDeletionRequest{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDeletionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDeletionRequest) ProtoMessage() {}
+
+func (x *CheckDeletionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDeletionRequest.ProtoReflect.Descriptor instead.
+func (*CheckDeletionRequest) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckDeletionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CheckDeletionRequest) GetTrimOffset() uint64 {
+	if x != nil {
+		return x.TrimOffset
+	}
+	return 0
+}
+
+func (x *CheckDeletionRequest) GetRetentionAge() *durationpb.Duration {
+	if x != nil {
+		return x.RetentionAge
+	}
+	return nil
+}
+
+func (x *CheckDeletionRequest) GetRetentionBytes() uint64 {
+	if x != nil {
+		return x.RetentionBytes
+	}
+	return 0
+}
+
+type CheckDeletionResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	DeletedRecordCount uint64                 `protobuf:"varint,1,opt,name=deleted_record_count,json=deletedRecordCount,proto3" json:"deleted_record_count,omitempty"`
+	DeletedBytes       uint64                 `protobuf:"varint,2,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	// Of the log as it is now.
+	StartOffset   uint64 `protobuf:"varint,3,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset     uint64 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDeletionResponse) Reset() {
+	*x = CheckDeletionResponse{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDeletionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDeletionResponse) ProtoMessage() {}
+
+func (x *CheckDeletionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDeletionResponse.ProtoReflect.Descriptor instead.
+func (*CheckDeletionResponse) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckDeletionResponse) GetDeletedRecordCount() uint64 {
+	if x != nil {
+		return x.DeletedRecordCount
+	}
+	return 0
+}
+
+func (x *CheckDeletionResponse) GetDeletedBytes() uint64 {
+	if x != nil {
+		return x.DeletedBytes
+	}
+	return 0
+}
+
+func (x *CheckDeletionResponse) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *CheckDeletionResponse) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
 type AddNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 65,535, never reused.
@@ -825,7 +981,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +993,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1006,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddNodeRequest) GetNodeId() uint32 {
@@ -901,7 +1057,7 @@ type UpdateNodeRequest struct {
 
 func (x *UpdateNodeRequest) Reset() {
 	*x = UpdateNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1069,7 @@ func (x *UpdateNodeRequest) String() string {
 func (*UpdateNodeRequest) ProtoMessage() {}
 
 func (x *UpdateNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1082,7 @@ func (x *UpdateNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateNodeRequest) GetNodeId() uint32 {
@@ -970,7 +1126,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1138,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1151,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateClusterRequest) GetPointCapacity() uint64 {
@@ -1021,7 +1177,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1189,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1202,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeRequest) GetNodeId() uint32 {
@@ -1067,7 +1223,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1235,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1248,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1118,7 +1274,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1286,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1299,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1164,7 +1320,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1332,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1345,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1220,7 +1376,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1388,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1401,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1280,7 +1436,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1448,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1461,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1338,7 +1494,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1506,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1519,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -1392,7 +1548,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1560,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1573,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -1486,7 +1642,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1654,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1696,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1708,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1756,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1768,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1810,7 @@ var File_api_fairlog_v1_cluster_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x1capi/fairlog/v1/cluster.proto\x12\n" +
-	"fairlog.v1\x1a\x1bapi/fairlog/v1/status.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
+	"fairlog.v1\x1a\x1bapi/fairlog/v1/status.proto\x1a\x1aapi/fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
 	"\x05Empty\",\n" +
 	"\x10GetRoutesRequest\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\"\xc4\x03\n" +
@@ -1672,7 +1828,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"\xfe\x03\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"\x92\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +
@@ -1688,7 +1844,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x0eretentionBytes\x12>\n" +
 	"\rkey_retention\x18\v \x01(\v2\x19.google.protobuf.DurationR\fkeyRetention\x12&\n" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12-\n" +
-	"\x05usage\x18\r \x01(\v2\x17.fairlog.v1.TenantUsageR\x05usage\"\xee\x02\n" +
+	"\x05usage\x18\r \x01(\v2\x17.fairlog.v1.TenantUsageR\x05usage\x12\x12\n" +
+	"\x04hold\x18\x0e \x01(\bR\x04hold\"\xee\x02\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12#\n" +
@@ -1710,7 +1867,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"k\n" +
 	"\x13ListTenantsResponse\x12,\n" +
 	"\atenants\x18\x01 \x03(\v2\x12.fairlog.v1.TenantR\atenants\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xbe\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe0\x03\n" +
 	"\x13UpdateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12(\n" +
@@ -1720,17 +1877,31 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rstorage_quota\x18\x05 \x01(\x04H\x03R\fstorageQuota\x88\x01\x01\x12>\n" +
 	"\rretention_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fretentionAge\x12,\n" +
 	"\x0fretention_bytes\x18\a \x01(\x04H\x04R\x0eretentionBytes\x88\x01\x01\x12>\n" +
-	"\rkey_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\fkeyRetentionB\t\n" +
+	"\rkey_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\fkeyRetention\x12\x17\n" +
+	"\x04hold\x18\t \x01(\bH\x05R\x04hold\x88\x01\x01B\t\n" +
 	"\a_weightB\x10\n" +
 	"\x0e_reserved_rateB\r\n" +
 	"\v_limit_rateB\x10\n" +
 	"\x0e_storage_quotaB\x12\n" +
-	"\x10_retention_bytes\"B\n" +
+	"\x10_retention_bytesB\a\n" +
+	"\x05_hold\"B\n" +
 	"\x11MoveTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\")\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa6\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb4\x01\n" +
+	"\x14CheckDeletionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vtrim_offset\x18\x02 \x01(\x04R\n" +
+	"trimOffset\x12>\n" +
+	"\rretention_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fretentionAge\x12'\n" +
+	"\x0fretention_bytes\x18\x04 \x01(\x04R\x0eretentionBytes\"\xb0\x01\n" +
+	"\x15CheckDeletionResponse\x120\n" +
+	"\x14deleted_record_count\x18\x01 \x01(\x04R\x12deletedRecordCount\x12#\n" +
+	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x12!\n" +
+	"\fstart_offset\x18\x03 \x01(\x04R\vstartOffset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x04 \x01(\x04R\tendOffset\"\xa6\x01\n" +
 	"\x0eAddNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -1779,8 +1950,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x12partition_node_ids\x18\x06 \x03(\rR\x10partitionNodeIds\x12\x1f\n" +
 	"\vfsync_error\x18\a \x01(\bR\n" +
 	"fsyncError\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull2\xb5\n" +
-	"\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull2\xba\f\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -1790,7 +1960,10 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\fUpdateTenant\x12\x1f.fairlog.v1.UpdateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12?\n" +
 	"\n" +
 	"MoveTenant\x12\x1d.fairlog.v1.MoveTenantRequest\x1a\x12.fairlog.v1.Tenant\x12B\n" +
-	"\fDeleteTenant\x12\x1f.fairlog.v1.DeleteTenantRequest\x1a\x11.fairlog.v1.Empty\x12H\n" +
+	"\fDeleteTenant\x12\x1f.fairlog.v1.DeleteTenantRequest\x1a\x11.fairlog.v1.Empty\x12T\n" +
+	"\rCheckDeletion\x12 .fairlog.v1.CheckDeletionRequest\x1a!.fairlog.v1.CheckDeletionResponse\x12Z\n" +
+	"\x0fGetUsageHistory\x12\".fairlog.v1.GetUsageHistoryRequest\x1a#.fairlog.v1.GetUsageHistoryResponse\x12Q\n" +
+	"\fGetNodeUsage\x12\x1f.fairlog.v1.GetNodeUsageRequest\x1a .fairlog.v1.GetNodeUsageResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.fairlog.v1.GetStatusRequest\x1a\x1d.fairlog.v1.GetStatusResponse\x12I\n" +
 	"\rGetNodeReport\x12 .fairlog.v1.GetNodeReportRequest\x1a\x16.fairlog.v1.NodeReport\x128\n" +
 	"\aAddNode\x12\x1a.fairlog.v1.AddNodeRequest\x1a\x11.fairlog.v1.Empty\x127\n" +
@@ -1816,7 +1989,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),        // 1: fairlog.v1.GetRoutesRequest
@@ -1830,88 +2003,101 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*UpdateTenantRequest)(nil),     // 9: fairlog.v1.UpdateTenantRequest
 	(*MoveTenantRequest)(nil),       // 10: fairlog.v1.MoveTenantRequest
 	(*DeleteTenantRequest)(nil),     // 11: fairlog.v1.DeleteTenantRequest
-	(*AddNodeRequest)(nil),          // 12: fairlog.v1.AddNodeRequest
-	(*UpdateNodeRequest)(nil),       // 13: fairlog.v1.UpdateNodeRequest
-	(*UpdateClusterRequest)(nil),    // 14: fairlog.v1.UpdateClusterRequest
-	(*NodeRequest)(nil),             // 15: fairlog.v1.NodeRequest
-	(*CheckSafeToStopResponse)(nil), // 16: fairlog.v1.CheckSafeToStopResponse
-	(*AddGroupsRequest)(nil),        // 17: fairlog.v1.AddGroupsRequest
-	(*TransferLeaderRequest)(nil),   // 18: fairlog.v1.TransferLeaderRequest
-	(*CreateTokenRequest)(nil),      // 19: fairlog.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 20: fairlog.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),      // 21: fairlog.v1.RevokeTokenRequest
-	(*SetFaultsRequest)(nil),        // 22: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),  // 23: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil), // 24: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil), // 25: fairlog.v1.GetRoutesResponse.Route
-	(*durationpb.Duration)(nil),     // 26: google.protobuf.Duration
-	(*TenantUsage)(nil),             // 27: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),   // 28: google.protobuf.Timestamp
-	(*GetStatusRequest)(nil),        // 29: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),    // 30: fairlog.v1.GetNodeReportRequest
-	(*GetStatusResponse)(nil),       // 31: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),              // 32: fairlog.v1.NodeReport
+	(*CheckDeletionRequest)(nil),    // 12: fairlog.v1.CheckDeletionRequest
+	(*CheckDeletionResponse)(nil),   // 13: fairlog.v1.CheckDeletionResponse
+	(*AddNodeRequest)(nil),          // 14: fairlog.v1.AddNodeRequest
+	(*UpdateNodeRequest)(nil),       // 15: fairlog.v1.UpdateNodeRequest
+	(*UpdateClusterRequest)(nil),    // 16: fairlog.v1.UpdateClusterRequest
+	(*NodeRequest)(nil),             // 17: fairlog.v1.NodeRequest
+	(*CheckSafeToStopResponse)(nil), // 18: fairlog.v1.CheckSafeToStopResponse
+	(*AddGroupsRequest)(nil),        // 19: fairlog.v1.AddGroupsRequest
+	(*TransferLeaderRequest)(nil),   // 20: fairlog.v1.TransferLeaderRequest
+	(*CreateTokenRequest)(nil),      // 21: fairlog.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 22: fairlog.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),      // 23: fairlog.v1.RevokeTokenRequest
+	(*SetFaultsRequest)(nil),        // 24: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),  // 25: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil), // 26: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil), // 27: fairlog.v1.GetRoutesResponse.Route
+	(*durationpb.Duration)(nil),     // 28: google.protobuf.Duration
+	(*TenantUsage)(nil),             // 29: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),   // 30: google.protobuf.Timestamp
+	(*GetUsageHistoryRequest)(nil),  // 31: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),     // 32: fairlog.v1.GetNodeUsageRequest
+	(*GetStatusRequest)(nil),        // 33: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),    // 34: fairlog.v1.GetNodeReportRequest
+	(*GetUsageHistoryResponse)(nil), // 35: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),    // 36: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),       // 37: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),              // 38: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	23, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	24, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	25, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	26, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	26, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	27, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	26, // 6: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	26, // 7: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	25, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	26, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	27, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	28, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	28, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	29, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	28, // 6: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	28, // 7: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
 	4,  // 8: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 9: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	26, // 10: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	26, // 11: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	26, // 12: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
-	26, // 13: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	28, // 14: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	26, // 15: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	1,  // 16: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 17: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 18: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 19: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 20: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 21: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 22: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 23: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	29, // 24: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	30, // 25: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	12, // 26: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	15, // 27: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	15, // 28: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	15, // 29: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	17, // 30: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	18, // 31: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	19, // 32: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	21, // 33: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	22, // 34: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 35: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 36: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 37: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 38: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 39: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 40: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 41: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 42: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	31, // 43: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	32, // 44: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 45: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 46: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 47: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	16, // 48: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 49: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 50: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	20, // 51: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 52: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 53: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	35, // [35:54] is the sub-list for method output_type
-	16, // [16:35] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	28, // 10: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	28, // 11: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	28, // 12: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	28, // 13: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	28, // 14: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	30, // 15: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	28, // 16: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	1,  // 17: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 18: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 19: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 20: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 21: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 22: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 23: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 24: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	12, // 25: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	31, // 26: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	32, // 27: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	33, // 28: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	34, // 29: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	14, // 30: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	17, // 31: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	17, // 32: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	17, // 33: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 34: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	20, // 35: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	21, // 36: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	23, // 37: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	24, // 38: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 39: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 40: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 41: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 42: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 43: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 44: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 45: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 46: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	13, // 47: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	35, // 48: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	36, // 49: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	37, // 50: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	38, // 51: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 52: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 53: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 54: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	18, // 55: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 56: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 57: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	22, // 58: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 59: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 60: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	39, // [39:61] is the sub-list for method output_type
+	17, // [17:39] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }
@@ -1920,15 +2106,16 @@ func file_api_fairlog_v1_cluster_proto_init() {
 		return
 	}
 	file_api_fairlog_v1_status_proto_init()
+	file_api_fairlog_v1_usage_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

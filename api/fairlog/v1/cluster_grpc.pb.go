@@ -27,6 +27,9 @@ const (
 	ClusterService_UpdateTenant_FullMethodName    = "/fairlog.v1.ClusterService/UpdateTenant"
 	ClusterService_MoveTenant_FullMethodName      = "/fairlog.v1.ClusterService/MoveTenant"
 	ClusterService_DeleteTenant_FullMethodName    = "/fairlog.v1.ClusterService/DeleteTenant"
+	ClusterService_CheckDeletion_FullMethodName   = "/fairlog.v1.ClusterService/CheckDeletion"
+	ClusterService_GetUsageHistory_FullMethodName = "/fairlog.v1.ClusterService/GetUsageHistory"
+	ClusterService_GetNodeUsage_FullMethodName    = "/fairlog.v1.ClusterService/GetNodeUsage"
 	ClusterService_GetStatus_FullMethodName       = "/fairlog.v1.ClusterService/GetStatus"
 	ClusterService_GetNodeReport_FullMethodName   = "/fairlog.v1.ClusterService/GetNodeReport"
 	ClusterService_AddNode_FullMethodName         = "/fairlog.v1.ClusterService/AddNode"
@@ -45,7 +48,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // ClusterService manages tenants, nodes, groups and tokens. Any node accepts any call.
-// A token for one tenant may call GetRoutes, GetTenant and ListTenants, and sees that tenant only.
+// A token for one tenant may call GetRoutes, GetTenant, ListTenants, GetUsageHistory and CheckDeletion,
+// and sees that tenant only.
 type ClusterServiceClient interface {
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*GetRoutesResponse, error)
 	CreateTenant(ctx context.Context, in *CreateTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
@@ -57,6 +61,12 @@ type ClusterServiceClient interface {
 	// MoveTenant starts a move. It has ended when GetTenant shows no target_group_id.
 	MoveTenant(ctx context.Context, in *MoveTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
 	DeleteTenant(ctx context.Context, in *DeleteTenantRequest, opts ...grpc.CallOption) (*Empty, error)
+	// CheckDeletion counts the records that a trim or a retention limit would delete now. It changes nothing.
+	CheckDeletion(ctx context.Context, in *CheckDeletionRequest, opts ...grpc.CallOption) (*CheckDeletionResponse, error)
+	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 7 days.
+	GetUsageHistory(ctx context.Context, in *GetUsageHistoryRequest, opts ...grpc.CallOption) (*GetUsageHistoryResponse, error)
+	// GetNodeUsage returns the part of that history that the receiving node has. Only nodes may call it.
+	GetNodeUsage(ctx context.Context, in *GetNodeUsageRequest, opts ...grpc.CallOption) (*GetNodeUsageResponse, error)
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// GetNodeReport describes the node that receives the call.
 	GetNodeReport(ctx context.Context, in *GetNodeReportRequest, opts ...grpc.CallOption) (*NodeReport, error)
@@ -157,6 +167,36 @@ func (c *clusterServiceClient) DeleteTenant(ctx context.Context, in *DeleteTenan
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, ClusterService_DeleteTenant_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) CheckDeletion(ctx context.Context, in *CheckDeletionRequest, opts ...grpc.CallOption) (*CheckDeletionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckDeletionResponse)
+	err := c.cc.Invoke(ctx, ClusterService_CheckDeletion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) GetUsageHistory(ctx context.Context, in *GetUsageHistoryRequest, opts ...grpc.CallOption) (*GetUsageHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetUsageHistoryResponse)
+	err := c.cc.Invoke(ctx, ClusterService_GetUsageHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) GetNodeUsage(ctx context.Context, in *GetNodeUsageRequest, opts ...grpc.CallOption) (*GetNodeUsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetNodeUsageResponse)
+	err := c.cc.Invoke(ctx, ClusterService_GetNodeUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -278,7 +318,8 @@ func (c *clusterServiceClient) SetFaults(ctx context.Context, in *SetFaultsReque
 // for forward compatibility.
 //
 // ClusterService manages tenants, nodes, groups and tokens. Any node accepts any call.
-// A token for one tenant may call GetRoutes, GetTenant and ListTenants, and sees that tenant only.
+// A token for one tenant may call GetRoutes, GetTenant, ListTenants, GetUsageHistory and CheckDeletion,
+// and sees that tenant only.
 type ClusterServiceServer interface {
 	GetRoutes(context.Context, *GetRoutesRequest) (*GetRoutesResponse, error)
 	CreateTenant(context.Context, *CreateTenantRequest) (*Tenant, error)
@@ -290,6 +331,12 @@ type ClusterServiceServer interface {
 	// MoveTenant starts a move. It has ended when GetTenant shows no target_group_id.
 	MoveTenant(context.Context, *MoveTenantRequest) (*Tenant, error)
 	DeleteTenant(context.Context, *DeleteTenantRequest) (*Empty, error)
+	// CheckDeletion counts the records that a trim or a retention limit would delete now. It changes nothing.
+	CheckDeletion(context.Context, *CheckDeletionRequest) (*CheckDeletionResponse, error)
+	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 7 days.
+	GetUsageHistory(context.Context, *GetUsageHistoryRequest) (*GetUsageHistoryResponse, error)
+	// GetNodeUsage returns the part of that history that the receiving node has. Only nodes may call it.
+	GetNodeUsage(context.Context, *GetNodeUsageRequest) (*GetNodeUsageResponse, error)
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// GetNodeReport describes the node that receives the call.
 	GetNodeReport(context.Context, *GetNodeReportRequest) (*NodeReport, error)
@@ -339,6 +386,15 @@ func (UnimplementedClusterServiceServer) MoveTenant(context.Context, *MoveTenant
 }
 func (UnimplementedClusterServiceServer) DeleteTenant(context.Context, *DeleteTenantRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteTenant not implemented")
+}
+func (UnimplementedClusterServiceServer) CheckDeletion(context.Context, *CheckDeletionRequest) (*CheckDeletionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckDeletion not implemented")
+}
+func (UnimplementedClusterServiceServer) GetUsageHistory(context.Context, *GetUsageHistoryRequest) (*GetUsageHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUsageHistory not implemented")
+}
+func (UnimplementedClusterServiceServer) GetNodeUsage(context.Context, *GetNodeUsageRequest) (*GetNodeUsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetNodeUsage not implemented")
 }
 func (UnimplementedClusterServiceServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -534,6 +590,60 @@ func _ClusterService_DeleteTenant_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).DeleteTenant(ctx, req.(*DeleteTenantRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_CheckDeletion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckDeletionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).CheckDeletion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_CheckDeletion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).CheckDeletion(ctx, req.(*CheckDeletionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_GetUsageHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUsageHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).GetUsageHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_GetUsageHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).GetUsageHistory(ctx, req.(*GetUsageHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_GetNodeUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetNodeUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).GetNodeUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_GetNodeUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).GetNodeUsage(ctx, req.(*GetNodeUsageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -774,6 +884,18 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteTenant",
 			Handler:    _ClusterService_DeleteTenant_Handler,
+		},
+		{
+			MethodName: "CheckDeletion",
+			Handler:    _ClusterService_CheckDeletion_Handler,
+		},
+		{
+			MethodName: "GetUsageHistory",
+			Handler:    _ClusterService_GetUsageHistory_Handler,
+		},
+		{
+			MethodName: "GetNodeUsage",
+			Handler:    _ClusterService_GetNodeUsage_Handler,
 		},
 		{
 			MethodName: "GetStatus",

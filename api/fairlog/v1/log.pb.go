@@ -1125,10 +1125,12 @@ func (x *TrimRequest) GetTenantId() uint64 {
 }
 
 type TrimResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartOffset   uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StartOffset uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	// The start offset when the leader received the request.
+	PreviousStartOffset *uint64 `protobuf:"varint,2,opt,name=previous_start_offset,json=previousStartOffset,proto3,oneof" json:"previous_start_offset,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TrimResponse) Reset() {
@@ -1164,6 +1166,13 @@ func (*TrimResponse) Descriptor() ([]byte, []int) {
 func (x *TrimResponse) GetStartOffset() uint64 {
 	if x != nil {
 		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *TrimResponse) GetPreviousStartOffset() uint64 {
+	if x != nil && x.PreviousStartOffset != nil {
+		return *x.PreviousStartOffset
 	}
 	return 0
 }
@@ -1410,9 +1419,11 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\vTrimRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
-	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\"1\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\"\x84\x01\n" +
 	"\fTrimResponse\x12!\n" +
-	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\"\xe4\x01\n" +
+	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x127\n" +
+	"\x15previous_start_offset\x18\x02 \x01(\x04H\x00R\x13previousStartOffset\x88\x01\x01B\x18\n" +
+	"\x16_previous_start_offset\"\xe4\x01\n" +
 	"\n" +
 	"KeyRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
@@ -1532,6 +1543,7 @@ func file_api_fairlog_v1_log_proto_init() {
 	}
 	file_api_fairlog_v1_failure_proto_init()
 	file_api_fairlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_fairlog_v1_log_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -403,6 +403,10 @@ func (m *TrimResponse) CloneVT() *TrimResponse {
 	}
 	r := new(TrimResponse)
 	r.StartOffset = m.StartOffset
+	if rhs := m.PreviousStartOffset; rhs != nil {
+		tmpVal := *rhs
+		r.PreviousStartOffset = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1433,6 +1437,11 @@ func (m *TrimResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousStartOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PreviousStartOffset))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.StartOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartOffset))
 		i--
@@ -1952,6 +1961,9 @@ func (m *TrimResponse) SizeVT() (n int) {
 	_ = l
 	if m.StartOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartOffset))
+	}
+	if m.PreviousStartOffset != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PreviousStartOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4577,6 +4589,26 @@ func (m *TrimResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStartOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PreviousStartOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7531,6 +7563,26 @@ func (m *TrimResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStartOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PreviousStartOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@ package fairlogv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -32,7 +33,7 @@ type NodeReport struct {
 	Replicas        []*ReplicaReport `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// One for each disk that this node's leaders write to, its own included.
 	Windows []*WindowReport `protobuf:"bytes,6,rep,name=windows,proto3" json:"windows,omitempty"`
-	// The 10 busiest and the 10 most throttled tenants that this node leads.
+	// Of the tenants that this node leads: the 10 busiest, and up to 10 with each condition of tenant_counts.
 	Tenants []*TenantUsage `protobuf:"bytes,7,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Cost of the requests that wait for admission.
 	QueuedBytes       uint64 `protobuf:"varint,8,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
@@ -49,9 +50,17 @@ type NodeReport struct {
 	// The version of the node's program.
 	Build string `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	// The highest format version that the program supports. 0 means 1.
-	MaxFormatVersion uint32 `protobuf:"varint,31,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	MaxFormatVersion uint32        `protobuf:"varint,31,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	TenantCounts     *TenantCounts `protobuf:"bytes,32,opt,name=tenant_counts,json=tenantCounts,proto3" json:"tenant_counts,omitempty"`
+	// Arrival to commit of point appends.
+	InShareLatency   *LatencyHistogram `protobuf:"bytes,33,opt,name=in_share_latency,json=inShareLatency,proto3" json:"in_share_latency,omitempty"`
+	OverShareLatency *LatencyHistogram `protobuf:"bytes,34,opt,name=over_share_latency,json=overShareLatency,proto3" json:"over_share_latency,omitempty"`
+	// The earliest expiry in the chain of the node's certificate. Unset without TLS.
+	CertificateExpireTime *timestamppb.Timestamp `protobuf:"bytes,35,opt,name=certificate_expire_time,json=certificateExpireTime,proto3" json:"certificate_expire_time,omitempty"`
+	// Up to 10 tokens that are due for renewal and were used here in the last 5 minutes, the earliest expiry first.
+	ExpiringTokens []*ExpiringToken `protobuf:"bytes,36,rep,name=expiring_tokens,json=expiringTokens,proto3" json:"expiring_tokens,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -210,6 +219,249 @@ func (x *NodeReport) GetMaxFormatVersion() uint32 {
 	return 0
 }
 
+func (x *NodeReport) GetTenantCounts() *TenantCounts {
+	if x != nil {
+		return x.TenantCounts
+	}
+	return nil
+}
+
+func (x *NodeReport) GetInShareLatency() *LatencyHistogram {
+	if x != nil {
+		return x.InShareLatency
+	}
+	return nil
+}
+
+func (x *NodeReport) GetOverShareLatency() *LatencyHistogram {
+	if x != nil {
+		return x.OverShareLatency
+	}
+	return nil
+}
+
+func (x *NodeReport) GetCertificateExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CertificateExpireTime
+	}
+	return nil
+}
+
+func (x *NodeReport) GetExpiringTokens() []*ExpiringToken {
+	if x != nil {
+		return x.ExpiringTokens
+	}
+	return nil
+}
+
+// TenantCounts counts the tenants that a node leads, by the flags of TenantUsage.
+type TenantCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Total         uint32                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	MissedTarget  uint32                 `protobuf:"varint,2,opt,name=missed_target,json=missedTarget,proto3" json:"missed_target,omitempty"`
+	OverQuota     uint32                 `protobuf:"varint,3,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	Throttled     uint32                 `protobuf:"varint,4,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantCounts) Reset() {
+	*x = TenantCounts{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantCounts) ProtoMessage() {}
+
+func (x *TenantCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantCounts.ProtoReflect.Descriptor instead.
+func (*TenantCounts) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TenantCounts) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *TenantCounts) GetMissedTarget() uint32 {
+	if x != nil {
+		return x.MissedTarget
+	}
+	return 0
+}
+
+func (x *TenantCounts) GetOverQuota() uint32 {
+	if x != nil {
+		return x.OverQuota
+	}
+	return 0
+}
+
+func (x *TenantCounts) GetThrottled() uint32 {
+	if x != nil {
+		return x.Throttled
+	}
+	return 0
+}
+
+// LatencyHistogram counts from the start of the process, or from the last change of the latency target.
+type LatencyHistogram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending. One of them is target_seconds.
+	UpperBoundsSeconds []float64 `protobuf:"fixed64,1,rep,packed,name=upper_bounds_seconds,json=upperBoundsSeconds,proto3" json:"upper_bounds_seconds,omitempty"`
+	CumulativeCounts   []uint64  `protobuf:"varint,2,rep,packed,name=cumulative_counts,json=cumulativeCounts,proto3" json:"cumulative_counts,omitempty"`
+	Count              uint64    `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	SumSeconds         float64   `protobuf:"fixed64,4,opt,name=sum_seconds,json=sumSeconds,proto3" json:"sum_seconds,omitempty"`
+	TargetSeconds      float64   `protobuf:"fixed64,5,opt,name=target_seconds,json=targetSeconds,proto3" json:"target_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LatencyHistogram) Reset() {
+	*x = LatencyHistogram{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyHistogram) ProtoMessage() {}
+
+func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
+func (*LatencyHistogram) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
+	if x != nil {
+		return x.UpperBoundsSeconds
+	}
+	return nil
+}
+
+func (x *LatencyHistogram) GetCumulativeCounts() []uint64 {
+	if x != nil {
+		return x.CumulativeCounts
+	}
+	return nil
+}
+
+func (x *LatencyHistogram) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *LatencyHistogram) GetSumSeconds() float64 {
+	if x != nil {
+		return x.SumSeconds
+	}
+	return 0
+}
+
+func (x *LatencyHistogram) GetTargetSeconds() float64 {
+	if x != nil {
+		return x.TargetSeconds
+	}
+	return 0
+}
+
+type ExpiringToken struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Empty in a token for all tenants.
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiringToken) Reset() {
+	*x = ExpiringToken{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiringToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiringToken) ProtoMessage() {}
+
+func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiringToken.ProtoReflect.Descriptor instead.
+func (*ExpiringToken) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExpiringToken) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *ExpiringToken) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ExpiringToken) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slow  bool                   `protobuf:"varint,1,opt,name=slow,proto3" json:"slow,omitempty"`
@@ -236,7 +488,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +500,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +513,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskReport) GetSlow() bool {
@@ -375,7 +627,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +639,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +652,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProcessReport) GetCpuSeconds() float64 {
@@ -451,7 +703,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +715,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +728,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaReport) GetGroupId() uint32 {
@@ -549,7 +801,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +813,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +826,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProgressReport) GetNodeId() uint32 {
@@ -626,7 +878,7 @@ type WindowReport struct {
 
 func (x *WindowReport) Reset() {
 	*x = WindowReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +890,7 @@ func (x *WindowReport) String() string {
 func (*WindowReport) ProtoMessage() {}
 
 func (x *WindowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +903,7 @@ func (x *WindowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowReport.ProtoReflect.Descriptor instead.
 func (*WindowReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WindowReport) GetNodeId() uint32 {
@@ -713,13 +965,17 @@ type TenantUsage struct {
 	Throttled bool `protobuf:"varint,9,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	// By Reason name.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,10,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Over the last 10 to 20 s: as in UsageRow, and at least 3 appends were late.
+	MissedTarget bool `protobuf:"varint,11,opt,name=missed_target,json=missedTarget,proto3" json:"missed_target,omitempty"`
+	// An append was refused as QUOTA_EXCEEDED in the last 10 to 20 s.
+	OverQuota     bool `protobuf:"varint,12,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +987,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +1000,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -817,6 +1073,20 @@ func (x *TenantUsage) GetRefusalCounts() map[string]uint64 {
 	return nil
 }
 
+func (x *TenantUsage) GetMissedTarget() bool {
+	if x != nil {
+		return x.MissedTarget
+	}
+	return false
+}
+
+func (x *TenantUsage) GetOverQuota() bool {
+	if x != nil {
+		return x.OverQuota
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -833,7 +1103,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1115,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1128,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -918,7 +1188,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1200,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1213,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -996,7 +1266,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1278,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1291,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 type GetStatusResponse struct {
@@ -1030,15 +1300,17 @@ type GetStatusResponse struct {
 	// The data groups, which count from 1.
 	Groups        []*GroupStatus `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	MetadataGroup *GroupStatus   `protobuf:"bytes,3,opt,name=metadata_group,json=metadataGroup,proto3" json:"metadata_group,omitempty"`
-	// One sentence for each node that is down, slow disk, lagging replica and throttled tenant.
-	Problems      []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The messages of problem_details.
+	Problems []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Problems of nodes and groups come before those of tenants and tokens.
+	ProblemDetails []*Problem `protobuf:"bytes,5,rep,name=problem_details,json=problemDetails,proto3" json:"problem_details,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1322,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1335,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
@@ -1094,6 +1366,75 @@ func (x *GetStatusResponse) GetProblems() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetProblemDetails() []*Problem {
+	if x != nil {
+		return x.ProblemDetails
+	}
+	return nil
+}
+
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "node_down". docs/runbook.md has the procedure for each kind.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// "critical", "warning" or "info".
+	Severity      string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
+	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Problem) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Problem) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type GetNodeReportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1102,7 +1443,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1455,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1468,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
@@ -1135,7 +1476,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\"\xc5\x06\n" +
+	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\t\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -1158,10 +1499,33 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x0f \x01(\x04R\relectionCount\x123\n" +
 	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x12\x14\n" +
 	"\x05build\x18\x1e \x01(\tR\x05build\x12,\n" +
-	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x1a@\n" +
+	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x12=\n" +
+	"\rtenant_counts\x18  \x01(\v2\x18.fairlog.v1.TenantCountsR\ftenantCounts\x12F\n" +
+	"\x10in_share_latency\x18! \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x0einShareLatency\x12J\n" +
+	"\x12over_share_latency\x18\" \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x10overShareLatency\x12R\n" +
+	"\x17certificate_expire_time\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x15certificateExpireTime\x12B\n" +
+	"\x0fexpiring_tokens\x18$ \x03(\v2\x19.fairlog.v1.ExpiringTokenR\x0eexpiringTokens\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8e\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x01\n" +
+	"\fTenantCounts\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\rR\x05total\x12#\n" +
+	"\rmissed_target\x18\x02 \x01(\rR\fmissedTarget\x12\x1d\n" +
+	"\n" +
+	"over_quota\x18\x03 \x01(\rR\toverQuota\x12\x1c\n" +
+	"\tthrottled\x18\x04 \x01(\rR\tthrottled\"\xcf\x01\n" +
+	"\x10LatencyHistogram\x120\n" +
+	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12+\n" +
+	"\x11cumulative_counts\x18\x02 \x03(\x04R\x10cumulativeCounts\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1f\n" +
+	"\vsum_seconds\x18\x04 \x01(\x01R\n" +
+	"sumSeconds\x12%\n" +
+	"\x0etarget_seconds\x18\x05 \x01(\x01R\rtargetSeconds\"\x7f\n" +
+	"\rExpiringToken\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12;\n" +
+	"\vexpire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\"\x8e\x04\n" +
 	"\n" +
 	"DiskReport\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12 \n" +
@@ -1214,7 +1578,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x04 \x01(\x01R\adelayMs\x12\x1f\n" +
 	"\vbaseline_ms\x18\x05 \x01(\x01R\n" +
 	"baselineMs\x12\x12\n" +
-	"\x04slow\x18\x06 \x01(\bR\x04slow\"\xb3\x03\n" +
+	"\x04slow\x18\x06 \x01(\bR\x04slow\"\xf7\x03\n" +
 	"\vTenantUsage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x1d\n" +
@@ -1228,7 +1592,10 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\fqueued_bytes\x18\b \x01(\x04R\vqueuedBytes\x12\x1c\n" +
 	"\tthrottled\x18\t \x01(\bR\tthrottled\x12Q\n" +
 	"\x0erefusal_counts\x18\n" +
-	" \x03(\v2*.fairlog.v1.TenantUsage.RefusalCountsEntryR\rrefusalCounts\x1a@\n" +
+	" \x03(\v2*.fairlog.v1.TenantUsage.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
+	"\rmissed_target\x18\v \x01(\bR\fmissedTarget\x12\x1d\n" +
+	"\n" +
+	"over_quota\x18\f \x01(\bR\toverQuota\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbc\x01\n" +
@@ -1247,12 +1614,17 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x11outstanding_bytes\x18\x04 \x01(\x04R\x10outstandingBytes\x12(\n" +
 	"\x10lagging_node_ids\x18\x05 \x03(\rR\x0elaggingNodeIds\x12$\n" +
 	"\rreconfiguring\x18\x06 \x01(\bR\rreconfiguring\"\x12\n" +
-	"\x10GetStatusRequest\"\xce\x01\n" +
+	"\x10GetStatusRequest\"\x8c\x02\n" +
 	"\x11GetStatusResponse\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.fairlog.v1.NodeStatusR\x05nodes\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.fairlog.v1.GroupStatusR\x06groups\x12>\n" +
 	"\x0emetadata_group\x18\x03 \x01(\v2\x17.fairlog.v1.GroupStatusR\rmetadataGroup\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\"\x16\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\x12<\n" +
+	"\x0fproblem_details\x18\x05 \x03(\v2\x13.fairlog.v1.ProblemR\x0eproblemDetails\"S\n" +
+	"\aProblem\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
+	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\x16\n" +
 	"\x14GetNodeReportRequestB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
@@ -1267,41 +1639,53 @@ func file_api_fairlog_v1_status_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_status_proto_rawDescData
 }
 
-var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_fairlog_v1_status_proto_goTypes = []any{
-	(*NodeReport)(nil),           // 0: fairlog.v1.NodeReport
-	(*DiskReport)(nil),           // 1: fairlog.v1.DiskReport
-	(*ProcessReport)(nil),        // 2: fairlog.v1.ProcessReport
-	(*ReplicaReport)(nil),        // 3: fairlog.v1.ReplicaReport
-	(*ProgressReport)(nil),       // 4: fairlog.v1.ProgressReport
-	(*WindowReport)(nil),         // 5: fairlog.v1.WindowReport
-	(*TenantUsage)(nil),          // 6: fairlog.v1.TenantUsage
-	(*NodeStatus)(nil),           // 7: fairlog.v1.NodeStatus
-	(*GroupStatus)(nil),          // 8: fairlog.v1.GroupStatus
-	(*GetStatusRequest)(nil),     // 9: fairlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 10: fairlog.v1.GetStatusResponse
-	(*GetNodeReportRequest)(nil), // 11: fairlog.v1.GetNodeReportRequest
-	nil,                          // 12: fairlog.v1.NodeReport.RefusalCountsEntry
-	nil,                          // 13: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
+	(*TenantCounts)(nil),          // 1: fairlog.v1.TenantCounts
+	(*LatencyHistogram)(nil),      // 2: fairlog.v1.LatencyHistogram
+	(*ExpiringToken)(nil),         // 3: fairlog.v1.ExpiringToken
+	(*DiskReport)(nil),            // 4: fairlog.v1.DiskReport
+	(*ProcessReport)(nil),         // 5: fairlog.v1.ProcessReport
+	(*ReplicaReport)(nil),         // 6: fairlog.v1.ReplicaReport
+	(*ProgressReport)(nil),        // 7: fairlog.v1.ProgressReport
+	(*WindowReport)(nil),          // 8: fairlog.v1.WindowReport
+	(*TenantUsage)(nil),           // 9: fairlog.v1.TenantUsage
+	(*NodeStatus)(nil),            // 10: fairlog.v1.NodeStatus
+	(*GroupStatus)(nil),           // 11: fairlog.v1.GroupStatus
+	(*GetStatusRequest)(nil),      // 12: fairlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 13: fairlog.v1.GetStatusResponse
+	(*Problem)(nil),               // 14: fairlog.v1.Problem
+	(*GetNodeReportRequest)(nil),  // 15: fairlog.v1.GetNodeReportRequest
+	nil,                           // 16: fairlog.v1.NodeReport.RefusalCountsEntry
+	nil,                           // 17: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 }
 var file_api_fairlog_v1_status_proto_depIdxs = []int32{
-	1,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
-	3,  // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
-	5,  // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
-	6,  // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
-	12, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
-	2,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
-	4,  // 6: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	13, // 7: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 8: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	7,  // 9: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	8,  // 10: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	8,  // 11: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
+	6,  // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
+	8,  // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
+	9,  // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
+	16, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
+	5,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
+	1,  // 6: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
+	2,  // 7: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	2,  // 8: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	18, // 9: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	3,  // 10: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
+	18, // 11: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	7,  // 12: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	17, // 13: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 14: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	10, // 15: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	11, // 16: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	11, // 17: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	14, // 18: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_status_proto_init() }
@@ -1315,7 +1699,7 @@ func file_api_fairlog_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_status_proto_rawDesc), len(file_api_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

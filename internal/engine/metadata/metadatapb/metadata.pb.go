@@ -378,7 +378,9 @@ type Tenant struct {
 	TargetGroupId uint32 `protobuf:"varint,12,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
 	TargetLogId   uint64 `protobuf:"varint,13,opt,name=target_log_id,json=targetLogId,proto3" json:"target_log_id,omitempty"`
 	// The epochs after the first, oldest first.
-	Epochs        []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// No record may be deleted.
+	Hold          bool `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +511,13 @@ func (x *Tenant) GetEpochs() []*LogEpoch {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *Tenant) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
 }
 
 // LogEpoch begins when a log may have lost its last records. Offsets from start_offset on can be assigned again.
@@ -1109,7 +1118,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x10initial_replicas\x18\x02 \x03(\x04R\x0finitialReplicas\x12)\n" +
 	"\x10desired_replicas\x18\x03 \x03(\x04R\x0fdesiredReplicas\x12'\n" +
-	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\"\xdc\x03\n" +
+	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\"\xf0\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -1126,7 +1135,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10key_retention_ns\x18\v \x01(\x03R\x0ekeyRetentionNs\x12&\n" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12\"\n" +
 	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
-	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\"=\n" +
+	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
+	"\x04hold\x18\x15 \x01(\bR\x04hold\"=\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\x9f\b\n" +
