@@ -33,12 +33,16 @@ type Audit struct {
 
 // Audit walks the node's state. Its cost grows with the number of tenants.
 func (n *Node) Audit() Audit {
+	requests := n.leaders.Audit()
 	audit := Audit{
-		QueuedBytes:   n.countQueuedBytes(),
-		UnsyncedBytes: int(n.store.WAL.GetEndPosition() - n.store.WAL.GetDurablePosition()),
-		RequestCount:  len(n.uploads.byRequest) + len(n.uploads.active),
+		QueuedBytes:    requests.QueuedBytes,
+		UnsyncedBytes:  int(n.store.WAL.GetEndPosition() - n.store.WAL.GetDurablePosition()),
+		RequestCount:   requests.RequestCount,
+		WatcherCount:   requests.WatcherCount,
+		UnappliedBytes: requests.BatchBytes,
 	}
 	audit.StaleCreditGroupCount, audit.UncommittedCreditBytes = n.scheduler.Audit()
+	audit.StaleCreditGroupCount -= requests.TermCount
 	for _, g := range n.groups {
 		g.addToAudit(&audit)
 	}
@@ -49,25 +53,14 @@ func (g *group) addToAudit(audit *Audit) {
 	r := g.replica
 	audit.UnappliedBytes += r.CountBytesAfter(r.GetAppliedIndex())
 	audit.HeldMessageCount += r.CountHeldMessages()
-	audit.RequestCount += len(g.deferred)
 	for _, follower := range r.GetFollowers() {
 		audit.InFlightBytes += r.CountInFlightBytes(follower)
 	}
 	if g.incoming != nil || g.outgoing.flushing || g.state.HasStagedChunks() {
 		audit.CopyCount++
 	}
-	l := g.leadership
-	if l == nil {
-		return
-	}
-	audit.StaleCreditGroupCount--
-	audit.UnappliedBytes += len(l.batch)
-	audit.RequestCount += len(l.barriers) + len(l.proposals)
-	audit.CopyCount += len(l.moves)
-	audit.RequestCount += len(l.locks)
-	for _, t := range l.tenants {
-		audit.RequestCount += t.queryCount + t.pendingUploadCount
-		audit.WatcherCount += len(t.watchers)
+	if g.leadership != nil {
+		audit.CopyCount += len(g.leadership.moves)
 	}
 }
 

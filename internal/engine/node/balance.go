@@ -58,7 +58,7 @@ func (n *Node) tickBalance(now time.Duration) {
 	leaderships := n.listLeaderships()
 	status.Load, status.LeaderCount = 0, uint32(len(leaderships))
 	for _, l := range leaderships {
-		status.Load += uint64(l.pointRate.Get(now))
+		status.Load += uint64(l.GetPointRate(now))
 	}
 	isUnfit := n.isUnfitToLead()
 	if isUnfit {
@@ -117,7 +117,7 @@ func (p *peer) describeLoad() placement.NodeLoad {
 // describeGroups returns the load of each leadership, with the successors that satisfy isCandidate.
 func (n *Node) describeGroups(now time.Duration, leaderships []*leadership, isCandidate func(*leadership, *peer) bool) (groups []placement.GroupLoad) {
 	for _, l := range leaderships {
-		group := placement.GroupLoad{GroupID: l.group.id, Load: uint64(l.pointRate.Get(now))}
+		group := placement.GroupLoad{GroupID: l.group.id, Load: uint64(l.GetPointRate(now))}
 		for _, follower := range l.listSuccessors() {
 			if p := n.getPeer(metadata.GetNodeID(follower.ID)); isCandidate(l, p) {
 				group.Candidates = append(group.Candidates, p.describeLoad())

@@ -12,9 +12,8 @@ import (
 const (
 	// delayIntervalTicks is the interval over which commit delays are averaged.
 	delayIntervalTicks = 5
-	// One stored append in commitSamplePeriod is a sample. An interval with fewer than minCommitSamples has no mean.
-	commitSamplePeriod = 4
-	minCommitSamples   = 4
+	// Each stored append is a sample. An interval with fewer than minCommitSamples has no mean.
+	minCommitSamples = 16
 	// acknowledgmentSmoothingTicks is the time constant of acknowledgmentDelay.average.
 	acknowledgmentSmoothingTicks = 20
 	// lateHoldTime is how long a peer stays late, so that a stall of the fastest peer does not clear it.
@@ -39,12 +38,11 @@ func (p *peer) getCommitDelay() time.Duration {
 	return time.Duration(p.status.CommitDelayMicroseconds) * time.Microsecond
 }
 
-// sampleCommitDelay records the time since the proposal of the entry that is being applied. An append's
-// own latency would include waits that its client controls.
-func (l *leadership) sampleCommitDelay(now time.Duration) {
+// RecordCommitDelay implements leader.Group. An append's own latency would include waits that its client controls.
+func (l *leadership) RecordCommitDelay(delay time.Duration, operationCount int) {
 	meter := &l.node.balance.delays
-	meter.commitDelaySum += l.credits.GetLag(now, l.group.replica.GetAppliedIndex()-1)
-	meter.commitSampleCount++
+	meter.commitDelaySum += delay * time.Duration(operationCount)
+	meter.commitSampleCount += operationCount
 }
 
 // tickDelays updates the measurements, and reports whether this node should give leaderships away because it is slow.

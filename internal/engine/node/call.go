@@ -146,7 +146,7 @@ func (n *Node) handleRequest(callerID uint32, request *peerpb.Request) {
 func (n *Node) handleLeaderRequest(request *peerpb.Request, respond responder) {
 	g := n.groupsByID[request.GroupId]
 	if g == nil || g.leadership == nil || g.leadership.transfer != nil {
-		respond(nil, n.refuseAsNotLeader(request.GroupId))
+		respond(nil, n.RefuseAsNotLeader(request.GroupId))
 		return
 	}
 	switch request.Method {

@@ -168,7 +168,7 @@ func (n *Node) refuseAsMissingReplica(request *peerpb.Request) *fairlogv1.Failur
 func (n *Node) serveFetch(request *peerpb.Request, respond responder) {
 	finish := func(response *peerpb.Response, err error) {
 		g := n.findStartedReplica(request)
-		switch err = n.checkStorageError(err); {
+		switch err = n.CheckStorageError(err); {
 		case g == nil:
 			respond(nil, n.refuseAsMissingReplica(request))
 		case g.state.Logs[request.LogId] == nil:

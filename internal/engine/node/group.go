@@ -25,11 +25,10 @@ type group struct {
 	state      *groupstate.State
 	leadership *leadership // Set while the replica leads and may serve.
 
-	deferred     []deferredRequest // Wait for this replica to win its election and apply its inherited log.
-	leaderCommit uint64            // The commit index in the last append message, or else in the first heartbeat.
-	quorumSince  time.Duration     // Since when a majority has confirmed this disk; 0 before.
-	abstainUntil time.Duration     // See isAbstaining.
-	hasCaughtUp  bool              // With some leader, since the boot.
+	leaderCommit uint64        // The commit index in the last append message, or else in the first heartbeat.
+	quorumSince  time.Duration // Since when a majority has confirmed this disk; 0 before.
+	abstainUntil time.Duration // See isAbstaining.
+	hasCaughtUp  bool          // With some leader, since the boot.
 
 	outgoing    outgoingSnapshot
 	incoming    *incomingSnapshot
@@ -95,9 +94,7 @@ func (g *group) observeRole() {
 	if g.leadership == nil && g.replica.HasAppliedInheritedLog() && g.node.metadata.GetVersion() >= g.state.MetadataVersion {
 		g.startLeadership()
 	}
-	if len(g.deferred) > 0 && !g.isBecomingLeader() {
-		g.retryDeferred()
-	}
+	g.node.RetryDeferred(g.id)
 }
 
 func (g *group) isBecomingLeader() bool {
@@ -114,7 +111,7 @@ func (g *group) tick(now time.Duration) {
 	g.replica.Compact(n.store.WAL.GetFirstPosition())
 	g.observeRole()
 	g.hasCaughtUp = g.hasCaughtUp || g.replica.HasAppliedCurrentTerm() && g.replica.GetAppliedIndex() >= g.leaderCommit
-	g.expireDeferred(now)
+	n.ExpireDeferred(g.id, now)
 	if n.isTickDue(ticksPerSecond, g.id) {
 		g.publishRetention()
 		g.handOffBeforeFirstCommit()
@@ -180,15 +177,15 @@ func (g *group) ReadRecords(locations []wal.Location, done func(records [][]byte
 		if errors.Is(err, wal.ErrDamagedRecord) {
 			g.node.logger.Warn("a Raft entry is damaged on disk; the follower that needs it gets a snapshot", "group", g.id, "error", err)
 		}
-		if g.node.checkStorageError(err) != nil {
+		if g.node.CheckStorageError(err) != nil {
 			records = nil
 		}
 		g.node.loop.Post(func() { done(records) })
 	})
 }
 
-// checkStorageError stops the node if err reports damage, and returns err.
-func (n *Node) checkStorageError(err error) error {
+// CheckStorageError stops the node if err reports damage, and returns err.
+func (n *Node) CheckStorageError(err error) error {
 	if errors.Is(err, vfs.ErrCorrupt) {
 		n.stop(err)
 	}
@@ -216,7 +213,7 @@ func (g *group) ApplyEntry(index, term uint64, payload []byte, location wal.Loca
 	}
 	g.state.Apply(&g.node.indexes, index, term, payload, location)
 	if g.leadership != nil && g.leadership.term == term {
-		g.leadership.completeProposal(index)
+		g.leadership.HandleApplied(index)
 	}
 }
 
@@ -258,7 +255,7 @@ func (g *group) restoreHorizons() {
 func (g *group) HandleProgress(replicaID, previousIndex, durableIndex uint64) {
 	if g.leadership != nil {
 		window := g.node.getPeer(metadata.GetNodeID(replicaID)).window
-		g.leadership.credits.RecordProgress(g.node.loop.Now(), window, previousIndex, durableIndex)
+		g.leadership.GetCredits().RecordProgress(g.node.loop.Now(), window, previousIndex, durableIndex)
 	}
 }
 

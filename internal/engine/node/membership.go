@@ -130,7 +130,7 @@ func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
 	if g.leadership != nil {
 		g.leadership.end()
 	}
-	g.retryDeferred()
+	n.RetryDeferred(groupID)
 	g.replaceState(groupstate.New())
 }
 
@@ -160,7 +160,7 @@ func (n *Node) isReady() bool {
 func (l *leadership) reconcileMembers() {
 	n, r := l.node, l.group.replica
 	record := n.metadata.GetGroup(l.group.id)
-	if record == nil || l.transfer != nil || r.HasPendingChange() || l.checkCommitting() != nil {
+	if record == nil || l.transfer != nil || r.HasPendingChange() || l.CheckCommitting() != nil {
 		return
 	}
 	desired, configuration := slices.Sorted(slices.Values(record.DesiredReplicas)), r.GetConfiguration()
@@ -170,7 +170,7 @@ func (l *leadership) reconcileMembers() {
 		}
 		return
 	}
-	l.proposeBatch()
+	l.ProposeEntry()
 	if r.ProposeNextChange(desired, groupstate.Batch(nil).RequireMetadata(n.metadata.GetVersion())) {
 		l.transferToBest(nil)
 	}
@@ -181,8 +181,8 @@ func (l *leadership) reconcileMembers() {
 // would still need the outgoing voters if this leader's disk were lost.
 func (l *leadership) settleMembers(voters []uint64) {
 	n := l.node
-	l.settling, l.batch = true, l.batch.RequireMetadata(n.metadata.GetVersion())
-	l.whenBatchApplied(func(failure *fairlogv1.Failure) {
+	l.settling = true
+	l.AddCommands(groupstate.Batch{}.RequireMetadata(n.metadata.GetVersion()), func(failure *fairlogv1.Failure) {
 		if failure != nil {
 			l.settling = false
 			return

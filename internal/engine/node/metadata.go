@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
@@ -34,7 +35,7 @@ type metadataCache struct {
 
 	syncing      bool
 	syncWaiters  []func(*fairlogv1.Failure) // For the round after the running one.
-	laterWaiters []func(*fairlogv1.Failure) // See syncMetadataLater.
+	laterWaiters []func(*fairlogv1.Failure) // See SyncMetadataLater.
 }
 
 type versionWaiter struct {
@@ -60,7 +61,6 @@ func (n *Node) applyMetadata(version uint64, encoded []byte) {
 	for cache.historyBytes += len(encoded) + historyChangeBytes; cache.historyBytes > maxHistoryBytes; cache.history = cache.history[1:] {
 		cache.historyBytes -= len(cache.history[0].Command) + historyChangeBytes
 	}
-	clear(n.tenants)
 }
 
 func (n *Node) fetchMetadataIfNewer(p *peer) {
@@ -84,7 +84,6 @@ func (n *Node) fetchMetadata(nodeID uint32) {
 		if cluster.UnmarshalVT(response.Data) == nil && cluster.Version > n.metadata.GetVersion() {
 			n.metadata.Restore(cluster)
 			n.cache.history, n.cache.historyBytes = nil, 0
-			clear(n.tenants)
 		}
 		for _, change := range response.Changes {
 			if change.PreviousVersion == n.metadata.GetVersion() {
@@ -168,8 +167,8 @@ func (n *Node) SyncMetadata(done func(*fairlogv1.Failure)) {
 	n.startMetadataSync()
 }
 
-// syncMetadataLater is SyncMetadata for background work, whose calls share one round in each laterSyncTicks.
-func (n *Node) syncMetadataLater(done func(*fairlogv1.Failure)) {
+// SyncMetadataLater is SyncMetadata for background work, whose calls share one round in each laterSyncTicks.
+func (n *Node) SyncMetadataLater(done func(*fairlogv1.Failure)) {
 	n.cache.laterWaiters = append(n.cache.laterWaiters, done)
 }
 
@@ -189,7 +188,7 @@ func (n *Node) startMetadataSync() {
 }
 
 func (l *leadership) serveGetMetadataVersion(respond responder) {
-	l.confirmReads(func(failure *fairlogv1.Failure) {
+	l.ConfirmReads(func(failure *fairlogv1.Failure) {
 		respond(&peerpb.Response{Version: l.node.metadata.GetVersion()}, failure)
 	})
 }
@@ -201,7 +200,7 @@ func (l *leadership) serveChangeMetadata(request *peerpb.Request, respond respon
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "malformed metadata command for group %d", l.group.id))
 		return
 	}
-	failure := l.checkCommitting()
+	failure := l.CheckCommitting()
 	if registration := command.GetRegisterDisk(); failure == nil && registration != nil {
 		failure = l.checkRegistration(registration.NodeId)
 	}
@@ -209,20 +208,19 @@ func (l *leadership) serveChangeMetadata(request *peerpb.Request, respond respon
 		respond(nil, failure)
 		return
 	}
-	l.proposeBatch()
-	l.batch = l.batch.ChangeMetadata(request.Data)
-	l.whenBatchApplied(func(failure *fairlogv1.Failure) {
+	l.ProposeEntry()
+	l.AddCommands(groupstate.Batch{}.ChangeMetadata(request.Data), func(failure *fairlogv1.Failure) {
 		if failure == nil {
 			failure = n.cache.lastResult
 		}
 		respond(&peerpb.Response{Version: n.metadata.GetVersion()}, failure)
 	})
-	l.proposeBatch()
+	l.ProposeEntry()
 }
 
 // checkRegistration decides on a new disk from the applied metadata, so it waits for the proposed commands.
 func (l *leadership) checkRegistration(nodeID uint32) *fairlogv1.Failure {
-	if len(l.proposals) > 0 {
+	if l.HasProposals() {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "another metadata command is in progress").WithRetryAfter(tickPeriod)
 	}
 	return l.node.metadata.CheckDiskRegistration(nodeID)

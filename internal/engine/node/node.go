@@ -2,18 +2,18 @@
 // the peer transport, and serves nodeapi.Engine.
 //
 // All of it runs on one event loop and is deterministic. Events only queue work; finishBatch then
-// admits, proposes, sends and flushes once for all of them. An append passes through append.go and operation.go
-// (its key lock and checks), package admission, leadership.go, package replica and package groupstate, in that order.
+// admits, proposes, sends and flushes once for all of them. An append passes through the packages
+// leader, admission, replica and groupstate, in that order.
 package node
 
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -27,9 +27,6 @@ import (
 const (
 	tickPeriod     = 50 * time.Millisecond
 	ticksPerSecond = int(time.Second / tickPeriod)
-	// proposalInterval is the least time between proposal rounds while an earlier round is
-	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
-	proposalInterval = 2 * time.Millisecond
 )
 
 // Config holds what a node is built from. Every field but Observer is required.
@@ -50,8 +47,13 @@ type Config struct {
 	Observer Observer
 }
 
+// leaders names the embedded field of Node.
+type leaders = leader.Set
+
 // Node is the engine. Its methods must be called on its event loop.
 type Node struct {
+	*leaders // Serves the requests of tenants.
+
 	id        uint32
 	loop      eventloop.Loop
 	store     *storage.Store
@@ -68,13 +70,8 @@ type Node struct {
 	indexes    groupstate.Indexes
 	groups     []*group // Sorted by ID.
 	groupsByID map[uint32]*group
-	tenants    map[uint64]*tenant // Cache of routeRequest, by tenant ID.
 
-	scheduler     *admission.Scheduler
-	lastRoundAt   time.Duration
-	roundTimerSet bool
-	queuedBytes   int // Sum of the tenants' pendingBytes.
-	uploads       uploadSet
+	scheduler *admission.Scheduler
 
 	peers     []*peer // Sorted by ID; includes self.
 	peersByID map[uint32]*peer
@@ -90,7 +87,6 @@ type Node struct {
 	membership  membership
 	persistence persistence
 	balance     balancer
-	statistics  statistics
 
 	isRepairing bool
 }
@@ -105,9 +101,8 @@ func New(config Config) (*Node, error) {
 	n := &Node{
 		id: config.NodeID, loop: config.Loop, store: config.Store, transport: config.Transport, metadata: config.Metadata,
 		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
-		groupsByID: map[uint32]*group{}, tenants: map[uint64]*tenant{}, peersByID: map[uint32]*peer{},
+		groupsByID: map[uint32]*group{}, peersByID: map[uint32]*peer{},
 		scheduler: admission.NewScheduler(config.Admission),
-		uploads:   uploadSet{byRequest: map[*nodeapi.Append]*operation{}},
 		marks:     witness.NewRegistry(),
 		mark:      witness.Mark{DiskID: config.Store.GetDiskID(), BootID: boot.ID, BootNumber: boot.Number},
 		calls:     callTable{nextID: config.Random.Uint64() >> 1, pending: map[uint64]*call{}, leaderHints: map[uint32]uint32{}},
@@ -115,6 +110,10 @@ func New(config Config) (*Node, error) {
 	n.indexes = groupstate.Indexes{
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.applyMetadata,
 	}
+	n.leaders = leader.NewSet(leader.Config{
+		NodeID: n.id, Host: n, Loop: n.loop, Metadata: n.metadata, Scheduler: n.scheduler,
+		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: n.indexes.Hasher, Random: n.random,
+	})
 	n.setObserver(config.Observer)
 	n.self = n.getPeer(n.id)
 	if err := n.recoverState(); err != nil {
@@ -132,6 +131,7 @@ func New(config Config) (*Node, error) {
 func (n *Node) stop(err error) {
 	if !n.failed {
 		n.failed = true
+		n.RefuseRequests()
 		n.onFatal(err)
 	}
 }
@@ -143,10 +143,9 @@ func (n *Node) finishBatch() {
 	}
 	now := n.loop.Now()
 	n.releaseDurable()
-	n.runProposalRound(now)
+	n.RunRound(now)
 	for _, g := range n.groups {
 		if g.leadership != nil {
-			g.leadership.advanceBarriers()
 			g.leadership.advanceTransfer()
 		}
 		g.advanceSnapshot(now)
@@ -170,28 +169,6 @@ func (n *Node) releaseDurable() {
 	}
 }
 
-// runProposalRound admits what the credits allow, and proposes it as one entry per group.
-func (n *Node) runProposalRound(now time.Duration) {
-	n.startUploads(now)
-	if n.scheduler.HasQueuedItems() {
-		isBusy := slices.ContainsFunc(n.groups, func(g *group) bool { return g.leadership != nil && len(g.leadership.proposals) > 0 })
-		if wait := n.lastRoundAt + proposalInterval - now; wait > 0 && isBusy {
-			if !n.roundTimerSet {
-				n.roundTimerSet = true
-				n.loop.After(wait, func() { n.roundTimerSet = false })
-			}
-			return
-		}
-		n.scheduler.Dispatch(now)
-		n.startUploads(now)
-	}
-	for _, g := range n.groups {
-		if g.leadership != nil && g.leadership.proposeBatch() {
-			n.lastRoundAt = now
-		}
-	}
-}
-
 func (n *Node) runTick() {
 	if n.failed {
 		return
@@ -205,7 +182,7 @@ func (n *Node) runTick() {
 	for _, g := range n.groups {
 		g.tick(now)
 	}
-	n.tickUploads(now)
+	n.TickUploads(now)
 	n.tickSnapshotCopies()
 	n.startNextRepair()
 	n.self.status.BackloggedWeight = n.scheduler.Tick(now, tickPeriod)
@@ -221,5 +198,5 @@ func (n *Node) isTickDue(periodTicks int, phase uint32) bool {
 
 // addJitter returns a random duration between 0.75 and 1.25 times delay.
 func (n *Node) addJitter(delay time.Duration) time.Duration {
-	return time.Duration(float64(delay) * (0.75 + n.random.Float64()/2))
+	return eventloop.AddJitter(n.random, delay)
 }

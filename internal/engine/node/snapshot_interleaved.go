@@ -110,7 +110,7 @@ func (n *Node) serveInterleavedFetch(request *peerpb.Request, respond responder)
 		}
 	}
 	n.store.Logs.ReadInterleaved(ranges, fetchInterleavedBytes, fetchWeight, func(data []byte, sizes []int, err error) {
-		if n.checkStorageError(err) != nil {
+		if n.CheckStorageError(err) != nil {
 			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read the logs of group %d: %v", n.id, g.id, err))
 			return
 		}

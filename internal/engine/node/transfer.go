@@ -38,7 +38,7 @@ func (n *Node) TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failu
 	g := n.groupsByID[groupID]
 	switch {
 	case g == nil || g.leadership == nil || g.leadership.transfer != nil:
-		done(n.refuseAsNotLeader(groupID))
+		done(n.RefuseAsNotLeader(groupID))
 	case nodeID == n.id:
 		done(nil)
 	case nodeID == 0 && g.leadership.transferToBest(done):
@@ -62,7 +62,7 @@ func (l *leadership) listSuccessors() []*replica.Follower {
 		// A stalled disk also hands off to a replica that is being removed, since the other follower may need entries from it.
 		isAcceptable := slices.Contains(desired, follower.ID) || n.isDiskStalled()
 		return !isHealthy || !r.IsCurrent(follower.ID) || !slices.Contains(r.GetConfiguration().Voters, follower.ID) ||
-			!isAcceptable || l.credits.GetLag(now, follower.GetDurableIndex()) > transferTimeout/4
+			!isAcceptable || l.GetCredits().GetLag(now, follower.GetDurableIndex()) > transferTimeout/4
 	})
 }
 
@@ -81,7 +81,7 @@ func (l *leadership) transferToBest(done func(*fairlogv1.Failure)) bool {
 func (l *leadership) transferToNode(nodeID uint32, done func(*fairlogv1.Failure)) bool {
 	for _, follower := range l.listSuccessors() {
 		if metadata.GetNodeID(follower.ID) == nodeID && l.transfer == nil {
-			l.proposeBatch()
+			l.Hold()
 			l.transfer = &transfer{targetID: follower.ID, deadline: l.node.loop.Now() + transferTimeout, done: done}
 			l.node.getPeer(nodeID).status.LeaderCount++ // Until its next status says so.
 			return true
@@ -131,6 +131,7 @@ func (l *leadership) tickTransfer(now time.Duration) {
 func (l *leadership) endTransfer(failure *fairlogv1.Failure) {
 	done := l.transfer.done
 	l.transfer = nil
+	l.Release()
 	if done != nil {
 		done(failure)
 	}

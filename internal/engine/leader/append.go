@@ -1,4 +1,4 @@
-package node
+package leader
 
 import (
 	"slices"
@@ -13,13 +13,13 @@ import (
 )
 
 // SubmitAppends implements nodeapi.Engine.
-func (n *Node) SubmitAppends(requests ...*nodeapi.Append) {
-	now := n.loop.Now()
+func (s *Set) SubmitAppends(requests ...*nodeapi.Append) {
+	now := s.loop.Now()
 	var submissions [cpucache.BatchSize]submission
 	for batch := range slices.Chunk(requests, cpucache.BatchSize) {
-		n.prepareSubmissions(batch, &submissions)
+		s.prepareSubmissions(batch, &submissions)
 		for index, request := range batch {
-			n.submitAppend(request, &submissions[index], now)
+			s.submitAppend(request, &submissions[index], now)
 		}
 	}
 }
@@ -32,19 +32,19 @@ type submission struct {
 
 // prepareSubmissions fills in the submission of each request, and prefetches what submitAppend will access.
 // It works in passes, so that the cache misses of different requests overlap.
-func (n *Node) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpucache.BatchSize]submission) {
+func (s *Set) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpucache.BatchSize]submission) {
 	for _, request := range requests {
 		cpucache.PrefetchValue(request)
 	}
 	for index, request := range requests {
 		cpucache.PrefetchSlice(request.Key)
-		submissions[index].tenant = n.tenants[request.TenantID]
+		submissions[index].tenant = s.findRoutedTenant(request.TenantID)
 		cpucache.PrefetchValue(submissions[index].tenant)
 	}
 	keys := make([]keyindex.LogKey, 0, cpucache.BatchSize)
 	for index, request := range requests {
 		prepared := &submissions[index]
-		prepared.key = n.indexes.Hasher.MakeKey(request.TenantID, request.Key)
+		prepared.key = s.hasher.MakeKey(request.TenantID, request.Key)
 		if t := prepared.tenant; t != nil {
 			cpucache.PrefetchValue(t.record)
 			cpucache.PrefetchValue(t.applied)
@@ -52,36 +52,37 @@ func (n *Node) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpuc
 			keys = append(keys, keyindex.LogKey{LogID: t.logID, Key: prepared.key})
 		}
 	}
-	n.store.Keys.PrefetchGets(keys)
+	s.keys.PrefetchGets(keys)
 }
 
-func (n *Node) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
-	op := &operation{node: n, request: request, key: prepared.key, arrivedAt: now, deadline: now + maxQueueTime}
+func (s *Set) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
+	op := &operation{set: s, request: request, key: prepared.key, arrivedAt: now, deadline: now + maxQueueTime}
 	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
 	if request.Records == nil {
 		op.upload, op.deadline = &upload{}, now+maxUploadQueueTime
-		n.uploads.byRequest[request] = op
+		s.uploads.byRequest[request] = op
 	}
-	op.limitDeadline()
+	op.deadline = op.limitDeadline(op.deadline)
 	if prepared.tenant != nil {
 		op.start(prepared.tenant, nil)
 	} else {
-		n.routeRequest(request.TenantID, op.start)
+		s.routeRequest(request.TenantID, op.start)
 	}
 }
 
-// limitDeadline applies the request's own timeout.
-func (op *operation) limitDeadline() {
+// limitDeadline returns the earlier of deadline and the end of the request's own timeout.
+func (op *operation) limitDeadline(deadline time.Duration) time.Duration {
 	if timeout := op.request.Timeout; timeout > 0 {
-		op.deadline = min(op.deadline, op.arrivedAt+timeout)
+		return min(deadline, op.arrivedAt+timeout)
 	}
+	return deadline
 }
 
 func (op *operation) reportResult(result nodeapi.AppendResult) {
 	op.answered = true
 	request := op.request
 	if op.upload != nil {
-		delete(op.node.uploads.byRequest, request)
+		delete(op.set.uploads.byRequest, request)
 	}
 	if result.Failure != nil || result.Duplicate {
 		op.markIneffective()
@@ -132,14 +133,14 @@ func (op *operation) checkLimits() *fairlogv1.Failure {
 			return t.refuseAsThrottled(250*time.Millisecond, "the tenant has too many bulk appends waiting")
 		}
 	} else if t.pendingBytes > minTenantQueueBytes+op.item.Cost {
-		now := t.node.loop.Now()
-		if t.pendingBytes > maxTenantQueueBytes || t.node.queuedBytes > maxNodeQueueBytes ||
+		now := t.set.loop.Now()
+		if t.pendingBytes > maxTenantQueueBytes || t.set.queuedBytes > maxNodeQueueBytes ||
 			t.share.IsBacklogged() && t.share.EstimateDrainTime(now, t.pendingBytes) > maxQueueTime*3/4 {
 			return t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and its queue is full")
 		}
 	}
 	if t.record.LimitRate > 0 {
-		if delay := t.share.ChargeLimit(t.node.loop.Now(), op.item.Cost, op.upload != nil); delay > 0 {
+		if delay := t.share.ChargeLimit(t.set.loop.Now(), op.item.Cost, op.upload != nil); delay > 0 {
 			return t.refuseAsThrottled(delay, "the tenant is over its limit_rate")
 		}
 	}
@@ -154,7 +155,7 @@ func (op *operation) enqueue() {
 	if op.upload != nil {
 		op.tenant.share.EnqueueUpload(&op.item)
 	} else {
-		op.tenant.share.EnqueuePoint(op.node.loop.Now(), &op.item)
+		op.tenant.share.EnqueuePoint(op.set.loop.Now(), &op.item)
 	}
 }
 
@@ -163,9 +164,9 @@ func (op *operation) addToBatch() bool {
 	if !op.checkConditions() {
 		return false
 	}
-	t, l := op.tenant, op.tenant.leadership
+	t, term := op.tenant, op.tenant.term
 	envelope := op.assignOffsets()
-	l.batch = l.batch.AppendRecords(t.logID, &envelope, op.request.Records)
+	term.next.batch = term.next.batch.AppendRecords(t.logID, &envelope, op.request.Records)
 	op.finishProposal()
 	return true
 }
@@ -173,7 +174,7 @@ func (op *operation) addToBatch() bool {
 // checkConditions makes the checks that must be atomic with the proposal, and refuses op if one fails.
 func (op *operation) checkConditions() bool {
 	t, request := op.tenant, op.request
-	if now := t.node.loop.Now(); now >= op.deadline {
+	if now := t.set.loop.Now(); now >= op.deadline {
 		op.refuseAsExpired(now)
 		return false
 	}
@@ -196,7 +197,7 @@ func (op *operation) assignOffsets() record.Append {
 	t.ensureLog()
 	op.firstOffset = t.endOffset
 	envelope := record.Append{
-		CommitTime: t.leadership.getBatchTime(), Digest: request.Digest, FirstOffset: op.firstOffset, FirstByte: t.endByte,
+		CommitTime: t.term.assignCommitTime(), Digest: request.Digest, FirstOffset: op.firstOffset, FirstByte: t.endByte,
 		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
 	}
 	t.advanceEnd(&envelope)
@@ -206,5 +207,7 @@ func (op *operation) assignOffsets() record.Append {
 // finishProposal records that the batch holds the append. From here on it cannot be refused.
 func (op *operation) finishProposal() {
 	op.markProposed()
-	op.resumeSuccessors()
+	for _, successor := range op.takeSuccessors() {
+		successor.checkPredecessor()
+	}
 }

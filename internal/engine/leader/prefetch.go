@@ -1,4 +1,4 @@
-package node
+package leader
 
 import (
 	"github.com/hollowmere/fairlog/internal/engine/admission"
@@ -8,7 +8,7 @@ import (
 // The functions of this file prefetch what the later stages of a batch of appends will access. They change no result.
 
 // PrefetchItems implements admission.Source.
-func (l *leadership) PrefetchItems(items []*admission.Item) {
+func (term *Term) PrefetchItems(items []*admission.Item) {
 	operations := make([]*operation, 0, cpucache.BatchSize)
 	for _, item := range items {
 		if op, ok := item.Owner.(*operation); ok {

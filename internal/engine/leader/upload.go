@@ -1,4 +1,4 @@
-package node
+package leader
 
 import (
 	"slices"
@@ -51,8 +51,8 @@ type chunk struct {
 }
 
 // startUploads grants credit to the next bulk appends, in weighted fair order.
-func (n *Node) startUploads(now time.Duration) {
-	set := &n.uploads
+func (s *Set) startUploads(now time.Duration) {
+	set := &s.uploads
 	if len(set.byRequest) <= len(set.active) {
 		return
 	}
@@ -63,33 +63,31 @@ func (n *Node) startUploads(now time.Duration) {
 		}
 	}
 	for ; advancingCount < targetUploadCount && len(set.active) < maxNodeUploads; advancingCount++ {
-		item := n.scheduler.DequeueUpload(func(source admission.Source) bool { return source.(*leadership).canStartUpload() })
+		item := s.scheduler.DequeueUpload(func(source admission.Source) bool { return source.(*Term).canStartUpload() })
 		if item == nil {
 			return
 		}
 		op := item.Owner.(*operation)
-		l := op.tenant.leadership
-		l.lastUploadID++
-		op.upload.id = l.lastUploadID
+		op.upload.id = op.tenant.term.next.allocateUploadID()
 		set.active = append(set.active, op)
 		op.recordUploadProgress(now)
 	}
 }
 
 // listUploads returns the group's uploads that have a grant.
-func (l *leadership) listUploads() []*operation {
-	return slices.DeleteFunc(slices.Clone(l.node.uploads.active), func(op *operation) bool { return op.tenant.leadership != l })
+func (term *Term) listUploads() []*operation {
+	return slices.DeleteFunc(slices.Clone(term.set.uploads.active), func(op *operation) bool { return op.tenant.term != term })
 }
 
-func (l *leadership) canStartUpload() bool {
-	return !l.IsBlocked() && len(l.listUploads()) < maxGroupUploads
+func (term *Term) canStartUpload() bool {
+	return !term.IsBlocked() && len(term.listUploads()) < maxGroupUploads
 }
 
 // recordUploadProgress extends the upload's deadline and its grant.
 func (op *operation) recordUploadProgress(now time.Duration) {
 	u := op.upload
-	u.advancedAt, op.deadline = now, now+maxUploadQueueTime
-	op.limitDeadline()
+	u.advancedAt = now
+	op.tenant.term.pending.setDeadline(op, op.limitDeadline(now+maxUploadQueueTime))
 	if grant := min((u.stagedBytes+grantAheadBytes)/grantStepBytes*grantStepBytes, op.request.BodyBytes); grant > u.grantedBytes {
 		u.grantedBytes = grant
 		op.request.Sink.GrantBytes(op.request, grant)
@@ -97,8 +95,8 @@ func (op *operation) recordUploadProgress(now time.Duration) {
 }
 
 // AddChunk implements nodeapi.Engine.
-func (n *Node) AddChunk(request *nodeapi.Append, data []byte) {
-	op := n.uploads.byRequest[request]
+func (s *Set) AddChunk(request *nodeapi.Append, data []byte) {
+	op := s.uploads.byRequest[request]
 	if op == nil || op.stage != stageWaiting {
 		return
 	}
@@ -123,8 +121,8 @@ func (n *Node) AddChunk(request *nodeapi.Append, data []byte) {
 }
 
 // CancelAppend implements nodeapi.Engine.
-func (n *Node) CancelAppend(request *nodeapi.Append) {
-	if op := n.uploads.byRequest[request]; op != nil {
+func (s *Set) CancelAppend(request *nodeapi.Append) {
+	if op := s.uploads.byRequest[request]; op != nil {
 		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the bulk append was canceled before it was published"))
 	}
 }
@@ -132,27 +130,27 @@ func (n *Node) CancelAppend(request *nodeapi.Append) {
 // addToBatch implements admittable.
 func (c *chunk) addToBatch() bool {
 	op, u := c.op, c.op.upload
-	t, l := op.tenant, op.tenant.leadership
+	t, term := op.tenant, op.tenant.term
 	u.chunks[0], u.chunks = nil, u.chunks[1:]
 	isLast := u.stagedBytes+uint32(len(c.data)) == op.request.BodyBytes
 	if isLast && !op.checkConditions() {
 		return false
 	}
 	u.stagedBytes += uint32(len(c.data))
-	l.batch = l.batch.StageChunk(u.id, c.data)
+	term.next.batch = term.next.batch.StageChunk(u.id, c.data)
 	if !isLast {
-		op.recordUploadProgress(op.node.loop.Now())
+		op.recordUploadProgress(op.set.loop.Now())
 		return true
 	}
 	envelope := op.assignOffsets()
-	l.batch = l.batch.Publish(t.logID, u.id, &envelope)
+	term.next.batch = term.next.batch.Publish(t.logID, u.id, &envelope)
 	op.finishProposal()
 	return true
 }
 
 // releaseUpload frees what a bulk append holds, once it has been published or refused.
 func (op *operation) releaseUpload() {
-	u, set := op.upload, &op.node.uploads
+	u, set := op.upload, &op.set.uploads
 	if u.counted {
 		op.tenant.pendingUploadCount--
 	}
@@ -162,13 +160,14 @@ func (op *operation) releaseUpload() {
 	u.chunks, u.partial = nil, nil
 	set.active = slices.DeleteFunc(set.active, func(other *operation) bool { return other == op })
 	if op.stage != stageProposed && u.stagedBytes > 0 {
-		l := op.tenant.leadership
-		l.batch = l.batch.AbortUpload(u.id)
+		term := op.tenant.term
+		term.next.batch = term.next.batch.AbortUpload(u.id)
 	}
 }
 
-func (n *Node) tickUploads(now time.Duration) {
-	for _, op := range slices.Clone(n.uploads.active) {
+// TickUploads ends the uploads that have stalled or no longer fit.
+func (s *Set) TickUploads(now time.Duration) {
+	for _, op := range slices.Clone(s.uploads.active) {
 		// Its first chunk keeps all later WAL segments from being reclaimed.
 		if failure := op.tenant.checkSpace(op); failure != nil {
 			op.refuse(failure)

@@ -1,4 +1,4 @@
-package node
+package leader
 
 import (
 	"time"
@@ -25,21 +25,21 @@ type resolution struct {
 }
 
 // QueryKey implements nodeapi.Engine.
-func (n *Node) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
+func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
 	if query.Resolve {
-		now := n.loop.Now()
-		op := &operation{node: n, resolve: &resolution{query: query, done: done}, arrivedAt: now, deadline: now + commitTimeout}
-		op.key = n.indexes.Hasher.MakeKey(query.TenantID, query.Key)
-		n.routeRequest(query.TenantID, op.start)
+		now := s.loop.Now()
+		op := &operation{set: s, resolve: &resolution{query: query, done: done}, arrivedAt: now, deadline: now + commitTimeout}
+		op.key = s.hasher.MakeKey(query.TenantID, query.Key)
+		s.routeRequest(query.TenantID, op.start)
 		return
 	}
-	runQuery(n, query.TenantID, done, func(t *tenant, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
+	runQuery(s, query.TenantID, done, func(t *tenant, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
 		t.confirmReads(func(failure *fairlogv1.Failure) {
 			if failure != nil {
 				done(nil, failure)
 				return
 			}
-			t.loadKey(n.indexes.Hasher.MakeKey(query.TenantID, query.Key), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+			t.loadKey(s.hasher.MakeKey(query.TenantID, query.Key), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
 				if failure != nil {
 					done(nil, failure)
 					return
@@ -52,7 +52,7 @@ func (n *Node) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse
 
 // loadKey looks a key up in the applied state, on disk if need be.
 func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found bool, failure *fairlogv1.Failure)) {
-	t.node.store.Keys.Load(t.logID, key, func(value keyindex.Value, found bool, err error) {
+	t.set.keys.Load(t.logID, key, func(value keyindex.Value, found bool, err error) {
 		done(value, found, t.checkStorageResult(err))
 	})
 }
@@ -76,7 +76,7 @@ func (t *tenant) describeKey(value keyindex.Value, found bool, firstSentTime int
 
 // resolveKey answers from the key's applied state, or proposes a fence.
 func (op *operation) resolveKey(value keyindex.Value, found bool) {
-	t, l := op.tenant, op.tenant.leadership
+	t, term := op.tenant, op.tenant.term
 	response := t.describeKey(value, found, op.resolve.query.FirstSentTime)
 	answer := func() { op.reportResolution(response, nil) }
 	if response.State == fairlogv1.KeyResponse_STORED {
@@ -87,23 +87,23 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 		op.endConfirmed(answer)
 		return
 	}
-	if failure := l.checkCommitting(); failure != nil {
+	if failure := term.CheckCommitting(); failure != nil {
 		op.refuse(failure)
 		return
 	}
 	rate := float64(fenceRate)
-	if l.spaceLevel == storage.SpaceFull {
+	if term.spaceLevel == storage.SpaceFull {
 		rate /= 100 // Fences then come out of the disks' reserve.
 	}
-	if delay := t.fenceLimit.Take(op.node.loop.Now(), 1, rate, fenceBurst); delay > 0 {
+	if delay := t.fenceLimit.Take(op.set.loop.Now(), 1, rate, fenceBurst); delay > 0 {
 		op.refuse(t.refuseAsThrottled(delay, "the tenant is over its rate of ResolveKey fences"))
 		return
 	}
 	t.ensureLog()
-	commitTime := l.getBatchTime()
-	l.batchTime = 0 // A transfer can hold the batch. An append that joins it later must not get this older time.
+	commitTime := term.assignCommitTime()
+	term.next.commitTime = 0 // A transfer can hold the batch. An append that joins it later must not get this older time.
 	op.resolve.fenceToken = uint64(commitTime)
-	l.batch = l.batch.Fence(t.logID, op.resolve.query.Key, commitTime)
+	term.next.batch = term.next.batch.Fence(t.logID, op.resolve.query.Key, commitTime)
 	op.markProposed()
 }
 

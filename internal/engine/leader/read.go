@@ -1,8 +1,8 @@
-package node
+package leader
 
 import (
+	"container/list"
 	"errors"
-	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -15,9 +15,12 @@ import (
 // maxTenantQueries bounds a tenant's unanswered reads, lookups and trims.
 const maxTenantQueries = 4096
 
+// repairRetryDelay is the usual time in which a damaged append is repaired.
+const repairRetryDelay = 200 * time.Millisecond
+
 // runQuery routes a request that changes no key, counts it against its tenant, and calls serve.
-func runQuery[Result any](n *Node, tenantID uint64, done func(Result, *fairlogv1.Failure), serve func(*tenant, func(Result, *fairlogv1.Failure))) {
-	n.routeRequest(tenantID, func(t *tenant, failure *fairlogv1.Failure) {
+func runQuery[Result any](s *Set, tenantID uint64, done func(Result, *fairlogv1.Failure), serve func(*tenant, func(Result, *fairlogv1.Failure))) {
+	s.routeRequest(tenantID, func(t *tenant, failure *fairlogv1.Failure) {
 		if failure == nil && t.queryCount >= maxTenantQueries {
 			failure = t.refuseAsThrottled(20*time.Millisecond, "the tenant has too many reads waiting")
 		}
@@ -37,7 +40,7 @@ func runQuery[Result any](n *Node, tenantID uint64, done func(Result, *fairlogv1
 // confirmReads is the leadership's barrier. It also fails if the tenant has left meanwhile, since
 // another group may then have acknowledged newer writes.
 func (t *tenant) confirmReads(done func(*fairlogv1.Failure)) {
-	t.leadership.confirmReads(func(failure *fairlogv1.Failure) {
+	t.term.ConfirmReads(func(failure *fairlogv1.Failure) {
 		if failure == nil {
 			failure = t.closed
 		}
@@ -47,7 +50,7 @@ func (t *tenant) confirmReads(done func(*fairlogv1.Failure)) {
 
 // checkStorageResult returns the failure of a storage call for the tenant, if it has one.
 func (t *tenant) checkStorageResult(err error) *fairlogv1.Failure {
-	switch err = t.node.checkStorageError(err); {
+	switch err = t.set.host.CheckStorageError(err); {
 	case t.closed != nil:
 		return t.closed // The log may have been dropped during the call.
 	case err == nil:
@@ -55,9 +58,9 @@ func (t *tenant) checkStorageResult(err error) *fairlogv1.Failure {
 	case errors.Is(err, logstore.ErrBusy):
 		return t.refuseAsThrottled(50*time.Millisecond, "the tenant has too many disk reads waiting")
 	case errors.Is(err, logstore.ErrDamaged):
-		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d: %v", t.node.id, err).WithRetryAfter(4 * tickPeriod)
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d: %v", t.set.nodeID, err).WithRetryAfter(repairRetryDelay)
 	default:
-		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read its disk: %v", t.node.id, err).WithRetryAfter(time.Second)
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read its disk: %v", t.set.nodeID, err).WithRetryAfter(time.Second)
 	}
 }
 
@@ -71,8 +74,8 @@ func refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Failure {
 }
 
 // Read implements nodeapi.Engine.
-func (n *Node) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	runQuery(n, request.TenantID, done, func(t *tenant, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+	runQuery(s, request.TenantID, done, func(t *tenant, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 		if request.Tailing && request.Offset < t.getApplied().EndOffset {
 			t.readApplied(request, done)
 			return
@@ -88,7 +91,7 @@ func (n *Node) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *
 }
 
 func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	n, log := t.node, t.getApplied()
+	s, log := t.set, t.getApplied()
 	result := nodeapi.ReadResult{StartOffset: log.Start.Offset, EndOffset: log.EndOffset}
 	if request.Offset < log.Start.Offset || request.Offset > log.EndOffset {
 		done(result, refuseOffset(request.Offset, log))
@@ -98,7 +101,7 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 		done(result, nil)
 		return
 	}
-	n.store.Logs.ReadAppends(t.logID, request.Offset, log.EndOffset, request.MaxBytes, t.record.Weight, func(appends []record.Append, err error) {
+	s.logs.ReadAppends(t.logID, request.Offset, log.EndOffset, request.MaxBytes, t.record.Weight, func(appends []record.Append, err error) {
 		failure := t.checkStorageResult(err)
 		if t.closed == nil && errors.Is(err, logstore.ErrTrimmed) {
 			failure = refuseOffset(request.Offset, t.getApplied())
@@ -110,39 +113,33 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 	})
 }
 
-// watcher waits for a log to grow.
-type watcher struct {
-	notify func() // Nil once it has been canceled.
-}
-
 // Watch implements nodeapi.Engine.
-func (n *Node) Watch(tenantID, offset uint64, notify func()) (cancel func()) {
-	w := &watcher{notify: notify}
-	var watched *tenant
-	n.routeRequest(tenantID, func(t *tenant, failure *fairlogv1.Failure) {
+func (s *Set) Watch(tenantID, offset uint64, notify func()) (cancel func()) {
+	var (
+		watched    *tenant
+		watcher    *list.Element
+		isCanceled bool
+	)
+	s.routeRequest(tenantID, func(t *tenant, failure *fairlogv1.Failure) {
 		switch {
-		case w.notify == nil:
+		case isCanceled:
 		case failure != nil || offset != t.getApplied().EndOffset:
 			notify()
 		default:
-			watched, t.watchers = t, append(t.watchers, w)
+			watched, watcher = t, t.watchers.PushBack(notify)
 		}
 	})
 	return func() {
-		w.notify = nil
+		isCanceled = true
 		if watched != nil {
-			watched.watchers = slices.DeleteFunc(watched.watchers, func(other *watcher) bool { return other == w })
+			watched.watchers.Remove(watcher)
 		}
 	}
 }
 
 // notifyWatchers wakes the watchers, all of which wait at what was the end offset.
 func (t *tenant) notifyWatchers() {
-	watchers := t.watchers
-	t.watchers = nil
-	for _, w := range watchers {
-		if w.notify != nil {
-			w.notify()
-		}
+	for t.watchers.Len() > 0 {
+		t.watchers.Remove(t.watchers.Front()).(func())()
 	}
 }

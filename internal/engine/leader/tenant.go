@@ -1,6 +1,7 @@
-package node
+package leader
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -14,12 +15,12 @@ import (
 
 // tenant is a leader's state of one log, including its unapplied entries.
 type tenant struct {
-	node       *Node
-	leadership *leadership
-	logID      uint64
-	record     *metadatapb.Tenant
-	share      *admission.Tenant
-	closed     *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
+	set    *Set
+	term   *Term
+	logID  uint64
+	record *metadatapb.Tenant
+	share  *admission.Tenant
+	closed *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
 
 	applied *groupstate.Log // Cache of getApplied.
 
@@ -29,30 +30,28 @@ type tenant struct {
 	endOffset uint64
 	endByte   uint64
 
-	// The operations that are not yet proposed, oldest first, and the cost of their payloads.
-	firstPending, lastPending *operation
-	pendingBytes              int
-	pendingUploadCount        int
+	pendingBytes       int // The cost of the operations that are not yet proposed.
+	pendingUploadCount int
 
 	fenceLimit admission.Bucket
-	queryCount int // Unanswered reads, lookups and trims.
-	watchers   []*watcher
+	queryCount int       // Unanswered reads, lookups and trims.
+	watchers   list.List // Of func(), each of which waits for the log to grow.
 	trimming   bool
 	isLargest  bool // Among the first to be refused when space is low.
 	usage      usage
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.
-func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
-	t := l.tenantsByLog[logID]
-	share := admission.Share{Weight: record.Weight, GuaranteedRate: l.node.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate}
+func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
+	t := term.tenantsByLog[logID]
+	share := admission.Share{Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate}
 	if t == nil {
-		t = &tenant{node: l.node, leadership: l, logID: logID, share: l.credits.AddTenant(share)}
-		if log := l.group.state.Logs[logID]; log != nil {
+		t = &tenant{set: term.set, term: term, logID: logID, share: term.credits.AddTenant(share)}
+		if log := term.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
-			t.share.InheritRate(l.node.loop.Now(), log.GetPointRate(l.group.state.LastTime))
+			t.share.InheritRate(term.set.loop.Now(), log.GetPointRate(term.state.LastTime))
 		}
-		l.tenants, l.tenantsByLog[logID] = append(l.tenants, t), t
+		term.tenants, term.tenantsByLog[logID] = append(term.tenants, t), t
 	} else {
 		t.share.SetShare(share)
 	}
@@ -63,7 +62,7 @@ func (l *leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant 
 // getApplied returns the log's applied state, which the caller must not modify.
 func (t *tenant) getApplied() *groupstate.Log {
 	if t.applied == nil {
-		t.applied = t.leadership.group.state.Logs[t.logID]
+		t.applied = t.term.state.Logs[t.logID]
 	}
 	if t.applied != nil {
 		return t.applied
@@ -75,7 +74,7 @@ func (t *tenant) getApplied() *groupstate.Log {
 func (t *tenant) ensureLog() {
 	if !t.exists {
 		t.exists = true
-		t.leadership.batch = t.leadership.batch.CreateLog(t.logID, t.record.Id, t.phase)
+		t.term.next.batch = t.term.next.batch.CreateLog(t.logID, t.record.Id, t.phase)
 	}
 }
 
@@ -86,40 +85,50 @@ func (t *tenant) advanceEnd(envelope *record.Append) {
 
 // close refuses all that waits for the tenant, and all later requests, with failure.
 func (t *tenant) close(failure *fairlogv1.Failure) {
-	t.closed = failure
-	if t.node.tenants[t.record.Id] == t {
-		delete(t.node.tenants, t.record.Id)
+	t.markClosed(failure)
+	if t.pendingBytes == 0 {
+		return
 	}
-	for t.firstPending != nil {
-		t.firstPending.refuse(failure)
+	for _, op := range t.term.pending.list() {
+		if op.tenant == t {
+			op.refuse(failure)
+		}
+	}
+}
+
+// markClosed is close, but leaves the pending operations to the caller.
+func (t *tenant) markClosed(failure *fairlogv1.Failure) {
+	t.closed = failure
+	if routed := t.set.routes.tenants; routed[t.record.Id] == t {
+		delete(routed, t.record.Id)
 	}
 	t.notifyWatchers()
 }
 
-func (l *leadership) removeTenant(t *tenant, failure *fairlogv1.Failure) {
+func (term *Term) removeTenant(t *tenant, failure *fairlogv1.Failure) {
 	t.close(failure)
-	delete(l.tenantsByLog, t.logID)
-	l.tenants = slices.DeleteFunc(l.tenants, func(other *tenant) bool { return other == t })
+	delete(term.tenantsByLog, t.logID)
+	term.tenants = slices.DeleteFunc(term.tenants, func(other *tenant) bool { return other == t })
 }
 
 func (t *tenant) refuseAsMoving() *fairlogv1.Failure {
 	return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_MOVING, "tenant %q is moving to another group", t.record.Name).
-		WithRetryAfter(t.node.addJitter(50 * time.Millisecond))
+		WithRetryAfter(t.set.addJitter(50 * time.Millisecond))
 }
 
 // refuseAsThrottled returns a refusal whose hint is about delay.
 func (t *tenant) refuseAsThrottled(delay time.Duration, message string) *fairlogv1.Failure {
-	t.usage.throttledAt = max(t.node.loop.Now(), 1)
+	t.usage.throttledAt = max(t.set.loop.Now(), 1)
 	failure := &fairlogv1.Failure{Outcome: fairlogv1.Outcome_NOT_STORED, Reason: fairlogv1.Reason_THROTTLED, Message: message}
-	return failure.WithRetryAfter(t.node.addJitter(max(delay, 2*time.Millisecond)))
+	return failure.WithRetryAfter(t.set.addJitter(max(delay, 2*time.Millisecond)))
 }
 
 // checkSpace refuses op if it does not fit the tenant's quota or the group's disks.
 func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
-	l := t.leadership
-	if l.spaceLevel == storage.SpaceFull || l.spaceLevel == storage.SpaceLow && (op.upload != nil || t.isLargest) {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are full or nearly full; trim records or add space", l.group.id).
-			WithRetryAfter(t.node.addJitter(time.Second))
+	term := t.term
+	if term.spaceLevel == storage.SpaceFull || term.spaceLevel == storage.SpaceLow && (op.upload != nil || t.isLargest) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are full or nearly full; trim records or add space", term.groupID).
+			WithRetryAfter(t.set.addJitter(time.Second))
 	}
 	if quota := t.record.StorageQuota; quota > 0 {
 		if storedBytes := t.endByte - t.getApplied().Start.Byte; storedBytes+uint64(op.request.BodyBytes) > quota {

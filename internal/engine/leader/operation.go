@@ -1,4 +1,4 @@
-package node
+package leader
 
 import (
 	"slices"
@@ -20,8 +20,22 @@ const (
 	maxNodeQueueBytes   = 96 << 20
 	// maxTenantPendingBytes also bounds what waits for a key, a disk read or a barrier.
 	maxTenantPendingBytes = 3 * maxTenantQueueBytes
+	// maxKeyWaiters bounds the attempts that wait for one key, and so the work that the release of its lock causes.
+	maxKeyWaiters = 16
+	// overloadRetryDelay is the retry hint at those two bounds.
+	overloadRetryDelay = 100 * time.Millisecond
 )
 
+// stage is the progress of an operation. It only rises:
+//
+//	from        by                             to
+//	routing     start                          checking
+//	checking    lockKey, checkKey              waiting, if the key is not stored
+//	waiting     checkPredecessor, addToBatch   proposed
+//	checking    resolveKey                     proposed, as a fence
+//	either      endConfirmed                   confirming
+//	any above   endUnproposed                  ended, as refused or as a duplicate
+//	proposed    completeApplied                ended
 type stage uint8
 
 const (
@@ -35,7 +49,7 @@ const (
 
 // operation is one attempt of an append, or one ResolveKey, at the leader.
 type operation struct {
-	node    *Node
+	set     *Set
 	tenant  *tenant
 	request *nodeapi.Append // Nil for ResolveKey.
 	resolve *resolution
@@ -50,9 +64,9 @@ type operation struct {
 	arrivedAt, deadline time.Duration
 	firstOffset         uint64
 
-	previous, next *operation   // In the tenant's list of pending operations.
-	waiters        []*operation // Have the same key.
-	successors     []*operation // Name this key in after_key.
+	link       pendingLink
+	waiters    []*operation // Have the same key.
+	successors []*operation // Name this key in after_key.
 }
 
 // getPendingBytes returns what op adds to its tenant's queue. A bulk append's chunks are bounded by its grant.
@@ -73,34 +87,19 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 		return
 	}
 	op.routePipeline(t.logID)
-	op.tenant, op.stage, op.previous = t, stageChecking, t.lastPending
-	if t.lastPending == nil {
-		t.firstPending = op
-	} else {
-		t.lastPending.next = op
-	}
-	t.lastPending = op
+	op.tenant, op.stage = t, stageChecking
+	t.term.pending.add(op)
 	t.pendingBytes += op.getPendingBytes()
-	t.node.queuedBytes += op.getPendingBytes()
+	t.set.queuedBytes += op.getPendingBytes()
 	op.lockKey()
 }
 
 // leavePending moves op, which is not yet proposed, to next.
 func (op *operation) leavePending(next stage) {
 	if t := op.tenant; t != nil {
-		if op.previous == nil {
-			t.firstPending = op.next
-		} else {
-			op.previous.next = op.next
-		}
-		if op.next == nil {
-			t.lastPending = op.previous
-		} else {
-			op.next.previous = op.previous
-		}
-		op.previous, op.next = nil, nil
+		t.term.pending.remove(op)
 		t.pendingBytes -= op.getPendingBytes()
-		t.node.queuedBytes -= op.getPendingBytes()
+		t.set.queuedBytes -= op.getPendingBytes()
 	}
 	op.stage = next
 	op.item.Cancel()
@@ -112,14 +111,14 @@ func (op *operation) leavePending(next stage) {
 // lockKey makes op the holder of its key and checks the key, or else queues op behind the holder.
 func (op *operation) lockKey() {
 	t := op.tenant
-	holder := t.leadership.locks[op.key.Hash]
+	holder := t.term.locks[op.key.Hash]
 	switch {
 	case op.stage != stageChecking:
 	case t.closed != nil:
 		op.refuse(t.closed)
 	case holder == nil:
-		t.leadership.locks[op.key.Hash], op.holdsLock = op, true
-		if value, found, final := t.node.store.Keys.Get(t.logID, op.key); final {
+		t.term.locks[op.key.Hash], op.holdsLock = op, true
+		if value, found, final := t.set.keys.Get(t.logID, op.key); final {
 			op.handleKeyState(value, found)
 		} else {
 			op.loadKey(op.key, op.handleKeyState)
@@ -129,16 +128,20 @@ func (op *operation) lockKey() {
 		// KEY_FENCED would be a guess: the fence has not committed, and this leader may have been replaced.
 		holder.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "a ResolveKey for the key is in progress").WithRetryAfter(electionRetryDelay))
 	case !op.refuseIfOverloaded():
-		holder.waiters = appendLive(holder.waiters, op)
+		op.joinQueue(&holder.waiters)
 	}
 }
 
-// appendLive appends op to operations, and drops the ended ones before the slice grows.
-func appendLive(operations []*operation, op *operation) []*operation {
-	if len(operations) == cap(operations) {
-		operations = slices.DeleteFunc(operations, func(other *operation) bool { return other.stage == stageEnded })
+// joinQueue adds op to the waiters or successors of another operation, or refuses op if they are too many.
+func (op *operation) joinQueue(queue *[]*operation) {
+	if len(*queue) >= maxKeyWaiters {
+		*queue = slices.DeleteFunc(*queue, func(other *operation) bool { return other.stage == stageEnded })
 	}
-	return append(operations, op)
+	if len(*queue) >= maxKeyWaiters {
+		op.refuse(op.tenant.refuseAsThrottled(overloadRetryDelay, "too many requests wait for the same key"))
+		return
+	}
+	*queue = append(*queue, op)
 }
 
 func (op *operation) handleKeyState(value keyindex.Value, found bool) {
@@ -170,7 +173,7 @@ func (op *operation) refuseIfOverloaded() bool {
 	if op.tenant.pendingBytes <= maxTenantPendingBytes {
 		return false
 	}
-	op.refuse(op.tenant.refuseAsThrottled(100*time.Millisecond, "the tenant has too many requests waiting"))
+	op.refuse(op.tenant.refuseAsThrottled(overloadRetryDelay, "the tenant has too many requests waiting"))
 	return true
 }
 
@@ -180,21 +183,20 @@ func (op *operation) unlockKey() {
 		return
 	}
 	op.holdsLock = false
-	delete(op.tenant.leadership.locks, op.key.Hash)
+	delete(op.tenant.term.locks, op.key.Hash)
 	waiters := op.waiters
 	op.waiters = nil
 	for _, waiter := range waiters {
 		waiter.lockKey()
 	}
-	op.resumeSuccessors()
+	// A refusal refuses a whole pipeline, so the successors take their turns in later rounds.
+	op.set.resumed = append(op.set.resumed, op.takeSuccessors()...)
 }
 
-func (op *operation) resumeSuccessors() {
+func (op *operation) takeSuccessors() []*operation {
 	successors := op.successors
 	op.successors = nil
-	for _, successor := range successors {
-		successor.checkPredecessor()
-	}
+	return successors
 }
 
 // endUnproposed ends op without a proposal, and calls answer. It has no effect on a proposed or ended op.
@@ -219,7 +221,7 @@ func (op *operation) endConfirmed(answer func()) {
 	}
 	op.stage = stageConfirming
 	op.markIneffective() // Another attempt can store the key before this one is answered.
-	op.tenant.leadership.confirmProposals(func(failure *fairlogv1.Failure) {
+	op.tenant.term.ConfirmProposals(func(failure *fairlogv1.Failure) {
 		if failure != nil {
 			op.refuse(failure)
 		} else {
@@ -241,14 +243,14 @@ func (op *operation) reportFailure(failure *fairlogv1.Failure) {
 		op.reportResolution(nil, failure)
 		return
 	}
-	op.node.countRefusal(op.tenant, failure.Reason)
+	op.set.countRefusal(op.tenant, failure.Reason)
 	op.reportResult(nodeapi.AppendResult{Failure: failure})
 }
 
 // markProposed records that op's command is in the batch.
 func (op *operation) markProposed() {
 	op.leavePending(stageProposed)
-	next := &op.tenant.leadership.next
+	next := &op.tenant.term.next
 	next.operations = append(next.operations, op)
 }
 
@@ -268,26 +270,13 @@ func (op *operation) completeApplied(now time.Duration) {
 	op.unlockKey()
 }
 
-// expireOperations refuses the pending operations whose deadline has passed.
-func (t *tenant) expireOperations(now time.Duration) {
-	var expired []*operation
-	for op := t.firstPending; op != nil; op = op.next {
-		if now >= op.deadline {
-			expired = append(expired, op)
-		}
-	}
-	for _, op := range expired {
-		op.refuseAsExpired(now)
-	}
-}
-
 func (op *operation) refuseAsExpired(now time.Duration) {
 	t := op.tenant
 	switch {
 	case op.stage >= stageProposed:
-	case t.leadership.IsBlocked() || op.upload == nil && !t.share.IsBacklogged() && op.item.GetBand() == admission.InShare:
+	case t.term.IsBlocked() || op.upload == nil && !t.share.IsBacklogged() && op.item.GetBand() == admission.InShare:
 		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d could not take the request within %v",
-			t.leadership.group.id, (now - op.arrivedAt).Round(time.Millisecond)).WithRetryAfter(t.node.addJitter(100 * time.Millisecond)))
+			t.term.groupID, (now - op.arrivedAt).Round(time.Millisecond)).WithRetryAfter(t.set.addJitter(100 * time.Millisecond)))
 	default:
 		op.refuse(t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and the append waited too long"))
 	}

@@ -1,4 +1,4 @@
-package node
+package leader
 
 import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -19,8 +19,8 @@ func (op *operation) checkPredecessor() {
 		op.enqueue()
 		return
 	}
-	key := t.node.indexes.Hasher.MakeKey(t.record.Id, op.request.AfterKey)
-	if predecessor := t.leadership.locks[key.Hash]; predecessor != nil && predecessor != op {
+	key := t.set.hasher.MakeKey(t.record.Id, op.request.AfterKey)
+	if predecessor := t.term.locks[key.Hash]; predecessor != nil && predecessor != op {
 		switch {
 		case op.request.AfterRequestID != 0 && !op.namesAttempt(predecessor.request):
 			// That attempt can be a later one of op's own pipeline, which waits for op.
@@ -28,11 +28,11 @@ func (op *operation) checkPredecessor() {
 		case predecessor.stage == stageProposed && predecessor.request != nil:
 			op.enqueue()
 		default:
-			predecessor.successors = appendLive(predecessor.successors, op)
+			op.joinQueue(&predecessor.successors)
 		}
 		return
 	}
-	if value, found, final := t.node.store.Keys.Get(t.logID, key); final {
+	if value, found, final := t.set.keys.Get(t.logID, key); final {
 		op.handlePredecessorState(value, found)
 	} else {
 		op.loadKey(key, op.handlePredecessorState)

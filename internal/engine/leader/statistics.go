@@ -1,4 +1,4 @@
-package node
+package leader
 
 import (
 	"math"
@@ -11,6 +11,9 @@ import (
 
 // statisticsPeriod is the span of each half of a latencyWindow.
 const statisticsPeriod = 10 * time.Second
+
+// throttledLatency is the latency above which an over-share append marks its tenant as throttled.
+const throttledLatency = 100 * time.Millisecond
 
 // latencyWindow counts the latencies of the last one to two periods, in 4 buckets for each power of
 // two from 64 µs to 4 s. It takes 520 bytes, so each tenant can have one.
@@ -85,18 +88,16 @@ type usage struct {
 }
 
 // countRefusal counts a failed append of t, which may be nil.
-func (n *Node) countRefusal(t *tenant, reason fairlogv1.Reason) {
-	n.statistics.refusals.add(reason)
+func (s *Set) countRefusal(t *tenant, reason fairlogv1.Reason) {
+	s.statistics.refusals.add(reason)
 	if t != nil {
 		t.usage.refusals.add(reason)
 	}
 }
 
 func (t *tenant) recordStored(op *operation, now time.Duration) {
-	statistics, cost, latency := &t.node.statistics, op.item.Cost, now-op.arrivedAt
-	if statistics.storedCount++; statistics.storedCount%commitSamplePeriod == 0 {
-		t.leadership.sampleCommitDelay(now)
-	}
+	statistics, cost, latency := &t.set.statistics, op.item.Cost, now-op.arrivedAt
+	statistics.storedCount++
 	if op.upload != nil {
 		statistics.bulkBytes += uint64(cost)
 		t.usage.bulkRate.Add(now, cost)
@@ -107,8 +108,8 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 	t.usage.latency.record(now, latency)
 	if op.item.GetBand() == admission.InShare {
 		statistics.inShareLatency.record(now, latency)
-		t.leadership.pointRate.Add(now, cost)
-	} else if latency > 2*tickPeriod {
+		t.term.pointRate.Add(now, cost)
+	} else if latency > throttledLatency {
 		t.usage.throttledAt = now
 	}
 }

@@ -1,0 +1,135 @@
+package leader
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+)
+
+const (
+	// targetEntryBytes is the size at which an entry is proposed without waiting for the end of the round.
+	targetEntryBytes = 256 << 10
+	// commitTimeout is how long a proposal or barrier waits before its outcome is reported as unknown.
+	commitTimeout = 5 * time.Second
+)
+
+// proposal is an entry with the requests that wait for it.
+type proposal struct {
+	index      uint64
+	proposedAt time.Duration
+	operations []*operation
+	callbacks  []func(*fairlogv1.Failure)
+}
+
+// abandon answers the requests with failure. Their keys stay locked, because the entry can still commit.
+func (p *proposal) abandon(failure *fairlogv1.Failure) {
+	for _, op := range p.operations {
+		op.reportFailure(failure)
+	}
+	callbacks := p.callbacks
+	p.callbacks = nil
+	for _, done := range callbacks {
+		done(failure)
+	}
+}
+
+// entryBuilder is a Term's next entry, and the counters that its entries draw from.
+type entryBuilder struct {
+	proposal
+	batch      groupstate.Batch
+	commitTime int64 // 0 until a command needs it.
+
+	lastCommitTime int64
+	lastUploadID   uint64
+}
+
+func (b *entryBuilder) allocateUploadID() uint64 {
+	b.lastUploadID++
+	return b.lastUploadID
+}
+
+// assignCommitTime returns the commit time of the next entry, which is above that of every earlier one.
+func (term *Term) assignCommitTime() int64 {
+	next := &term.next
+	// A log that was activated since the entry began can be ahead of this group's clock.
+	if next.commitTime <= term.state.LastTime {
+		next.commitTime = max(term.set.loop.UnixNano(), next.lastCommitTime+1, term.state.LastTime+1)
+		next.lastCommitTime = next.commitTime
+	}
+	return next.commitTime
+}
+
+// AddCommands adds commands to the next entry. It calls done, unless that is nil, once they have been applied.
+func (term *Term) AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure)) {
+	term.next.batch = append(term.next.batch, commands...)
+	if done != nil {
+		term.next.callbacks = append(term.next.callbacks, done)
+	}
+}
+
+// ProposeEntry proposes the next entry now, and reports whether it had any command.
+func (term *Term) ProposeEntry() bool {
+	next := &term.next
+	if len(next.batch) == 0 || term.isHeld {
+		return false
+	}
+	term.log.Propose(bytes.Clone(next.batch))
+	next.index, next.proposedAt = term.log.GetLastIndex(), term.set.loop.Now()
+	term.credits.RecordProposal(next.proposedAt, next.index)
+	term.proposals = append(term.proposals, next.proposal)
+	next.proposal = proposal{operations: make([]*operation, 0, len(next.operations))}
+	next.batch, next.commitTime = next.batch[:0], 0
+	return true
+}
+
+// HasProposals reports whether an entry of ProposeEntry is unapplied.
+func (term *Term) HasProposals() bool { return len(term.proposals) > 0 }
+
+// HandleApplied answers the requests of this Term's entry at index, which has just been applied.
+func (term *Term) HandleApplied(index uint64) {
+	now := term.set.loop.Now()
+	term.credits.RecordCommit(now, index)
+	if len(term.proposals) == 0 || term.proposals[0].index != index {
+		return
+	}
+	applied := term.proposals[0]
+	term.proposals[0] = proposal{}
+	term.proposals = term.proposals[1:]
+	term.group.RecordCommitDelay(now-applied.proposedAt, len(applied.operations))
+	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
+		prefetchOperations(batch)
+		for _, op := range batch {
+			op.completeApplied(now)
+		}
+	}
+	for _, done := range applied.callbacks {
+		done(nil)
+	}
+}
+
+func (term *Term) hasStoppedCommitting() bool {
+	return len(term.proposals) > 0 && term.set.loop.Now()-term.proposals[0].proposedAt >= commitTimeout
+}
+
+// CheckCommitting refuses new work while the group has stopped committing, which bounds its uncommitted log.
+func (term *Term) CheckCommitting() *fairlogv1.Failure {
+	if !term.hasStoppedCommitting() {
+		return nil
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d has not committed for %v", term.groupID, commitTimeout).
+		WithRetryAfter(term.set.addJitter(time.Second))
+}
+
+func (term *Term) expireProposals(now time.Duration) {
+	if !term.hasStoppedCommitting() {
+		return
+	}
+	timeout := fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "group %d did not commit within %v", term.groupID, commitTimeout)
+	for index := 0; index < len(term.proposals) && now-term.proposals[index].proposedAt >= commitTimeout; index++ {
+		term.proposals[index].abandon(timeout)
+	}
+}

@@ -1,0 +1,152 @@
+package leader
+
+import (
+	"slices"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// Import fills the target log of a tenant move, as bulk work of that tenant. Each method that takes done
+// calls it once its commands are applied, or with false if they may not be. If the Term ends or the move is
+// canceled first, it may never call done.
+type Import struct {
+	target *tenant
+}
+
+// OpenImport creates the target log of record's move, unless it exists.
+func (term *Term) OpenImport(record *metadatapb.Tenant) Import {
+	t := term.getTenant(record, record.TargetLogId)
+	if !t.exists {
+		t.phase = groupstate.Importing
+		t.ensureLog()
+	}
+	return Import{target: t}
+}
+
+// IsOpen reports whether the Term lasts and the metadata still names the log as the move's target.
+func (i Import) IsOpen() bool {
+	t := i.target
+	return t.closed == nil && t.set.metadata.GetTenant(t.record.Id).GetTargetLogId() == t.logID
+}
+
+// IsActivated reports whether the activation of the log has been proposed.
+func (i Import) IsActivated() bool { return i.target.phase == groupstate.Active }
+
+// GetEndOffset returns the log's end once all proposals are applied.
+func (i Import) GetEndOffset() uint64 { return i.target.endOffset }
+
+// importStep is a part of an Import that waits for credit.
+type importStep struct {
+	item   admission.Item
+	target *tenant
+	add    func(groupstate.Batch) groupstate.Batch
+	done   func(*fairlogv1.Failure) // Set in the last step of a proposal.
+	// publishedUploadID is set in the step that publishes an upload.
+	publishedUploadID uint64
+}
+
+func newImportStep(cost int, add func(groupstate.Batch) groupstate.Batch) *importStep {
+	return &importStep{item: admission.Item{Cost: cost + fairlogv1.AppendCost}, add: add}
+}
+
+// addToBatch implements admittable.
+func (step *importStep) addToBatch() bool {
+	term := step.target.term
+	if step.target.closed != nil {
+		if step.publishedUploadID != 0 { // Its staged chunks would pin the WAL until the term ends.
+			term.next.batch = term.next.batch.AbortUpload(step.publishedUploadID)
+		}
+		return false
+	}
+	term.next.batch = step.add(term.next.batch)
+	term.AddCommands(nil, step.done)
+	return true
+}
+
+func (i Import) enqueueSteps(done func(ok bool), steps ...*importStep) {
+	if !i.IsOpen() {
+		done(false)
+		return
+	}
+	steps[len(steps)-1].done = func(failure *fairlogv1.Failure) { done(failure == nil) }
+	for _, step := range steps {
+		step.item.Owner, step.target = step, i.target
+		i.target.share.EnqueueChunk(&step.item)
+	}
+}
+
+// SkipTo records that the source has trimmed the appends below start.
+func (i Import) SkipTo(start logstore.Boundary, done func(ok bool)) {
+	t := i.target
+	i.enqueueSteps(done, newImportStep(0, func(batch groupstate.Batch) groupstate.Batch {
+		t.endOffset, t.endByte = start.Offset, start.Byte
+		return batch.Trim(t.logID, start)
+	}))
+}
+
+// StoreKeys stores a page of keys that the source exported.
+func (i Import) StoreKeys(page []byte, done func(ok bool)) {
+	i.enqueueSteps(done, newImportStep(len(page), func(batch groupstate.Batch) groupstate.Batch {
+		return batch.ImportKeys(i.target.logID, page)
+	}))
+}
+
+// StoreAppends stores consecutive appends, at least one, from the log's end offset.
+func (i Import) StoreAppends(appends []record.Append, done func(ok bool)) {
+	t := i.target
+	var steps []*importStep
+	for index := range appends {
+		stored := &appends[index]
+		if stored.BodyBytes <= fairlogv1.MaxChunkBytes {
+			steps = append(steps, newImportStep(stored.GetStoredSize(), func(batch groupstate.Batch) groupstate.Batch {
+				t.advanceEnd(stored)
+				return batch.AppendStored(t.logID, stored)
+			}))
+			continue
+		}
+		uploadID := t.term.next.allocateUploadID()
+		for data := range slices.Chunk(stored.Body, fairlogv1.MaxChunkBytes) {
+			steps = append(steps, newImportStep(len(data), func(batch groupstate.Batch) groupstate.Batch {
+				return batch.StageChunk(uploadID, data)
+			}))
+		}
+		publication := newImportStep(0, func(batch groupstate.Batch) groupstate.Batch {
+			t.advanceEnd(stored)
+			return batch.Publish(t.logID, uploadID, stored)
+		})
+		publication.publishedUploadID = uploadID
+		steps = append(steps, publication)
+	}
+	i.enqueueSteps(done, steps...)
+}
+
+// Activate ends the import from the sealed log source.
+func (i Import) Activate(source *groupstate.Log, done func(ok bool)) {
+	t := i.target
+	i.enqueueSteps(done, newImportStep(0, func(batch groupstate.Batch) groupstate.Batch {
+		t.phase = groupstate.Active
+		return batch.Trim(t.logID, source.Start).Activate(t.logID, source)
+	}))
+}
+
+// PrepareExport calls done with the confirmed state of record's log, which is nil if the log has been dropped.
+// With seal it first ends the log, and refuses the tenant's requests from then on.
+func (term *Term) PrepareExport(record *metadatapb.Tenant, seal bool, done func(*groupstate.Log, *fairlogv1.Failure)) {
+	if failure := term.CheckCommitting(); failure != nil {
+		done(nil, failure)
+		return
+	}
+	t := term.getTenant(record, record.LogId)
+	t.ensureLog()
+	if seal && t.phase == groupstate.Active {
+		t.close(t.refuseAsMoving())
+		t.phase = groupstate.Sealed
+		term.next.batch = term.next.batch.Seal(t.logID)
+	}
+	term.ConfirmProposals(func(failure *fairlogv1.Failure) { done(term.state.Logs[t.logID], failure) })
+}

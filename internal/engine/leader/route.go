@@ -1,0 +1,104 @@
+package leader
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+)
+
+const (
+	// maxDeferredRequests and deferTimeout bound the requests that wait for a group's new leader to start.
+	maxDeferredRequests = 8192
+	deferTimeout        = time.Second
+	// electionRetryDelay is the retry hint while no leader is known.
+	electionRetryDelay = 20 * time.Millisecond
+)
+
+// routeTable finds the state of a request's tenant.
+type routeTable struct {
+	tenants         map[uint64]*tenant // Cache of routeRequest by tenant ID, valid for metadataVersion.
+	metadataVersion uint64
+	// deferred has, by group ID, the requests that wait for this node to win an election and apply the inherited log.
+	deferred map[uint32][]deferredRequest
+}
+
+// findRoutedTenant returns the cached result of routeRequest, or nil.
+func (s *Set) findRoutedTenant(tenantID uint64) *tenant {
+	if version := s.metadata.GetVersion(); version != s.routes.metadataVersion {
+		s.routes.metadataVersion = version
+		clear(s.routes.tenants)
+	}
+	return s.routes.tenants[tenantID]
+}
+
+type deferredRequest struct {
+	deadline time.Duration
+	tenantID uint64
+	serve    func(*tenant, *fairlogv1.Failure)
+}
+
+// routeRequest calls serve with the tenant if this node leads it, and otherwise with a refusal. While
+// the node is becoming the leader, the call waits.
+func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failure)) {
+	if t := s.findRoutedTenant(tenantID); t != nil {
+		serve(t, nil)
+		return
+	}
+	record := s.metadata.GetTenant(tenantID)
+	if record == nil {
+		serve(nil, refuseAsUnknownTenant(tenantID))
+		return
+	}
+	term, deferred := s.findTerm(record.GroupId), s.routes.deferred[record.GroupId]
+	switch {
+	case s.host.IsBecomingLeader(record.GroupId) && len(deferred) < maxDeferredRequests:
+		s.routes.deferred[record.GroupId] = append(deferred, deferredRequest{deadline: s.loop.Now() + deferTimeout, tenantID: tenantID, serve: serve})
+	case term == nil:
+		serve(nil, s.RefuseAsNotLeader(record.GroupId))
+	default:
+		t := term.getTenant(record, record.LogId)
+		if t.phase != groupstate.Active {
+			serve(nil, t.refuseAsMoving())
+			return
+		}
+		s.routes.tenants[tenantID] = t
+		serve(t, nil)
+	}
+}
+
+// RetryDeferred routes the requests that wait for a group again, unless its election is still in progress.
+func (s *Set) RetryDeferred(groupID uint32) {
+	requests := s.routes.deferred[groupID]
+	if len(requests) == 0 || s.host.IsBecomingLeader(groupID) {
+		return
+	}
+	delete(s.routes.deferred, groupID)
+	for _, request := range requests {
+		s.routeRequest(request.tenantID, request.serve)
+	}
+}
+
+// ExpireDeferred refuses the requests that have waited deferTimeout for a group.
+func (s *Set) ExpireDeferred(groupID uint32, now time.Duration) {
+	for requests := s.routes.deferred[groupID]; len(requests) > 0 && now >= requests[0].deadline; requests = requests[1:] {
+		s.routes.deferred[groupID] = requests[1:]
+		requests[0].serve(nil, s.RefuseAsNotLeader(groupID))
+		requests[0] = deferredRequest{}
+	}
+}
+
+func (s *Set) RefuseAsNotLeader(groupID uint32) *fairlogv1.Failure {
+	failure := &fairlogv1.Failure{
+		Outcome: fairlogv1.Outcome_NOT_STORED, Reason: fairlogv1.Reason_NOT_LEADER, Message: "this node does not lead the group", GroupId: groupID,
+	}
+	if leaderNodeID := s.host.GetLeader(groupID); leaderNodeID != 0 && leaderNodeID != s.nodeID {
+		failure.LeaderNodeId = leaderNodeID
+		return failure
+	}
+	return failure.WithRetryAfter(s.addJitter(electionRetryDelay))
+}
+
+func refuseAsUnknownTenant(tenantID uint64) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "the tenant with tenant_id %d does not exist", tenantID)
+}
