@@ -79,6 +79,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let administrators inject disk and network faults; for tests only")
 	flags.DurationVar(&config.DiskModel.FsyncLatency, "model-fsync-latency", 0, "modelled latency of each fsync")
 	flags.Var((*byteCountValue)(&config.DiskModel.BandwidthBytes), "model-disk-bandwidth", "modelled disk bandwidth per second")
+	flags.Uint32Var(&config.DiskModel.OperationsPerSecond, "model-disk-iops", 0, "modelled disk operations per second")
 	flags.DurationVar(&config.ZoneRoundTrip, "model-zone-rtt", 0, "modelled round-trip time between zones")
 	return command
 }

@@ -621,8 +621,13 @@ type ProcessReport struct {
 	DiskWriteBytes uint64                 `protobuf:"varint,3,opt,name=disk_write_bytes,json=diskWriteBytes,proto3" json:"disk_write_bytes,omitempty"`
 	// The real disk's write and sync time since the start. Set only with fault injection enabled.
 	UninjectedFsyncP99Ms float64 `protobuf:"fixed64,4,opt,name=uninjected_fsync_p99_ms,json=uninjectedFsyncP99Ms,proto3" json:"uninjected_fsync_p99_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	DiskReadBytes        uint64  `protobuf:"varint,5,opt,name=disk_read_bytes,json=diskReadBytes,proto3" json:"disk_read_bytes,omitempty"`
+	// Operations as the modelled disk counts them. Set only with fault injection enabled.
+	DiskReadOperationCount  uint64 `protobuf:"varint,6,opt,name=disk_read_operation_count,json=diskReadOperationCount,proto3" json:"disk_read_operation_count,omitempty"`
+	DiskWriteOperationCount uint64 `protobuf:"varint,7,opt,name=disk_write_operation_count,json=diskWriteOperationCount,proto3" json:"disk_write_operation_count,omitempty"`
+	DiskFlushCount          uint64 `protobuf:"varint,8,opt,name=disk_flush_count,json=diskFlushCount,proto3" json:"disk_flush_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ProcessReport) Reset() {
@@ -679,6 +684,34 @@ func (x *ProcessReport) GetDiskWriteBytes() uint64 {
 func (x *ProcessReport) GetUninjectedFsyncP99Ms() float64 {
 	if x != nil {
 		return x.UninjectedFsyncP99Ms
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetDiskReadBytes() uint64 {
+	if x != nil {
+		return x.DiskReadBytes
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetDiskReadOperationCount() uint64 {
+	if x != nil {
+		return x.DiskReadOperationCount
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetDiskWriteOperationCount() uint64 {
+	if x != nil {
+		return x.DiskWriteOperationCount
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetDiskFlushCount() uint64 {
+	if x != nil {
+		return x.DiskFlushCount
 	}
 	return 0
 }
@@ -1548,13 +1581,17 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x10key_memory_bytes\x18\v \x01(\x04R\x0ekeyMemoryBytes\x120\n" +
 	"\x14damaged_append_count\x18\f \x01(\x04R\x12damagedAppendCount\x122\n" +
 	"\x15repaired_append_count\x18\r \x01(\x04R\x13repairedAppendCount\x12%\n" +
-	"\x0escrubbed_bytes\x18\x0e \x01(\x04R\rscrubbedBytes\"\xb7\x01\n" +
+	"\x0escrubbed_bytes\x18\x0e \x01(\x04R\rscrubbedBytes\"\x81\x03\n" +
 	"\rProcessReport\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +
 	"\x0epeak_rss_bytes\x18\x02 \x01(\x04R\fpeakRssBytes\x12(\n" +
 	"\x10disk_write_bytes\x18\x03 \x01(\x04R\x0ediskWriteBytes\x125\n" +
-	"\x17uninjected_fsync_p99_ms\x18\x04 \x01(\x01R\x14uninjectedFsyncP99Ms\"\xa1\x02\n" +
+	"\x17uninjected_fsync_p99_ms\x18\x04 \x01(\x01R\x14uninjectedFsyncP99Ms\x12&\n" +
+	"\x0fdisk_read_bytes\x18\x05 \x01(\x04R\rdiskReadBytes\x129\n" +
+	"\x19disk_read_operation_count\x18\x06 \x01(\x04R\x16diskReadOperationCount\x12;\n" +
+	"\x1adisk_write_operation_count\x18\a \x01(\x04R\x17diskWriteOperationCount\x12(\n" +
+	"\x10disk_flush_count\x18\b \x01(\x04R\x0ediskFlushCount\"\xa1\x02\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

@@ -200,6 +200,10 @@ func (m *ProcessReport) CloneVT() *ProcessReport {
 	r.PeakRssBytes = m.PeakRssBytes
 	r.DiskWriteBytes = m.DiskWriteBytes
 	r.UninjectedFsyncP99Ms = m.UninjectedFsyncP99Ms
+	r.DiskReadBytes = m.DiskReadBytes
+	r.DiskReadOperationCount = m.DiskReadOperationCount
+	r.DiskWriteOperationCount = m.DiskWriteOperationCount
+	r.DiskFlushCount = m.DiskFlushCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1037,6 +1041,26 @@ func (m *ProcessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskFlushCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskFlushCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.DiskWriteOperationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskWriteOperationCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.DiskReadOperationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReadOperationCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.DiskReadBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReadBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UninjectedFsyncP99Ms != 0 {
 		i -= 8
@@ -2038,6 +2062,18 @@ func (m *ProcessReport) SizeVT() (n int) {
 	}
 	if m.UninjectedFsyncP99Ms != 0 {
 		n += 9
+	}
+	if m.DiskReadBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskReadBytes))
+	}
+	if m.DiskReadOperationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskReadOperationCount))
+	}
+	if m.DiskWriteOperationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskWriteOperationCount))
+	}
+	if m.DiskFlushCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskFlushCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3960,6 +3996,82 @@ func (m *ProcessReport) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.UninjectedFsyncP99Ms = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadBytes", wireType)
+			}
+			m.DiskReadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadOperationCount", wireType)
+			}
+			m.DiskReadOperationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadOperationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskWriteOperationCount", wireType)
+			}
+			m.DiskWriteOperationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskWriteOperationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFlushCount", wireType)
+			}
+			m.DiskFlushCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskFlushCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7518,6 +7630,82 @@ func (m *ProcessReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.UninjectedFsyncP99Ms = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadBytes", wireType)
+			}
+			m.DiskReadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadOperationCount", wireType)
+			}
+			m.DiskReadOperationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadOperationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskWriteOperationCount", wireType)
+			}
+			m.DiskWriteOperationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskWriteOperationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFlushCount", wireType)
+			}
+			m.DiskFlushCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskFlushCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

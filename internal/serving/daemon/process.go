@@ -7,7 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
-// rusageBlockBytes is the unit of Rusage.Oublock.
+// rusageBlockBytes is the unit of Rusage.Inblock and Rusage.Oublock.
 const rusageBlockBytes = 512
 
 func (d *daemon) getProcessReport() *fairlogv1.ProcessReport {
@@ -17,9 +17,13 @@ func (d *daemon) getProcessReport() *fairlogv1.ProcessReport {
 		CpuSeconds:     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 		PeakRssBytes:   getPeakRSSBytes(&usage),
 		DiskWriteBytes: uint64(usage.Oublock) * rusageBlockBytes,
+		DiskReadBytes:  uint64(usage.Inblock) * rusageBlockBytes,
 	}
 	if d.faulty != nil {
-		report.DiskWriteBytes = d.faulty.GetWrittenBytes()
+		disk := d.faulty.GetUsage()
+		report.DiskWriteBytes, report.DiskWriteOperationCount = disk.WrittenBytes, disk.WriteOperationCount
+		report.DiskReadBytes, report.DiskReadOperationCount = disk.ReadBytes, disk.ReadOperationCount
+		report.DiskFlushCount = disk.FlushCount
 		report.UninjectedFsyncP99Ms = float64(d.faulty.GetUninjectedFsyncP99()) / float64(time.Millisecond)
 	}
 	return report

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,8 @@ const (
 type DiskModel struct {
 	FsyncLatency   time.Duration
 	BandwidthBytes uint64 // Bytes per second, shared by reads and writes in FIFO order.
+	// OperationsPerSecond is the rate of a token bucket that reads, writes and cache flushes share.
+	OperationsPerSecond uint32
 }
 
 // Faults is the set of active faults. The zero value has none.
@@ -37,8 +40,8 @@ type Faults struct {
 // clock.
 type Faulty struct {
 	FS
-	model        DiskModel
-	writtenBytes atomic.Uint64
+	model  DiskModel
+	device device
 
 	mutex       sync.Mutex
 	faults      Faults
@@ -51,7 +54,10 @@ type Faulty struct {
 
 // NewFaulty returns inner with model applied and no faults.
 func NewFaulty(inner FS, model DiskModel) *Faulty {
-	return &Faulty{FS: inner, model: model, changed: make(chan struct{})}
+	return &Faulty{
+		FS: inner, model: model, changed: make(chan struct{}),
+		device: device{model: model, files: map[string]*deviceFile{}},
+	}
 }
 
 // SetFaults replaces the active faults. Waiting calls continue under the new faults.
@@ -82,7 +88,10 @@ func (f *Faulty) watchFaults() (Faults, <-chan struct{}) {
 }
 
 // GetWrittenBytes returns the number of bytes written through f.
-func (f *Faulty) GetWrittenBytes() uint64 { return f.writtenBytes.Load() }
+func (f *Faulty) GetWrittenBytes() uint64 { return f.GetUsage().WrittenBytes }
+
+// GetUsage returns the work that has been issued through f.
+func (f *Faulty) GetUsage() DeviceUsage { return f.device.getUsage() }
 
 // GetUninjectedFsyncP99 returns the 99th percentile, over the last 4,096 file syncs, of the time
 // that the inner filesystem took for the sync and for the file's last write before it.
@@ -113,15 +122,15 @@ func sleepUntil(deadline time.Time, changed <-chan struct{}, sleep func(time.Dur
 }
 
 // runTransfer queues a transfer of sizeBytes, runs it, and returns at the end of its slot in the
-// queue. The time of the inner filesystem overlaps the modelled time.
-func (f *Faulty) runTransfer(sizeBytes int, sleep func(time.Duration), transfer func()) {
+// queue, or at the result of schedule if that is later. The time of the inner filesystem overlaps the modelled time.
+func (f *Faulty) runTransfer(sizeBytes int, schedule func() time.Time, sleep func(time.Duration), transfer func()) {
 	faults, changed := f.watchFaults()
 	for ; faults.DiskStall; faults, changed = f.watchFaults() {
 		<-changed
 	}
-	deadline := f.reserveBandwidth(sizeBytes)
+	deadline, operationDeadline := f.reserveBandwidth(sizeBytes), schedule()
 	transfer()
-	for !sleepUntil(deadline, changed, sleep) {
+	for !sleepUntil(getLaterTime(deadline, operationDeadline), changed, sleep) {
 		previous := faults
 		if faults, changed = f.watchFaults(); faults.BandwidthBytes != previous.BandwidthBytes {
 			deadline = f.reserveBandwidth(sizeBytes)
@@ -147,16 +156,16 @@ func (f *Faulty) reserveBandwidth(sizeBytes int) time.Time {
 }
 
 // delaySync applies the model and the faults to one sync. It runs before the inner sync, so a
-// stalled or failed sync makes nothing durable.
-func (f *Faulty) delaySync(path string) error {
-	for start := time.Now(); ; {
+// stalled or failed sync makes nothing durable. file is nil for a directory.
+func (f *Faulty) delaySync(path string, file *deviceFile) error {
+	for deadline := f.device.scheduleSync(time.Now(), file); ; {
 		faults, changed := f.watchFaults()
 		switch {
 		case faults.FsyncStall || faults.DiskStall:
 			<-changed
 		case faults.FsyncError:
 			return wrapPathError("injected fsync error", path, syscall.EIO)
-		case sleepUntil(start.Add(f.model.FsyncLatency+faults.FsyncDelay), changed, sleepThread):
+		case sleepUntil(deadline.Add(faults.FsyncDelay), changed, sleepThread):
 			return nil
 		}
 	}
@@ -164,10 +173,19 @@ func (f *Faulty) delaySync(path string) error {
 
 // SyncDirectory implements FS.
 func (f *Faulty) SyncDirectory(path string) error {
-	if err := f.delaySync(path); err != nil {
+	if err := f.delaySync(path, nil); err != nil {
 		return err
 	}
 	return f.FS.SyncDirectory(path)
+}
+
+// Rename implements FS.
+func (f *Faulty) Rename(oldPath, newPath string) error {
+	if err := f.FS.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	f.device.renameFile(oldPath, newPath)
+	return nil
 }
 
 // Remove implements FS.
@@ -179,6 +197,7 @@ func (f *Faulty) Remove(path string) error {
 	if err := f.FS.Remove(path); err != nil {
 		return err
 	}
+	f.device.removeFile(path)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.freedBytes += sizeBytes
@@ -200,13 +219,20 @@ func (f *Faulty) Open(path string, flags OpenFlags) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &faultyFile{File: file, disk: f, path: path}, nil
+	sizeBytes, err := file.GetSize()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	blocks := f.device.openFile(path, sizeBytes)
+	return &faultyFile{File: file, disk: f, path: path, blocks: blocks, isDirect: flags&Direct != 0}, nil
 }
 
 type faultyFile struct {
 	File
 	disk          *Faulty
 	path          string
+	blocks        *deviceFile
+	isDirect      bool
 	lastWriteTime atomic.Int64 // Nanoseconds in the inner filesystem; zero after a sync.
 }
 
@@ -229,7 +255,8 @@ func (f *faultyFile) reserveSpace(sizeBytes int64) error {
 }
 
 func (f *faultyFile) ReadAt(data []byte, offset int64) (count int, err error) {
-	f.disk.runTransfer(len(data), sleepLikeRead, func() { count, err = f.File.ReadAt(data, offset) })
+	schedule := func() time.Time { return f.disk.device.scheduleRead(time.Now(), len(data)) }
+	f.disk.runTransfer(len(data), schedule, sleepLikeRead, func() { count, err = f.File.ReadAt(data, offset) })
 	return count, err
 }
 
@@ -237,25 +264,27 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	if err := f.reserveSpace(offset + int64(len(data))); err != nil {
 		return 0, err
 	}
-	f.disk.runTransfer(len(data), sleepThread, func() {
+	schedule := func() time.Time {
+		return f.disk.device.scheduleWrite(time.Now(), f.blocks, offset, len(data), f.isDirect)
+	}
+	f.disk.runTransfer(len(data), schedule, sleepThread, func() {
 		start := time.Now()
 		count, err = f.File.WriteAt(data, offset)
 		f.lastWriteTime.Store(int64(time.Since(start)))
 	})
-	f.disk.writtenBytes.Add(uint64(count))
 	return count, err
 }
 
 func (f *faultyFile) Allocate(sizeBytes int64) (err error) {
 	if err = f.reserveSpace(sizeBytes); err == nil {
-		f.disk.runTransfer(0, sleepThread, func() { err = f.File.Allocate(sizeBytes) })
+		f.disk.runTransfer(0, time.Now, sleepThread, func() { err = f.File.Allocate(sizeBytes) })
 	}
 	return err
 }
 
 func (f *faultyFile) Sync() error {
 	writeTime := time.Duration(f.lastWriteTime.Swap(0))
-	if err := f.disk.delaySync(f.path); err != nil {
+	if err := f.disk.delaySync(f.path, f.blocks); err != nil {
 		return err
 	}
 	start := time.Now()

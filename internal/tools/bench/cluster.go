@@ -65,6 +65,7 @@ func (c *cluster) startLocal(ctx context.Context, spec workload.Cluster, options
 	options.Temporary, options.EnableFaultInjection = true, true
 	options.Model = localcluster.Model{
 		FsyncLatency: spec.Disk.FsyncLatency, BandwidthBytes: uint64(spec.Disk.Bandwidth), ZoneRoundTrip: spec.ZoneRTT,
+		OperationsPerSecond: spec.Disk.IOPS,
 	}
 	if c.local, err = localcluster.Start(ctx, options); err != nil {
 		return err
@@ -76,6 +77,9 @@ func (c *cluster) startLocal(ctx context.Context, spec workload.Cluster, options
 		bandwidth := "unlimited bandwidth"
 		if spec.Disk.Bandwidth > 0 {
 			bandwidth = humanize.Bytes(uint64(spec.Disk.Bandwidth)) + "/s"
+		}
+		if spec.Disk.IOPS > 0 {
+			bandwidth += fmt.Sprintf(", %d IOPS", spec.Disk.IOPS)
 		}
 		models = append(models, fmt.Sprintf("modelled disks (fsync %v, %s)", spec.Disk.FsyncLatency, bandwidth))
 	}

@@ -72,7 +72,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 			t := &tenant{
 				name:      fmt.Sprintf("%sp%d-%.64s-%d", tenantPrefix, populationIndex+1, label, index+1),
 				index:     uint32(len(g.tenants)),
-				weight:    uint32(spec.Weight),
+				owner:     spec,
 				retention: *spec.Retention,
 			}
 			g.tenants = append(g.tenants, t)

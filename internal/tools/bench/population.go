@@ -18,8 +18,8 @@ import (
 type tenant struct {
 	name      string
 	index     uint32 // In generator.tenants.
-	weight    uint32
 	groupID   uint32
+	owner     *workload.Population // Has the tenant's settings.
 	activity  *groupActivity
 	retention workload.Retention
 	// largeRecordBytes exceeds the mean record size of every population that writes to the tenant.

@@ -16,13 +16,16 @@ const (
 	cleanupTimeout  = time.Minute
 )
 
-// createTenants tells the cluster each tenant's weight and retention, and nothing else of the workload.
+// createTenants tells the cluster each tenant's settings, and nothing else of the workload.
 func (r *run) createTenants(ctx context.Context) error {
 	createdCount := 0
 	for batch := range slices.Chunk(r.tenants, tenantBatchSize) {
 		request := new(fairlogv1.CreateTenantsRequest)
 		for _, t := range batch {
-			settings := &fairlogv1.CreateTenantRequest{Name: t.name, Weight: t.weight, RetentionBytes: uint64(t.retention.Bytes)}
+			settings := &fairlogv1.CreateTenantRequest{
+				Name: t.name, Weight: uint32(t.owner.Weight), RetentionBytes: uint64(t.retention.Bytes),
+				ReservedRate: uint64(t.owner.ReservedRate), LimitRate: uint64(t.owner.LimitRate),
+			}
 			if t.retention.Age > 0 {
 				settings.RetentionAge = durationpb.New(t.retention.Age)
 			}

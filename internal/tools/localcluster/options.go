@@ -57,9 +57,10 @@ type Options struct {
 
 // Model describes modelled hardware.
 type Model struct {
-	FsyncLatency   time.Duration
-	BandwidthBytes uint64 // Per second.
-	ZoneRoundTrip  time.Duration
+	FsyncLatency        time.Duration
+	BandwidthBytes      uint64 // Per second.
+	OperationsPerSecond uint32
+	ZoneRoundTrip       time.Duration
 }
 
 // applyDefaults sets the defaults that do not depend on an existing cluster, and validates the layout.

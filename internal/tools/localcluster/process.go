@@ -94,6 +94,7 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	addIf(c.options.EnableFaultInjection, "--enable-fault-injection")
 	addIf(model.FsyncLatency > 0, "--model-fsync-latency", model.FsyncLatency.String())
 	addIf(model.BandwidthBytes > 0, "--model-disk-bandwidth", strconv.FormatUint(model.BandwidthBytes, 10))
+	addIf(model.OperationsPerSecond > 0, "--model-disk-iops", fmt.Sprint(model.OperationsPerSecond))
 	addIf(model.ZoneRoundTrip > 0, "--model-zone-rtt", model.ZoneRoundTrip.String())
 	return append(command, c.options.ExtraArguments...)
 }

@@ -69,6 +69,7 @@ type Cluster struct {
 type Disk struct {
 	FsyncLatency time.Duration `yaml:"fsync_latency"`
 	Bandwidth    ByteRate      `yaml:"bandwidth"`
+	IOPS         uint32        `yaml:"iops"`
 }
 
 // Population is a set of tenants and the load that they offer.
@@ -76,6 +77,8 @@ type Population struct {
 	Name             string      `yaml:"name"`
 	Tenants          int         `yaml:"tenants"`
 	Weight           int         `yaml:"weight"`
+	ReservedRate     ByteRate    `yaml:"reserved_rate"`
+	LimitRate        ByteRate    `yaml:"limit_rate"`
 	Retention        *Retention  `yaml:"retention"`       // Not nil after Parse.
 	SameTenantsAs    string      `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
 	Class            string      `yaml:"class"`
