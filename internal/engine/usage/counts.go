@@ -1,0 +1,143 @@
+package usage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// verdictCounts are the counts from which a tenant is judged to be within its share, and to miss the latency target.
+type verdictCounts struct {
+	pointCount, overShareCount, throttledCount uint64
+	lateCount, lateInShareCount                uint64
+	peakPointRate, guaranteedRate              uint64
+}
+
+func (v *verdictCounts) add(other *verdictCounts) {
+	v.pointCount += other.pointCount
+	v.overShareCount += other.overShareCount
+	v.throttledCount += other.throttledCount
+	v.lateCount += other.lateCount
+	v.lateInShareCount += other.lateInShareCount
+	v.peakPointRate = max(v.peakPointRate, other.peakPointRate)
+	v.guaranteedRate = min(cmp.Or(v.guaranteedRate, other.guaranteedRate), other.guaranteedRate)
+}
+
+func exceedsOnePercent(count, totalCount uint64) bool { return 100*count > totalCount }
+
+// isWithinShare is the within_share of fairlogv1.UsageRow.
+func (v *verdictCounts) isWithinShare() bool {
+	isWithinGuarantee := v.throttledCount == 0 && v.peakPointRate <= v.guaranteedRate
+	return isWithinGuarantee || !exceedsOnePercent(v.overShareCount+v.throttledCount, v.pointCount+v.throttledCount)
+}
+
+// hasMissedTarget is the missed_target of fairlogv1.UsageRow.
+func (v *verdictCounts) hasMissedTarget() bool {
+	return exceedsOnePercent(v.lateInShareCount, v.pointCount-v.overShareCount) ||
+		v.isWithinShare() && exceedsOnePercent(v.lateCount, v.pointCount)
+}
+
+// RefusalCounts counts failed appends by reason. The zero value is ready to use.
+type RefusalCounts map[fairlogv1.Reason]uint64
+
+func (r *RefusalCounts) add(reason fairlogv1.Reason, count uint64) {
+	if *r == nil {
+		*r = RefusalCounts{}
+	}
+	(*r)[reason] += count
+}
+
+// GetByName returns the counts by Reason name.
+func (r RefusalCounts) GetByName() map[string]uint64 {
+	byName := make(map[string]uint64, len(r))
+	for reason, count := range r {
+		byName[reason.String()] = count
+	}
+	return byName
+}
+
+// Counts measures one tenant over one interval. The zero value is empty.
+type Counts struct {
+	// A point append writes only the first 64 bytes, and one bucket.
+	pointBytes uint64
+	maxLatency time.Duration
+	verdictCounts
+
+	tenantID             uint64
+	bulkCount, bulkBytes uint64
+	refusals             RefusalCounts
+	latency              histogram
+}
+
+// GetTenantID returns the tenant that c measures.
+func (c *Counts) GetTenantID() uint64 { return c.tenantID }
+
+func (c *Counts) addRefusals(reason fairlogv1.Reason, count uint64) {
+	c.refusals.add(reason, count)
+	if reason == fairlogv1.Reason_THROTTLED {
+		c.throttledCount += count
+	}
+}
+
+// AddRecord adds the same tenant's counts from another interval or node.
+func (c *Counts) AddRecord(record *fairlogv1.UsageRecord) {
+	c.tenantID = record.TenantId
+	c.pointBytes += record.PointBytes
+	c.bulkCount += record.BulkCount
+	c.bulkBytes += record.BulkBytes
+	c.maxLatency = max(c.maxLatency, time.Duration(record.MaxLatencyUs)*time.Microsecond)
+	c.add(&verdictCounts{
+		overShareCount: record.OverShareCount, lateCount: record.LateCount, lateInShareCount: record.LateInShareCount,
+		peakPointRate: record.PeakPointRate, guaranteedRate: record.GuaranteedRate,
+	})
+	for index, count := range record.BucketCounts {
+		c.latency[min(int(record.FirstBucket)+index, bucketCount-1)] += count
+		c.pointCount += count
+	}
+	for reason, count := range record.RefusalCounts {
+		c.addRefusals(fairlogv1.Reason(reason), count)
+	}
+}
+
+// BuildRecord returns the stored form of c, without its minute.
+func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
+	record := &fairlogv1.UsageRecord{
+		TenantId: c.tenantID, PointBytes: c.pointBytes, BulkCount: c.bulkCount, BulkBytes: c.bulkBytes,
+		PeakPointRate: c.peakPointRate, GuaranteedRate: c.guaranteedRate, OverShareCount: c.overShareCount,
+		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount,
+		MaxLatencyUs: uint64((c.maxLatency + time.Microsecond - 1).Microseconds()),
+	}
+	if first := slices.IndexFunc(c.latency[:], func(count uint64) bool { return count > 0 }); first >= 0 {
+		end := bucketCount
+		for c.latency[end-1] == 0 {
+			end--
+		}
+		record.FirstBucket, record.BucketCounts = uint32(first), slices.Clone(c.latency[first:end])
+	}
+	if len(c.refusals) > 0 {
+		record.RefusalCounts = make(map[int32]uint64, len(c.refusals))
+		for reason, count := range c.refusals {
+			record.RefusalCounts[int32(reason)] = count
+		}
+	}
+	return record
+}
+
+// BuildRow returns the figures of c, which covers duration. The caller sets the name, the times and the nodes.
+func (c *Counts) BuildRow(duration time.Duration) *fairlogv1.UsageRow {
+	findMilliseconds := func(quantile float64) float64 {
+		return convertToMilliseconds(c.latency.findQuantile(quantile, c.maxLatency))
+	}
+	return &fairlogv1.UsageRow{
+		TenantId:   c.tenantID,
+		PointCount: c.pointCount, PointBytes: c.pointBytes, PointRate: uint64(float64(c.pointBytes) / duration.Seconds()),
+		BulkCount: c.bulkCount, BulkBytes: c.bulkBytes, BulkRate: uint64(float64(c.bulkBytes) / duration.Seconds()),
+		PeakPointRate: c.peakPointRate, GuaranteedRate: c.guaranteedRate,
+		WithinShare: c.isWithinShare(), OverShareCount: c.overShareCount,
+		P50Ms: findMilliseconds(0.5), P99Ms: findMilliseconds(0.99), P999Ms: findMilliseconds(0.999), MaxMs: findMilliseconds(1),
+		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, MissedTarget: c.hasMissedTarget(),
+		RefusalCounts: c.refusals.GetByName(),
+	}
+}

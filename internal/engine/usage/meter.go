@@ -1,0 +1,137 @@
+package usage
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// minRecentLateCount keeps a single slow commit of a nearly idle tenant from being reported as a current problem.
+// The history has every late append.
+const minRecentLateCount = 3
+
+// Meter measures one tenant during one leadership. What it has measured outlives it.
+type Meter struct {
+	recorder     *Recorder
+	periodNumber uint64 // Of latest.
+	latest       *Counts
+	previous     *Counts // Of periodNumber-1, or nil.
+
+	tenantID uint64
+	refusals RefusalCounts
+	// GuaranteedRate is the tenant's current guaranteed rate.
+	GuaranteedRate uint64
+}
+
+// NewMeter returns a Meter that reports to r.
+func (r *Recorder) NewMeter(tenantID uint64) Meter { return Meter{recorder: r, tenantID: tenantID} }
+
+// openPeriod returns the Counts of the current period.
+func (m *Meter) openPeriod() *Counts {
+	if m.periodNumber != m.recorder.periodNumber {
+		m.startPeriod()
+	}
+	return m.latest
+}
+
+func (m *Meter) startPeriod() {
+	r := m.recorder
+	m.previous = m.listRecent()[1]
+	m.latest = &Counts{tenantID: m.tenantID, verdictCounts: verdictCounts{guaranteedRate: m.GuaranteedRate}}
+	m.periodNumber = r.periodNumber
+	r.period.Tenants = append(r.period.Tenants, m.latest)
+}
+
+// listRecent returns the Counts of the current and of the previous period. Each is nil if it had no append.
+func (m *Meter) listRecent() [2]*Counts {
+	switch m.recorder.periodNumber - m.periodNumber {
+	case 0:
+		return [2]*Counts{m.latest, m.previous}
+	case 1:
+		return [2]*Counts{nil, m.latest}
+	default:
+		return [2]*Counts{}
+	}
+}
+
+// CountPoint counts a stored point append.
+func (m *Meter) CountPoint(cost int, latency time.Duration, isInShare bool) {
+	r, counts, bucket := m.recorder, m.openPeriod(), findBucket(latency)
+	counts.pointCount++
+	counts.pointBytes += uint64(cost)
+	counts.peakPointRate = counts.pointBytes / uint64(PeriodDuration/time.Second)
+	counts.maxLatency = max(counts.maxLatency, latency)
+	counts.latency[bucket]++
+	band := &r.inShare
+	if !isInShare {
+		band = &r.overShare
+		counts.overShareCount++
+	}
+	if latency > r.latencyTarget {
+		band.lateCount++
+		counts.lateCount++
+		if isInShare {
+			counts.lateInShareCount++
+		}
+	}
+	band.buckets[bucket]++
+	band.sumSeconds += float64(latency) * (1 / float64(time.Second))
+	r.storedCount++
+	r.pointBytes += uint64(cost)
+}
+
+// CountBulk counts a stored bulk append.
+func (m *Meter) CountBulk(cost int) {
+	counts := m.openPeriod()
+	counts.bulkCount++
+	counts.bulkBytes += uint64(cost)
+	m.recorder.storedCount++
+	m.recorder.bulkBytes += uint64(cost)
+}
+
+// CountRefusal counts a failed append.
+func (m *Meter) CountRefusal(reason fairlogv1.Reason) {
+	m.openPeriod().addRefusals(reason, 1)
+	m.refusals.add(reason, 1)
+	m.recorder.CountRefusal(reason)
+}
+
+// GetRefusals returns the refusals since the Meter was created.
+func (m *Meter) GetRefusals() RefusalCounts { return m.refusals }
+
+// HasRecentRefusal reports whether an append has recently failed for reason.
+func (m *Meter) HasRecentRefusal(reason fairlogv1.Reason) bool {
+	for _, counts := range m.listRecent() {
+		if counts != nil && counts.refusals[reason] > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// IsMissingTarget is the missed_target of fairlogv1.TenantUsage.
+func (m *Meter) IsMissingTarget() bool {
+	var sum verdictCounts
+	for _, counts := range m.listRecent() {
+		if counts != nil {
+			sum.add(&counts.verdictCounts)
+		}
+	}
+	return sum.lateCount >= minRecentLateCount && sum.hasMissedTarget()
+}
+
+// FindRecentP99 returns the p99 latency of the recent point appends, or 0 without any.
+func (m *Meter) FindRecentP99() time.Duration {
+	var sum histogram
+	var maxLatency time.Duration
+	for _, counts := range m.listRecent() {
+		if counts == nil {
+			continue
+		}
+		maxLatency = max(maxLatency, counts.maxLatency)
+		for bucket := range sum {
+			sum[bucket] += counts.latency[bucket]
+		}
+	}
+	return sum.findQuantile(0.99, maxLatency)
+}

@@ -1,0 +1,117 @@
+// Package usage measures the appends of each tenant at its leader: rates, latencies and refusals.
+//
+// It runs on the event loop. Time is divided into periods of the wall clock. A tenant's first append in a period
+// allocates its Counts, and each further one only increments counters. The end of a period hands all of its Counts
+// to another goroutine, at a cost that does not depend on their number. See journal/usage-history.md.
+package usage
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// PeriodDuration divides a minute. The recent figures cover the current period and the one before it.
+const PeriodDuration = 10 * time.Second
+
+// exportedBounds are the upper bounds that a fairlogv1.LatencyHistogram has besides the latency target.
+var exportedBounds = []time.Duration{
+	time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond,
+	20 * time.Millisecond, 30 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond,
+	250 * time.Millisecond, 500 * time.Millisecond, time.Second, 5 * time.Second,
+}
+
+// Period is what one Recorder measured in one period. It is immutable.
+type Period struct {
+	StartUnixNano int64
+	// Tenants can have several elements for a tenant whose leadership ended and began again.
+	Tenants []*Counts
+}
+
+// bandLatency counts all tenants' point appends of one band since the latency target was set.
+type bandLatency struct {
+	lateCount  uint64
+	sumSeconds float64
+	buckets    histogram
+}
+
+// Recorder holds the measurements of one event loop. It is not safe for concurrent use.
+type Recorder struct {
+	onPeriod      func(Period)
+	latencyTarget time.Duration
+	periodNumber  uint64 // Counts from 1, whatever the wall clock does.
+	period        Period
+
+	storedCount, pointBytes, bulkBytes uint64
+	refusals                           RefusalCounts
+	inShare, overShare                 bandLatency
+	// inShare.buckets at the start of the current and of the previous period.
+	inShareAtStart, inShareAtPreviousStart histogram
+}
+
+// NewRecorder returns a Recorder that passes each period with appends to onPeriod, which may be nil and must not block.
+func NewRecorder(onPeriod func(Period)) *Recorder {
+	return &Recorder{onPeriod: onPeriod, periodNumber: 1}
+}
+
+// Tick sets the latency target, and ends the period if the wall clock has left it. It must precede the first append.
+func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
+	if start := unixNano - unixNano%int64(PeriodDuration); start != r.period.StartUnixNano {
+		r.EndPeriod()
+		r.period.StartUnixNano = start
+	}
+	if latencyTarget != r.latencyTarget {
+		r.latencyTarget = latencyTarget
+		r.inShare, r.overShare = bandLatency{}, bandLatency{}
+		r.inShareAtStart, r.inShareAtPreviousStart = histogram{}, histogram{}
+	}
+}
+
+// EndPeriod ends the current period. Besides Tick, only a node that is stopping calls it.
+func (r *Recorder) EndPeriod() {
+	if r.onPeriod != nil && len(r.period.Tenants) > 0 {
+		r.onPeriod(r.period)
+	}
+	r.periodNumber++
+	r.period.Tenants = nil
+	r.inShareAtPreviousStart, r.inShareAtStart = r.inShareAtStart, r.inShare.buckets
+}
+
+// CountRefusal counts a failed append that has not reached a tenant's Meter.
+func (r *Recorder) CountRefusal(reason fairlogv1.Reason) { r.refusals.add(reason, 1) }
+
+// FillReport sets the fields of report that describe all appends of the node.
+func (r *Recorder) FillReport(report *fairlogv1.NodeReport) {
+	report.StoredAppendCount, report.PointBytes, report.BulkBytes = r.storedCount, r.pointBytes, r.bulkBytes
+	report.RefusalCounts = r.refusals.GetByName()
+	report.InShareLatency, report.OverShareLatency = r.describeLatency(&r.inShare), r.describeLatency(&r.overShare)
+	recent := r.inShare.buckets
+	for bucket, count := range r.inShareAtPreviousStart {
+		recent[bucket] -= count
+	}
+	highestBound := upperBounds[bucketCount-2]
+	report.InShareP50Ms = convertToMilliseconds(recent.findQuantile(0.5, highestBound))
+	report.InShareP99Ms = convertToMilliseconds(recent.findQuantile(0.99, highestBound))
+}
+
+func (r *Recorder) describeLatency(band *bandLatency) *fairlogv1.LatencyHistogram {
+	cumulative := band.buckets
+	for bucket := 1; bucket < bucketCount; bucket++ {
+		cumulative[bucket] += cumulative[bucket-1]
+	}
+	described := &fairlogv1.LatencyHistogram{
+		Count: cumulative[bucketCount-1], SumSeconds: band.sumSeconds, TargetSeconds: r.latencyTarget.Seconds(),
+	}
+	bounds := append(slices.Clone(exportedBounds), r.latencyTarget)
+	slices.Sort(bounds)
+	for _, bound := range slices.Compact(bounds) {
+		count := cumulative[findBucket(bound)]
+		if bound == r.latencyTarget { // The target can lie inside a bucket.
+			count = described.Count - band.lateCount
+		}
+		described.UpperBoundsSeconds = append(described.UpperBoundsSeconds, bound.Seconds())
+		described.CumulativeCounts = append(described.CumulativeCounts, count)
+	}
+	return described
+}
