@@ -1486,8 +1486,10 @@ func (x *CreateTokenResponse) GetExpireTime() *timestamppb.Timestamp {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Revokes an ID that lacks this cluster's checksum, as those of tokens from format version 1 do.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1531,13 @@ func (x *RevokeTokenRequest) GetTokenId() string {
 	return ""
 }
 
+func (x *RevokeTokenRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type SetFaultsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FsyncDelay *durationpb.Duration   `protobuf:"bytes,1,opt,name=fsync_delay,json=fsyncDelay,proto3" json:"fsync_delay,omitempty"`
@@ -1542,8 +1551,10 @@ type SetFaultsRequest struct {
 	PartitionNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=partition_node_ids,json=partitionNodeIds,proto3" json:"partition_node_ids,omitempty"`
 	FsyncError       bool     `protobuf:"varint,7,opt,name=fsync_error,json=fsyncError,proto3" json:"fsync_error,omitempty"`
 	DiskFull         bool     `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Added to the node's wall clock.
+	ClockOffset   *durationpb.Duration `protobuf:"bytes,20,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetFaultsRequest) Reset() {
@@ -1630,6 +1641,13 @@ func (x *SetFaultsRequest) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *SetFaultsRequest) GetClockOffset() *durationpb.Duration {
+	if x != nil {
+		return x.ClockOffset
+	}
+	return nil
 }
 
 type GetRoutesResponse_Node struct {
@@ -1935,9 +1953,10 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12;\n" +
 	"\vexpire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"/\n" +
+	"expireTime\"E\n" +
 	"\x12RevokeTokenRequest\x12\x19\n" +
-	"\btoken_id\x18\x01 \x01(\tR\atokenId\"\xbf\x02\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xfd\x02\n" +
 	"\x10SetFaultsRequest\x12:\n" +
 	"\vfsync_delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"fsyncDelay\x12\x1f\n" +
@@ -1950,7 +1969,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x12partition_node_ids\x18\x06 \x03(\rR\x10partitionNodeIds\x12\x1f\n" +
 	"\vfsync_error\x18\a \x01(\bR\n" +
 	"fsyncError\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull2\xba\f\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
+	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\xba\f\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2049,55 +2069,56 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	28, // 14: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
 	30, // 15: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
 	28, // 16: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	1,  // 17: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 18: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 19: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 20: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 21: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 22: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 23: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 24: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	12, // 25: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	31, // 26: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	32, // 27: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	33, // 28: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	34, // 29: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	14, // 30: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	17, // 31: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	17, // 32: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	17, // 33: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	19, // 34: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	20, // 35: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	21, // 36: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	23, // 37: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	24, // 38: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 39: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 40: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 41: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 42: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 43: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 44: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 45: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 46: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	13, // 47: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	35, // 48: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	36, // 49: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	37, // 50: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	38, // 51: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 52: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 53: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 54: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	18, // 55: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 56: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 57: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	22, // 58: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 59: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 60: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	39, // [39:61] is the sub-list for method output_type
-	17, // [17:39] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	28, // 17: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	1,  // 18: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 19: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 20: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 21: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 22: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 23: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 24: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 25: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	12, // 26: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	31, // 27: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	32, // 28: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	33, // 29: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	34, // 30: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	14, // 31: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	17, // 32: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	17, // 33: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	17, // 34: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 35: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	20, // 36: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	21, // 37: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	23, // 38: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	24, // 39: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 40: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 41: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 42: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 43: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 44: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 45: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 46: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 47: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	13, // 48: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	35, // 49: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	36, // 50: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	37, // 51: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	38, // 52: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 53: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 54: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 55: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	18, // 56: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 57: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 58: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	22, // 59: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 60: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 61: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	40, // [40:62] is the sub-list for method output_type
+	18, // [18:40] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }

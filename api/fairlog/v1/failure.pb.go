@@ -119,6 +119,9 @@ const (
 	// The step would lose a quorum, or exceeds what the cluster can honor.
 	Reason_FAILED_PRECONDITION Reason = 24
 	Reason_INTERNAL            Reason = 25
+	// A recovery or a restore discarded records below the offset, which were read in log_epoch.
+	// The records below end_offset are still in the log.
+	Reason_POSITION_DISCARDED Reason = 26
 )
 
 // Enum value maps for Reason.
@@ -150,6 +153,7 @@ var (
 		23: "NOT_EXISTS",
 		24: "FAILED_PRECONDITION",
 		25: "INTERNAL",
+		26: "POSITION_DISCARDED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -178,6 +182,7 @@ var (
 		"NOT_EXISTS":          23,
 		"FAILED_PRECONDITION": 24,
 		"INTERNAL":            25,
+		"POSITION_DISCARDED":  26,
 	}
 )
 
@@ -351,7 +356,7 @@ const file_api_fairlog_v1_failure_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"NOT_STORED\x10\x01\x12\v\n" +
-	"\aUNKNOWN\x10\x02*\xfd\x03\n" +
+	"\aUNKNOWN\x10\x02*\x95\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tTHROTTLED\x10\x01\x12\x0e\n" +
@@ -382,7 +387,8 @@ const file_api_fairlog_v1_failure_proto_rawDesc = "" +
 	"\n" +
 	"NOT_EXISTS\x10\x17\x12\x17\n" +
 	"\x13FAILED_PRECONDITION\x10\x18\x12\f\n" +
-	"\bINTERNAL\x10\x19B8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
+	"\bINTERNAL\x10\x19\x12\x16\n" +
+	"\x12POSITION_DISCARDED\x10\x1aB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
 	file_api_fairlog_v1_failure_proto_rawDescOnce sync.Once

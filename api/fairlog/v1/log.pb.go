@@ -753,6 +753,7 @@ type ReadRequest struct {
 	// max_bytes only if its first append does.
 	MaxBytes      uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	TenantId      uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch      uint64 `protobuf:"varint,5,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,12 +816,22 @@ func (x *ReadRequest) GetTenantId() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	NextOffset    uint64                 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	StartOffset   uint64                 `protobuf:"varint,4,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Records     []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	NextOffset  uint64                 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	EndOffset   uint64                 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	StartOffset uint64                 `protobuf:"varint,4,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	// With next_offset, the position of the next read.
+	TenantId      uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch      uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,11 +894,26 @@ func (x *ReadResponse) GetStartOffset() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
 type TailPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	TenantId      uint64                 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch      uint64                 `protobuf:"varint,4,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +965,13 @@ func (x *TailPosition) GetOffset() uint64 {
 func (x *TailPosition) GetTenantId() uint64 {
 	if x != nil {
 		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TailPosition) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
 	}
 	return 0
 }
@@ -997,11 +1030,14 @@ func (x *TailRequest) GetMaxBytes() uint32 {
 
 // TailResponse has whole appends of one tenant, or the failure that ends that tenant's part of the stream.
 type TailResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Records       []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	NextOffset    uint64                 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Tenant     string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Records    []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	NextOffset uint64                 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// With next_offset, the position at which to resume.
+	TenantId      uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch      uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,11 +1100,26 @@ func (x *TailResponse) GetFailure() *Failure {
 	return nil
 }
 
+func (x *TailResponse) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TailResponse) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
 type TrimRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	TenantId      uint64                 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch      uint64                 `protobuf:"varint,4,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,6 +1171,13 @@ func (x *TrimRequest) GetOffset() uint64 {
 func (x *TrimRequest) GetTenantId() uint64 {
 	if x != nil {
 		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TrimRequest) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
 	}
 	return 0
 }
@@ -1390,36 +1448,43 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\x16binary_idempotency_key\x18\b \x01(\fR\x14binaryIdempotencyKey\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x94\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x1b\n" +
-	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\"\x9f\x01\n" +
+	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\"\xd9\x01\n" +
 	"\fReadResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12!\n" +
-	"\fstart_offset\x18\x04 \x01(\x04R\vstartOffset\"[\n" +
+	"\fstart_offset\x18\x04 \x01(\x04R\vstartOffset\x12\x1b\n" +
+	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\"x\n" +
 	"\fTailPosition\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
-	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\"b\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpoch\"b\n" +
 	"\vTailRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.fairlog.v1.TailPositionR\tpositions\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xa4\x01\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xde\x01\n" +
 	"\fTailResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x03 \x01(\x04R\n" +
 	"nextOffset\x12-\n" +
-	"\afailure\x18\x04 \x01(\v2\x13.fairlog.v1.FailureR\afailure\"Z\n" +
+	"\afailure\x18\x04 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x1b\n" +
+	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\"w\n" +
 	"\vTrimRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
-	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\"\x84\x01\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpoch\"\x84\x01\n" +
 	"\fTrimResponse\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x127\n" +
 	"\x15previous_start_offset\x18\x02 \x01(\x04H\x00R\x13previousStartOffset\x88\x01\x01B\x18\n" +

@@ -39,7 +39,12 @@ const (
 // metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
 //
 // A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
-// binary_ field beside it instead. A nonzero tenant_id must match the named tenant.
+// binary_ field beside it instead.
+//
+// A position is a tenant_id, a log_epoch and an offset. Read and Tail return the position after their
+// records: save and send all three fields. A request whose tenant_id is not that of the named tenant gets
+// TENANT_NOT_FOUND, and one whose log_epoch ended below its offset gets POSITION_DISCARDED. A tenant_id
+// or log_epoch of 0 selects the current one.
 type LogServiceClient interface {
 	// Append stores one append of any permitted size.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
@@ -172,7 +177,12 @@ func (c *logServiceClient) LookupKey(ctx context.Context, in *KeyRequest, opts .
 // metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
 //
 // A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
-// binary_ field beside it instead. A nonzero tenant_id must match the named tenant.
+// binary_ field beside it instead.
+//
+// A position is a tenant_id, a log_epoch and an offset. Read and Tail return the position after their
+// records: save and send all three fields. A request whose tenant_id is not that of the named tenant gets
+// TENANT_NOT_FOUND, and one whose log_epoch ended below its offset gets POSITION_DISCARDED. A tenant_id
+// or log_epoch of 0 selects the current one.
 type LogServiceServer interface {
 	// Append stores one append of any permitted size.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)

@@ -272,6 +272,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Offset = m.Offset
 	r.MaxBytes = m.MaxBytes
 	r.TenantId = m.TenantId
+	r.LogEpoch = m.LogEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,6 +292,8 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.NextOffset = m.NextOffset
 	r.EndOffset = m.EndOffset
 	r.StartOffset = m.StartOffset
+	r.TenantId = m.TenantId
+	r.LogEpoch = m.LogEpoch
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -317,6 +320,7 @@ func (m *TailPosition) CloneVT() *TailPosition {
 	r.Tenant = m.Tenant
 	r.Offset = m.Offset
 	r.TenantId = m.TenantId
+	r.LogEpoch = m.LogEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -360,6 +364,8 @@ func (m *TailResponse) CloneVT() *TailResponse {
 	r.Tenant = m.Tenant
 	r.NextOffset = m.NextOffset
 	r.Failure = m.Failure.CloneVT()
+	r.TenantId = m.TenantId
+	r.LogEpoch = m.LogEpoch
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -386,6 +392,7 @@ func (m *TrimRequest) CloneVT() *TrimRequest {
 	r.Tenant = m.Tenant
 	r.Offset = m.Offset
 	r.TenantId = m.TenantId
+	r.LogEpoch = m.LogEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1105,6 +1112,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.TenantId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
 		i--
@@ -1159,6 +1171,16 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.TenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.StartOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartOffset))
@@ -1219,6 +1241,11 @@ func (m *TailPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.TenantId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
@@ -1320,6 +1347,16 @@ func (m *TailResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.TenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Failure != nil {
 		size, err := m.Failure.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1386,6 +1423,11 @@ func (m *TrimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.TenantId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
@@ -1838,6 +1880,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.TenantId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
 	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1863,6 +1908,12 @@ func (m *ReadResponse) SizeVT() (n int) {
 	if m.StartOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartOffset))
 	}
+	if m.TenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
+	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1882,6 +1933,9 @@ func (m *TailPosition) SizeVT() (n int) {
 	}
 	if m.TenantId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
+	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1929,6 +1983,12 @@ func (m *TailResponse) SizeVT() (n int) {
 		l = m.Failure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
+	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1948,6 +2008,9 @@ func (m *TrimRequest) SizeVT() (n int) {
 	}
 	if m.TenantId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
+	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3859,6 +3922,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4001,6 +4083,44 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4118,6 +4238,25 @@ func (m *TailPosition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4398,6 +4537,44 @@ func (m *TailResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4515,6 +4692,25 @@ func (m *TrimRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6821,6 +7017,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6963,6 +7178,44 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7084,6 +7337,25 @@ func (m *TailPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7368,6 +7640,44 @@ func (m *TailResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7489,6 +7799,25 @@ func (m *TrimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

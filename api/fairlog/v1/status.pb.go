@@ -59,8 +59,10 @@ type NodeReport struct {
 	CertificateExpireTime *timestamppb.Timestamp `protobuf:"bytes,35,opt,name=certificate_expire_time,json=certificateExpireTime,proto3" json:"certificate_expire_time,omitempty"`
 	// Up to 10 tokens that are due for renewal and were used here in the last 5 minutes, the earliest expiry first.
 	ExpiringTokens []*ExpiringToken `protobuf:"bytes,36,rep,name=expiring_tokens,json=expiringTokens,proto3" json:"expiring_tokens,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's wall clock minus the cluster's time.
+	ClockSkewSeconds float64 `protobuf:"fixed64,50,opt,name=clock_skew_seconds,json=clockSkewSeconds,proto3" json:"clock_skew_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -252,6 +254,13 @@ func (x *NodeReport) GetExpiringTokens() []*ExpiringToken {
 		return x.ExpiringTokens
 	}
 	return nil
+}
+
+func (x *NodeReport) GetClockSkewSeconds() float64 {
+	if x != nil {
+		return x.ClockSkewSeconds
+	}
+	return 0
 }
 
 // TenantCounts counts the tenants that a node leads, by the flags of TenantUsage.
@@ -1509,7 +1518,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\t\n" +
+	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\t\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -1537,7 +1546,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x10in_share_latency\x18! \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x0einShareLatency\x12J\n" +
 	"\x12over_share_latency\x18\" \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x10overShareLatency\x12R\n" +
 	"\x17certificate_expire_time\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x15certificateExpireTime\x12B\n" +
-	"\x0fexpiring_tokens\x18$ \x03(\v2\x19.fairlog.v1.ExpiringTokenR\x0eexpiringTokens\x1a@\n" +
+	"\x0fexpiring_tokens\x18$ \x03(\v2\x19.fairlog.v1.ExpiringTokenR\x0eexpiringTokens\x12,\n" +
+	"\x12clock_skew_seconds\x182 \x01(\x01R\x10clockSkewSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x01\n" +

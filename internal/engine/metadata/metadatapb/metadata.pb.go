@@ -87,7 +87,8 @@ type Cluster struct {
 	// The format version that every registered node supports. 0 means 1.
 	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The p99 commit latency that in-share appends are to meet. 0 selects the default.
-	LatencyTargetNs int64 `protobuf:"varint,9,opt,name=latency_target_ns,json=latencyTargetNs,proto3" json:"latency_target_ns,omitempty"`
+	LatencyTargetNs int64        `protobuf:"varint,9,opt,name=latency_target_ns,json=latencyTargetNs,proto3" json:"latency_target_ns,omitempty"`
+	Tombstones      []*Tombstone `protobuf:"bytes,30,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *Cluster) GetLatencyTargetNs() int64 {
 		return x.LatencyTargetNs
 	}
 	return 0
+}
+
+func (x *Cluster) GetTombstones() []*Tombstone {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
 }
 
 type Node struct {
@@ -520,6 +528,67 @@ func (x *Tenant) GetHold() bool {
 	return false
 }
 
+// Tombstone reserves the name of a deleted tenant until no leader of its group can serve its log.
+type Tombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	GroupId       uint32                 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tombstone) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *Tombstone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tombstone) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
 // LogEpoch begins when a log may have lost its last records. Offsets from start_offset on can be assigned again.
 type LogEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -531,7 +600,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +612,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +625,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -589,6 +658,7 @@ type Command struct {
 	//	*Command_SettleGroup
 	//	*Command_AddGroups
 	//	*Command_RevokeToken
+	//	*Command_CompleteDeletions
 	//	*Command_RaiseFormatVersion
 	//	*Command_UpdateCluster
 	//	*Command_UpdateNode
@@ -599,7 +669,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +681,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +694,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -742,6 +812,15 @@ func (x *Command) GetRevokeToken() *v1.RevokeTokenRequest {
 	return nil
 }
 
+func (x *Command) GetCompleteDeletions() *CompleteDeletions {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CompleteDeletions); ok {
+			return x.CompleteDeletions
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseFormatVersion() *RaiseFormatVersion {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RaiseFormatVersion); ok {
@@ -821,6 +900,10 @@ type Command_RevokeToken struct {
 	RevokeToken *v1.RevokeTokenRequest `protobuf:"bytes,12,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Command_CompleteDeletions struct {
+	CompleteDeletions *CompleteDeletions `protobuf:"bytes,13,opt,name=complete_deletions,json=completeDeletions,proto3,oneof"`
+}
+
 type Command_RaiseFormatVersion struct {
 	RaiseFormatVersion *RaiseFormatVersion `protobuf:"bytes,20,opt,name=raise_format_version,json=raiseFormatVersion,proto3,oneof"`
 }
@@ -857,6 +940,8 @@ func (*Command_AddGroups) isCommand_Operation() {}
 
 func (*Command_RevokeToken) isCommand_Operation() {}
 
+func (*Command_CompleteDeletions) isCommand_Operation() {}
+
 func (*Command_RaiseFormatVersion) isCommand_Operation() {}
 
 func (*Command_UpdateCluster) isCommand_Operation() {}
@@ -874,7 +959,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +971,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +984,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -916,6 +1001,51 @@ func (x *CompleteMove) GetTargetLogId() uint64 {
 	return 0
 }
 
+// CompleteDeletions removes tombstones. Their group has committed a metadata version that lacks the tenants.
+type CompleteDeletions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantIds     []uint64               `protobuf:"varint,1,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteDeletions) Reset() {
+	*x = CompleteDeletions{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteDeletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteDeletions) ProtoMessage() {}
+
+func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
+func (*CompleteDeletions) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CompleteDeletions) GetTenantIds() []uint64 {
+	if x != nil {
+		return x.TenantIds
+	}
+	return nil
+}
+
 // RegisterDisk gives each desired replica of the node a new ID, if previous_disk_id still matches.
 // An added node receives its share of the zone's replicas at its first registration.
 type RegisterDisk struct {
@@ -929,7 +1059,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1071,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1084,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -989,7 +1119,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1131,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1144,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1043,7 +1173,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1185,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1198,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -1089,7 +1219,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xf5\x02\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xb2\x03\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -1099,7 +1229,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12%\n" +
 	"\x0epoint_capacity\x18\a \x01(\x04R\rpointCapacity\x12%\n" +
 	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\x12*\n" +
-	"\x11latency_target_ns\x18\t \x01(\x03R\x0flatencyTargetNs\"\xca\x02\n" +
+	"\x11latency_target_ns\x18\t \x01(\x03R\x0flatencyTargetNs\x12;\n" +
+	"\n" +
+	"tombstones\x18\x1e \x03(\v2\x1b.fairlog.metadata.TombstoneR\n" +
+	"tombstones\"\xca\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -1136,10 +1269,14 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12\"\n" +
 	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
-	"\x04hold\x18\x15 \x01(\bR\x04hold\"=\n" +
+	"\x04hold\x18\x15 \x01(\bR\x04hold\"W\n" +
+	"\tTombstone\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"=\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\x9f\b\n" +
+	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\xf5\b\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -1157,7 +1294,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	" \x01(\v2\x1d.fairlog.metadata.SettleGroupH\x00R\vsettleGroup\x12=\n" +
 	"\n" +
 	"add_groups\x18\v \x01(\v2\x1c.fairlog.v1.AddGroupsRequestH\x00R\taddGroups\x12C\n" +
-	"\frevoke_token\x18\f \x01(\v2\x1e.fairlog.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12X\n" +
+	"\frevoke_token\x18\f \x01(\v2\x1e.fairlog.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12T\n" +
+	"\x12complete_deletions\x18\r \x01(\v2#.fairlog.metadata.CompleteDeletionsH\x00R\x11completeDeletions\x12X\n" +
 	"\x14raise_format_version\x18\x14 \x01(\v2$.fairlog.metadata.RaiseFormatVersionH\x00R\x12raiseFormatVersion\x12I\n" +
 	"\x0eupdate_cluster\x18\x15 \x01(\v2 .fairlog.v1.UpdateClusterRequestH\x00R\rupdateCluster\x12@\n" +
 	"\vupdate_node\x18\x16 \x01(\v2\x1d.fairlog.v1.UpdateNodeRequestH\x00R\n" +
@@ -1165,7 +1303,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
-	"\rtarget_log_id\x18\x02 \x01(\x04R\vtargetLogId\"j\n" +
+	"\rtarget_log_id\x18\x02 \x01(\x04R\vtargetLogId\"2\n" +
+	"\x11CompleteDeletions\x12\x1d\n" +
+	"\n" +
+	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\"j\n" +
 	"\fRegisterDisk\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12(\n" +
@@ -1190,56 +1331,60 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
 	(*Node)(nil),                    // 2: fairlog.metadata.Node
 	(*Group)(nil),                   // 3: fairlog.metadata.Group
 	(*Tenant)(nil),                  // 4: fairlog.metadata.Tenant
-	(*LogEpoch)(nil),                // 5: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 6: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 7: fairlog.metadata.CompleteMove
-	(*RegisterDisk)(nil),            // 8: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 9: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 10: fairlog.metadata.RaiseFormatVersion
-	(*v1.CreateTenantsRequest)(nil), // 11: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 12: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 13: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 14: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 15: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 16: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 17: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 18: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 19: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 20: fairlog.v1.UpdateNodeRequest
+	(*Tombstone)(nil),               // 5: fairlog.metadata.Tombstone
+	(*LogEpoch)(nil),                // 6: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 7: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 8: fairlog.metadata.CompleteMove
+	(*CompleteDeletions)(nil),       // 9: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 10: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 11: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 12: fairlog.metadata.RaiseFormatVersion
+	(*v1.CreateTenantsRequest)(nil), // 13: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 14: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 15: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 16: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 17: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 18: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 19: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 20: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 21: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 22: fairlog.v1.UpdateNodeRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	4,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
-	0,  // 3: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	5,  // 4: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	11, // 5: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	12, // 6: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	13, // 7: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	14, // 8: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	7,  // 9: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	15, // 10: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	16, // 11: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	16, // 12: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	8,  // 13: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	9,  // 14: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	17, // 15: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	18, // 16: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	10, // 17: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	19, // 18: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	20, // 19: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
+	0,  // 4: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	6,  // 5: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	13, // 6: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	14, // 7: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	15, // 8: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	16, // 9: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	8,  // 10: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	17, // 11: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	18, // 12: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	18, // 13: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	10, // 14: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	11, // 15: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	19, // 16: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	20, // 17: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	9,  // 18: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	12, // 19: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	21, // 20: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	22, // 21: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -1247,7 +1392,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -1260,6 +1405,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_SettleGroup)(nil),
 		(*Command_AddGroups)(nil),
 		(*Command_RevokeToken)(nil),
+		(*Command_CompleteDeletions)(nil),
 		(*Command_RaiseFormatVersion)(nil),
 		(*Command_UpdateCluster)(nil),
 		(*Command_UpdateNode)(nil),
@@ -1270,7 +1416,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -192,8 +192,10 @@ type Status struct {
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	// The highest format version that the sender supports. 0 means 1.
 	MaxFormatVersion uint32 `protobuf:"varint,22,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender's reading of the cluster's time; 0 until it has one. unix_nano is its wall clock.
+	ClusterUnixNano int64 `protobuf:"varint,40,opt,name=cluster_unix_nano,json=clusterUnixNano,proto3" json:"cluster_unix_nano,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -380,6 +382,13 @@ func (x *Status) GetMaxFormatVersion() uint32 {
 	return 0
 }
 
+func (x *Status) GetClusterUnixNano() int64 {
+	if x != nil {
+		return x.ClusterUnixNano
+	}
+	return 0
+}
+
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -524,7 +533,9 @@ type Response struct {
 	Log       []byte `protobuf:"bytes,6,opt,name=log,proto3" json:"log,omitempty"`
 	ReplicaId uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// Empty after the last page of keys.
-	Cursor        []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// PREPARE_MOVE: the groupstate.Timeline of log, relative to the time of the response.
+	Timeline      []byte `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +626,13 @@ func (x *Response) GetCursor() []byte {
 	return nil
 }
 
+func (x *Response) GetTimeline() []byte {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
 type MetadataChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	PreviousVersion uint64                 `protobuf:"varint,1,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
@@ -683,7 +701,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bEnvelope\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.fairlog.peer.StatusR\x06status\x12/\n" +
 	"\arequest\x18\x02 \x01(\v2\x15.fairlog.peer.RequestR\arequest\x122\n" +
-	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\xe6\x05\n" +
+	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\x92\x06\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -709,7 +727,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x12\x1a\n" +
 	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12,\n" +
-	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\"\x80\x04\n" +
+	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
+	"\x11cluster_unix_nano\x18( \x01(\x03R\x0fclusterUnixNano\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -736,7 +755,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rFETCH_RECORDS\x10\x05\x12\x0e\n" +
 	"\n" +
 	"FETCH_KEYS\x10\x06\x12\x10\n" +
-	"\fFETCH_CHUNKS\x10\a\"\xf8\x01\n" +
+	"\fFETCH_CHUNKS\x10\a\"\x94\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
@@ -746,7 +765,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x03log\x18\x06 \x01(\fR\x03log\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x12\x16\n" +
-	"\x06cursor\x18\b \x01(\fR\x06cursor\"o\n" +
+	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x1a\n" +
+	"\btimeline\x18\x14 \x01(\fR\btimeline\"o\n" +
 	"\x0eMetadataChange\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
