@@ -102,8 +102,10 @@ type AppendRequest struct {
 	// On AppendStream, with ascending request IDs: the unanswered request that has the key after_key.
 	// The append is stored only after that request has itself stored the key, not if it is a duplicate.
 	AfterRequestId uint64 `protobuf:"varint,15,opt,name=after_request_id,json=afterRequestId,proto3" json:"after_request_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The epoch in which expected_offset was read.
+	LogEpoch      uint64 `protobuf:"varint,16,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -237,6 +239,13 @@ func (x *AppendRequest) GetTimeoutMs() uint32 {
 func (x *AppendRequest) GetAfterRequestId() uint64 {
 	if x != nil {
 		return x.AfterRequestId
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
 	}
 	return 0
 }
@@ -1384,7 +1393,7 @@ var File_api_fairlog_v1_log_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"\x18api/fairlog/v1/log.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\x05\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x05\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
@@ -1404,7 +1413,8 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"request_id\x18\r \x01(\x04R\trequestId\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12(\n" +
-	"\x10after_request_id\x18\x0f \x01(\x04R\x0eafterRequestId\x1a:\n" +
+	"\x10after_request_id\x18\x0f \x01(\x04R\x0eafterRequestId\x12\x1b\n" +
+	"\tlog_epoch\x18\x10 \x01(\x04R\blogEpoch\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +

@@ -38,6 +38,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.RequestId = m.RequestId
 	r.TimeoutMs = m.TimeoutMs
 	r.AfterRequestId = m.AfterRequestId
+	r.LogEpoch = m.LogEpoch
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -499,6 +500,13 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AfterRequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterRequestId))
@@ -1679,6 +1687,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.AfterRequestId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterRequestId))
 	}
+	if m.LogEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2602,6 +2613,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5690,6 +5720,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -193,7 +193,7 @@ type Status struct {
 	// The highest format version that the sender supports. 0 means 1.
 	MaxFormatVersion uint32 `protobuf:"varint,22,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// The sender's reading of the cluster's time; 0 until it has one. unix_nano is its wall clock.
-	ClusterUnixNano int64 `protobuf:"varint,40,opt,name=cluster_unix_nano,json=clusterUnixNano,proto3" json:"cluster_unix_nano,omitempty"`
+	ClusterUnixNano int64 `protobuf:"varint,60,opt,name=cluster_unix_nano,json=clusterUnixNano,proto3" json:"cluster_unix_nano,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -728,7 +728,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
-	"\x11cluster_unix_nano\x18( \x01(\x03R\x0fclusterUnixNano\"\x80\x04\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNano\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +

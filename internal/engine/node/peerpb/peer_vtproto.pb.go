@@ -292,9 +292,9 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.ClusterUnixNano != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterUnixNano))
 		i--
-		dAtA[i] = 0x2
+		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xe0
 	}
 	if m.MaxFormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
@@ -1562,7 +1562,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterUnixNano", wireType)
 			}
@@ -2962,7 +2962,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterUnixNano", wireType)
 			}
