@@ -243,7 +243,7 @@ func (op *operation) reportFailure(failure *fairlogv1.Failure) {
 		op.reportResolution(nil, failure)
 		return
 	}
-	op.set.countRefusal(op.tenant, failure.Reason)
+	op.countRefusal(failure)
 	op.reportResult(nodeapi.AppendResult{Failure: failure})
 }
 

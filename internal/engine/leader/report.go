@@ -1,11 +1,11 @@
 package leader
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
 // reportedTenantCount is the length of each ranking of tenants in a report.
@@ -13,15 +13,10 @@ const reportedTenantCount = 10
 
 // FillReport sets the fields of report that describe requests and tenants.
 func (s *Set) FillReport(report *fairlogv1.NodeReport) {
-	now, statistics := s.loop.Now(), &s.statistics
-	report.Tenants = s.rankTenants(now)
+	s.statistics.recorder.FillReport(report)
+	report.Tenants, report.TenantCounts = s.rankTenants(s.loop.Now())
 	report.QueuedBytes = uint64(s.countQueuedBytes())
-	report.StoredAppendCount = statistics.storedCount
-	report.PointBytes, report.BulkBytes = statistics.pointBytes, statistics.bulkBytes
-	report.RefusalCounts = statistics.refusals.describe()
-	report.ElectionCount = statistics.electionCount
-	report.InShareP50Ms = statistics.inShareLatency.getQuantileMilliseconds(now, 0.5)
-	report.InShareP99Ms = statistics.inShareLatency.getQuantileMilliseconds(now, 0.99)
+	report.ElectionCount = s.statistics.electionCount
 }
 
 // countQueuedBytes returns the size of the requests and chunks that wait for admission.
@@ -34,31 +29,68 @@ func (s *Set) countQueuedBytes() int {
 }
 
 func (t *tenant) isThrottled(now time.Duration) bool {
-	return t.usage.throttledAt > 0 && now-t.usage.throttledAt < statisticsPeriod
+	return t.usage.throttledAt > 0 && now-t.usage.throttledAt < usage.PeriodDuration
 }
 
-// rankTenants returns the busiest tenants, and the busiest of the other throttled ones.
-func (s *Set) rankTenants(now time.Duration) []*fairlogv1.TenantUsage {
-	type ranked struct {
-		tenant *tenant
-		rate   float64
+// ranking counts tenants, and keeps the reportedTenantCount with the highest scores.
+type ranking struct {
+	tenantCount uint32
+	highest     []rankedTenant // By descending score.
+}
+
+type rankedTenant struct {
+	tenant *tenant
+	score  float64
+}
+
+func (r *ranking) addTenant(t *tenant, score float64) {
+	r.tenantCount++
+	index := len(r.highest)
+	for index > 0 && r.highest[index-1].score < score {
+		index--
 	}
-	var ranking []ranked
+	r.highest = slices.Insert(r.highest, index, rankedTenant{t, score})
+	r.highest = r.highest[:min(len(r.highest), reportedTenantCount)]
+}
+
+// rankTenants returns the Tenants and TenantCounts of a report.
+func (s *Set) rankTenants(now time.Duration) ([]*fairlogv1.TenantUsage, *fairlogv1.TenantCounts) {
+	var busy, throttled, overQuota, missingTarget ranking
+	tenantCount := 0
 	for _, term := range s.terms {
+		tenantCount += len(term.tenants)
 		for _, t := range term.tenants {
-			if rate := t.usage.pointRate.Get(now) + t.usage.bulkRate.Get(now); rate >= 1 || t.isThrottled(now) {
-				ranking = append(ranking, ranked{t, rate})
+			rate := t.usage.pointRate.Get(now) + t.usage.bulkRate.Get(now)
+			if rate >= 1 {
+				busy.addTenant(t, rate)
+			}
+			if t.isThrottled(now) {
+				throttled.addTenant(t, rate)
+			}
+			if t.isOverQuota() {
+				overQuota.addTenant(t, rate)
+			}
+			if t.usage.meter.IsMissingTarget() {
+				missingTarget.addTenant(t, t.usage.meter.FindRecentP99().Seconds())
 			}
 		}
 	}
-	slices.SortFunc(ranking, func(a, b ranked) int { return cmp.Compare(b.rate, a.rate) })
 	var usages []*fairlogv1.TenantUsage
-	for _, entry := range ranking {
-		if len(usages) < reportedTenantCount || len(usages) < 2*reportedTenantCount && entry.tenant.isThrottled(now) {
-			usages = append(usages, entry.tenant.describeUsage(now))
+	isListed := map[*tenant]bool{}
+	for _, ranked := range slices.Concat(busy.highest, throttled.highest, overQuota.highest, missingTarget.highest) {
+		if !isListed[ranked.tenant] {
+			isListed[ranked.tenant] = true
+			usages = append(usages, ranked.tenant.describeUsage(now))
 		}
 	}
-	return usages
+	return usages, &fairlogv1.TenantCounts{
+		Total: uint32(tenantCount), MissedTarget: missingTarget.tenantCount,
+		OverQuota: overQuota.tenantCount, Throttled: throttled.tenantCount,
+	}
+}
+
+func (t *tenant) isOverQuota() bool {
+	return t.usage.meter.HasRecentRefusal(fairlogv1.Reason_QUOTA_EXCEEDED)
 }
 
 func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
@@ -66,8 +98,9 @@ func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
 	return &fairlogv1.TenantUsage{
 		Tenant: t.record.Name, StartOffset: log.Start.Offset, EndOffset: log.EndOffset, StoredBytes: log.EndByte - log.Start.Byte,
 		PointRate: uint64(t.usage.pointRate.Get(now)), BulkRate: uint64(t.usage.bulkRate.Get(now)),
-		P99Ms: t.usage.latency.getQuantileMilliseconds(now, 0.99), QueuedBytes: uint64(t.pendingBytes),
-		Throttled: t.isThrottled(now), RefusalCounts: t.usage.refusals.describe(),
+		P99Ms: float64(t.usage.meter.FindRecentP99().Microseconds()) / 1000, QueuedBytes: uint64(t.pendingBytes),
+		Throttled: t.isThrottled(now), RefusalCounts: t.usage.meter.GetRefusals().GetByName(),
+		MissedTarget: t.usage.meter.IsMissingTarget(), OverQuota: t.isOverQuota(),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
@@ -117,15 +118,21 @@ func (t *tenant) applyRetention(log *groupstate.Log, wallTime int64) {
 		})
 	}
 
-	var limit logstore.BoundaryLimit
-	if age := t.record.RetentionAgeNs; age > 0 {
-		limit.CommitTime = max(0, wallTime-age)
-	}
-	if size := t.record.RetentionBytes; size > 0 && log.EndByte-log.Start.Byte > size {
-		limit.Byte = log.EndByte - size
-	}
+	ageNs, sizeBytes := metadata.GetRetention(t.record)
+	limit := computeRetentionLimit(log, wallTime, ageNs, sizeBytes)
 	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !t.trimming {
 		t.trimming = true
 		t.trimTo(limit, t.record, func(*fairlogv1.Failure) { t.trimming = false })
 	}
+}
+
+// computeRetentionLimit selects the appends of log that are older than ageNs or beyond sizeBytes. 0 is no limit.
+func computeRetentionLimit(log *groupstate.Log, wallTime, ageNs int64, sizeBytes uint64) (limit logstore.BoundaryLimit) {
+	if ageNs > 0 {
+		limit.CommitTime = max(0, wallTime-ageNs)
+	}
+	if sizeBytes > 0 && log.EndByte-log.Start.Byte > sizeBytes {
+		limit.Byte = log.EndByte - sizeBytes
+	}
+	return limit
 }

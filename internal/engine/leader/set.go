@@ -108,6 +108,7 @@ func (s *Set) findTerm(groupID uint32) *Term {
 // RunRound does the work that a batch of events has queued. It admits what the credits allow, proposes it as one
 // entry per group, and answers the requests whose barrier has passed.
 func (s *Set) RunRound(now time.Duration) {
+	s.statistics.recorder.Tick(s.loop.UnixNano(), s.metadata.GetLatencyTarget())
 	s.checkResumed()
 	s.proposeAdmitted(now)
 	for _, term := range s.terms {

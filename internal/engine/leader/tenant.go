@@ -38,7 +38,7 @@ type tenant struct {
 	watchers   list.List // Of func(), each of which waits for the log to grow.
 	trimming   bool
 	isLargest  bool // Among the first to be refused when space is low.
-	usage      usage
+	usage      tenantUsage
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.
@@ -47,6 +47,7 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	share := admission.Share{Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate}
 	if t == nil {
 		t = &tenant{set: term.set, term: term, logID: logID, share: term.credits.AddTenant(share)}
+		t.usage.meter = term.set.statistics.recorder.NewMeter(record.Id)
 		if log := term.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
 			t.share.InheritRate(term.set.loop.Now(), log.GetPointRate(term.state.LastTime))
@@ -56,6 +57,7 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 		t.share.SetShare(share)
 	}
 	t.record = record
+	t.usage.meter.GuaranteedRate = share.GuaranteedRate
 	return t
 }
 

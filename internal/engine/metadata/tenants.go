@@ -21,7 +21,24 @@ func (s *State) DescribeTenant(tenant *metadatapb.Tenant) *fairlogv1.Tenant {
 		RetentionAge:   durationpb.New(time.Duration(tenant.RetentionAgeNs)),
 		RetentionBytes: tenant.RetentionBytes,
 		KeyRetention:   durationpb.New(time.Duration(tenant.KeyRetentionNs)),
+		Hold:           tenant.Hold,
 	}
+}
+
+// GetRetention returns the retention limits that apply to tenant now. 0 is no limit.
+func GetRetention(tenant *metadatapb.Tenant) (ageNs int64, sizeBytes uint64) {
+	if tenant.Hold {
+		return 0, 0
+	}
+	return tenant.RetentionAgeNs, tenant.RetentionBytes
+}
+
+// CheckHold refuses to delete records of a tenant that has a hold.
+func CheckHold(tenant *metadatapb.Tenant) *fairlogv1.Failure {
+	if !tenant.GetHold() {
+		return nil
+	}
+	return newPreconditionFailure("tenant %q has a hold, so its records cannot be deleted", tenant.Name)
 }
 
 func (s *State) insertTenant(tenant *metadatapb.Tenant) {
@@ -137,6 +154,7 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 	assignIfSet(&updated.LimitRate, request.LimitRate)
 	assignIfSet(&updated.StorageQuota, request.StorageQuota)
 	assignIfSet(&updated.RetentionBytes, request.RetentionBytes)
+	assignIfSet(&updated.Hold, request.Hold)
 	if request.RetentionAge != nil {
 		updated.RetentionAgeNs = int64(request.RetentionAge.AsDuration())
 	}
@@ -154,7 +172,7 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 
 func (s *State) deleteTenant(name string) *fairlogv1.Failure {
 	tenant, failure := s.findTenant(name)
-	if failure == nil {
+	if failure = cmp.Or(failure, CheckHold(tenant)); failure == nil {
 		s.removeTenant(tenant)
 	}
 	return failure

@@ -10,7 +10,8 @@ import (
 func (g *group) publishRetention() {
 	for _, logID := range g.state.ListLogIDs() {
 		if record := g.node.metadata.GetTenantByLog(logID); record != nil {
-			g.node.store.Logs.SetRetention(logID, time.Duration(record.RetentionAgeNs), record.RetentionBytes)
+			ageNs, sizeBytes := metadata.GetRetention(record)
+			g.node.store.Logs.SetRetention(logID, time.Duration(ageNs), sizeBytes)
 		}
 	}
 }

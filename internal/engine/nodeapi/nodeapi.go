@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -34,6 +35,13 @@ type Engine interface {
 	Watch(tenantID, offset uint64, notify func()) (cancel func())
 	// Trim drops the whole appends below offset.
 	Trim(tenantID, offset uint64, done func(startOffset uint64, failure *fairlogv1.Failure))
+	// CheckDeletion counts the records that the limits of request select.
+	CheckDeletion(tenantID uint64, request *fairlogv1.CheckDeletionRequest,
+		done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure))
+	// SetUsageSink sets the function that receives each period of usage, on the event loop. It must not block.
+	SetUsageSink(sink func(usage.Period))
+	// FlushUsage passes the unfinished period to that function.
+	FlushUsage()
 	// GetTenantUsage returns the leader's measurements of a tenant.
 	GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure)
 

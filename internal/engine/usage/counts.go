@@ -12,7 +12,8 @@ import (
 type verdictCounts struct {
 	pointCount, overShareCount, throttledCount uint64
 	lateCount, lateInShareCount                uint64
-	peakPointRate, guaranteedRate              uint64
+	peakPointRate                              uint64
+	guaranteedRate                             uint64 // The lowest that is known, or 0.
 }
 
 func (v *verdictCounts) add(other *verdictCounts) {
@@ -22,7 +23,7 @@ func (v *verdictCounts) add(other *verdictCounts) {
 	v.lateCount += other.lateCount
 	v.lateInShareCount += other.lateInShareCount
 	v.peakPointRate = max(v.peakPointRate, other.peakPointRate)
-	v.guaranteedRate = min(cmp.Or(v.guaranteedRate, other.guaranteedRate), other.guaranteedRate)
+	v.guaranteedRate = min(cmp.Or(v.guaranteedRate, other.guaranteedRate), cmp.Or(other.guaranteedRate, v.guaranteedRate))
 }
 
 func exceedsOnePercent(count, totalCount uint64) bool { return 100*count > totalCount }

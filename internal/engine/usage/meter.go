@@ -28,18 +28,16 @@ func (r *Recorder) NewMeter(tenantID uint64) Meter { return Meter{recorder: r, t
 
 // openPeriod returns the Counts of the current period.
 func (m *Meter) openPeriod() *Counts {
-	if m.periodNumber != m.recorder.periodNumber {
+	if m.periodNumber != m.recorder.periodNumber || m.latest == nil {
 		m.startPeriod()
 	}
 	return m.latest
 }
 
 func (m *Meter) startPeriod() {
-	r := m.recorder
 	m.previous = m.listRecent()[1]
-	m.latest = &Counts{tenantID: m.tenantID, verdictCounts: verdictCounts{guaranteedRate: m.GuaranteedRate}}
-	m.periodNumber = r.periodNumber
-	r.period.Tenants = append(r.period.Tenants, m.latest)
+	m.latest, m.periodNumber = m.recorder.addCounts(m.tenantID), m.recorder.periodNumber
+	m.latest.guaranteedRate = m.GuaranteedRate
 }
 
 // listRecent returns the Counts of the current and of the previous period. Each is nil if it had no append.

@@ -13,7 +13,7 @@ const testTarget = 20 * time.Millisecond
 
 func startRecorder() (*Recorder, *[]Period) {
 	var periods []Period
-	recorder := NewRecorder(func(period Period) { periods = append(periods, period) })
+	recorder := &Recorder{OnPeriod: func(period Period) { periods = append(periods, period) }}
 	recorder.Tick(int64(time.Hour), testTarget)
 	return recorder, &periods
 }

@@ -36,23 +36,21 @@ type bandLatency struct {
 	buckets    histogram
 }
 
-// Recorder holds the measurements of one event loop. It is not safe for concurrent use.
+// Recorder holds the measurements of one event loop. The zero value is ready to use.
 type Recorder struct {
-	onPeriod      func(Period)
+	// OnPeriod, if set, receives each period that had an append. It must not block.
+	OnPeriod func(Period)
+
 	latencyTarget time.Duration
-	periodNumber  uint64 // Counts from 1, whatever the wall clock does.
+	periodNumber  uint64 // Grows by 1 with each period, whatever the wall clock does.
 	period        Period
+	unmetered     map[uint64]*Counts // Of CountTenantRefusals in this period, by tenant ID.
 
 	storedCount, pointBytes, bulkBytes uint64
 	refusals                           RefusalCounts
 	inShare, overShare                 bandLatency
 	// inShare.buckets at the start of the current and of the previous period.
 	inShareAtStart, inShareAtPreviousStart histogram
-}
-
-// NewRecorder returns a Recorder that passes each period with appends to onPeriod, which may be nil and must not block.
-func NewRecorder(onPeriod func(Period)) *Recorder {
-	return &Recorder{onPeriod: onPeriod, periodNumber: 1}
 }
 
 // Tick sets the latency target, and ends the period if the wall clock has left it. It must precede the first append.
@@ -70,15 +68,34 @@ func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
 
 // EndPeriod ends the current period. Besides Tick, only a node that is stopping calls it.
 func (r *Recorder) EndPeriod() {
-	if r.onPeriod != nil && len(r.period.Tenants) > 0 {
-		r.onPeriod(r.period)
+	if r.OnPeriod != nil && len(r.period.Tenants) > 0 {
+		r.OnPeriod(r.period)
 	}
 	r.periodNumber++
-	r.period.Tenants = nil
+	r.period.Tenants, r.unmetered = nil, nil
 	r.inShareAtPreviousStart, r.inShareAtStart = r.inShareAtStart, r.inShare.buckets
 }
 
-// CountRefusal counts a failed append that has not reached a tenant's Meter.
+// CountTenantRefusals counts failed appends that have not reached their tenant's Meter.
+func (r *Recorder) CountTenantRefusals(tenantID uint64, reason fairlogv1.Reason, count uint64) {
+	if r.unmetered == nil {
+		r.unmetered = map[uint64]*Counts{}
+	}
+	if r.unmetered[tenantID] == nil {
+		r.unmetered[tenantID] = r.addCounts(tenantID)
+	}
+	r.unmetered[tenantID].addRefusals(reason, count)
+	r.refusals.add(reason, count)
+}
+
+// addCounts adds empty Counts to the current period.
+func (r *Recorder) addCounts(tenantID uint64) *Counts {
+	counts := &Counts{tenantID: tenantID}
+	r.period.Tenants = append(r.period.Tenants, counts)
+	return counts
+}
+
+// CountRefusal counts a failed append for the node only.
 func (r *Recorder) CountRefusal(reason fairlogv1.Reason) { r.refusals.add(reason, 1) }
 
 // FillReport sets the fields of report that describe all appends of the node.

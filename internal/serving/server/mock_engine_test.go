@@ -8,6 +8,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -178,6 +179,16 @@ func (e *mockEngine) Watch(tenantID, offset uint64, notify func()) func() {
 func (e *mockEngine) Trim(_, offset uint64, done func(uint64, *fairlogv1.Failure)) {
 	done(offset, e.checkLeader())
 }
+
+func (e *mockEngine) CheckDeletion(
+	tenantID uint64, _ *fairlogv1.CheckDeletionRequest, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure),
+) {
+	done(&fairlogv1.CheckDeletionResponse{EndOffset: e.getEndOffset(tenantID)}, e.checkLeader())
+}
+
+func (e *mockEngine) SetUsageSink(func(usage.Period)) {}
+
+func (e *mockEngine) FlushUsage() {}
 
 func (e *mockEngine) GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure) {
 	if failure := e.checkLeader(); failure != nil {

@@ -1,0 +1,31 @@
+package leader
+
+import (
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// CheckDeletion implements nodeapi.Engine.
+func (s *Set) CheckDeletion(
+	tenantID uint64, request *fairlogv1.CheckDeletionRequest, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure),
+) {
+	runQuery(s, tenantID, done, func(t *tenant, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
+		t.confirmReads(func(failure *fairlogv1.Failure) {
+			if failure != nil {
+				done(nil, failure)
+				return
+			}
+			ageNs := int64(request.RetentionAge.AsDuration())
+			limit := computeRetentionLimit(t.getApplied(), s.loop.UnixNano(), ageNs, request.RetentionBytes)
+			limit.Offset = request.TrimOffset
+			s.logs.FindBoundary(t.logID, limit, func(start logstore.Boundary, err error) {
+				log := t.getApplied()
+				response := &fairlogv1.CheckDeletionResponse{StartOffset: log.Start.Offset, EndOffset: log.EndOffset}
+				if start.Offset > log.Start.Offset {
+					response.DeletedRecordCount, response.DeletedBytes = start.Offset-log.Start.Offset, start.Byte-log.Start.Byte
+				}
+				done(response, t.checkStorageResult(err))
+			})
+		})
+	})
+}
