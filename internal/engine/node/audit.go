@@ -60,7 +60,7 @@ func (g *group) addToAudit(audit *Audit) {
 		audit.CopyCount++
 	}
 	if g.leadership != nil {
-		audit.CopyCount += len(g.leadership.moves)
+		audit.CopyCount += g.leadership.moves.Count()
 	}
 }
 

@@ -48,8 +48,8 @@ func getTransportClass(method peerpb.Request_Method) transport.Class {
 	}
 }
 
-// callNode sends request to a node, possibly this one. A timeout is a response with an UNKNOWN failure.
-func (n *Node) callNode(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
+// Call sends request to a node, possibly this one. A timeout is a response with an UNKNOWN failure.
+func (n *Node) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
 	n.calls.nextID++
 	request = request.CloneVT()
 	request.Id = n.calls.nextID
@@ -61,9 +61,9 @@ func (n *Node) callNode(nodeID uint32, request *peerpb.Request, timeout time.Dur
 	n.sendEnvelope(nodeID, getTransportClass(request.Method), &peerpb.Envelope{Request: request})
 }
 
-// callLeader sends request to the leader of request.GroupId. It tries other replicas until deadline
+// CallLeader sends request to the leader of request.GroupId. It tries other replicas until deadline
 // while they answer NOT_LEADER, but never repeats a request that may have taken effect.
-func (n *Node) callLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response)) {
+func (n *Node) CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response)) {
 	now := n.loop.Now()
 	nodeID := n.chooseLeaderCandidate(request.GroupId, now)
 	if nodeID == 0 || now >= deadline {
@@ -71,11 +71,11 @@ func (n *Node) callLeader(request *peerpb.Request, deadline time.Duration, done 
 		done(0, &peerpb.Response{Failure: failure.WithRetryAfter(n.addJitter(200 * time.Millisecond))})
 		return
 	}
-	n.callNode(nodeID, request, deadline-now, func(response *peerpb.Response) {
+	n.Call(nodeID, request, deadline-now, func(response *peerpb.Response) {
 		switch failure := response.Failure; {
 		case failure.GetReason() == fairlogv1.Reason_NOT_LEADER:
 			n.calls.leaderHints[request.GroupId] = failure.LeaderNodeId
-			n.loop.After(leaderRetryDelay, func() { n.callLeader(request, deadline, done) })
+			n.loop.After(leaderRetryDelay, func() { n.CallLeader(request, deadline, done) })
 			return
 		case failure.GetOutcome() == fairlogv1.Outcome_UNKNOWN:
 			delete(n.calls.leaderHints, request.GroupId)
@@ -133,7 +133,7 @@ func (n *Node) handleRequest(callerID uint32, request *peerpb.Request) {
 	}
 	switch request.Method {
 	case peerpb.Request_GET_METADATA:
-		n.serveGetMetadata(request, respond)
+		n.metadataCache.ServeFetch(request, respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS:
 		n.serveFetch(request, respond)
 	case peerpb.Request_FETCH_CHUNKS:
@@ -151,9 +151,9 @@ func (n *Node) handleLeaderRequest(request *peerpb.Request, respond responder) {
 	}
 	switch request.Method {
 	case peerpb.Request_GET_METADATA_VERSION:
-		g.leadership.serveGetMetadataVersion(respond)
+		n.metadataCache.ServeVersion(g.leadership, respond)
 	case peerpb.Request_CHANGE_METADATA:
-		g.leadership.serveChangeMetadata(request, respond)
+		n.metadataCache.ServeChange(g.leadership, request, respond)
 	case peerpb.Request_PREPARE_MOVE:
 		g.leadership.servePrepareMove(request, respond)
 	default:

@@ -25,11 +25,11 @@ const (
 // copySink stores what a logCopy fetches. Each method calls done when it can take more, with false
 // to end the copy.
 type copySink interface {
-	// skipTo records that the source has trimmed the appends below start.
-	skipTo(start logstore.Boundary, done func(ok bool))
-	// storeAppends stores consecutive appends, whose stored form is data.
-	storeAppends(data []byte, appends []record.Append, done func(ok bool))
-	storeKeys(page []byte, done func(ok bool))
+	// SkipTo records that the source has trimmed the appends below start.
+	SkipTo(start logstore.Boundary, done func(ok bool))
+	// StoreAppends stores consecutive appends, whose stored form is data.
+	StoreAppends(data []byte, appends []record.Append, done func(ok bool))
+	StoreKeys(page []byte, done func(ok bool))
 }
 
 // logCopy fetches the records and keys of one log that its sink lacks, for a snapshot or a move.
@@ -65,7 +65,7 @@ func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.
 			handle(source, response)
 		}
 	}
-	c.node.callNode(metadata.GetNodeID(c.replicaID), request, fetchTimeout, func(response *peerpb.Response) {
+	c.node.Call(metadata.GetNodeID(c.replicaID), request, fetchTimeout, func(response *peerpb.Response) {
 		if c.isStoring {
 			c.deferredResponse = func() { handleResponse(response) }
 		} else {
@@ -87,7 +87,7 @@ func (c *logCopy) continueWith(next func()) func(bool) {
 
 func (c *logCopy) skipTo(start logstore.Boundary) {
 	c.offset = start.Offset
-	c.sink.skipTo(start, c.continueWith(c.copyRecords))
+	c.sink.SkipTo(start, c.continueWith(c.copyRecords))
 }
 
 // copyRecords starts or continues the copy.
@@ -113,12 +113,12 @@ func (c *logCopy) copyRecords() {
 		}
 		c.offset = appends[len(appends)-1].GetEndOffset()
 		if c.offset >= c.target.EndOffset {
-			c.sink.storeAppends(response.Data, appends, c.continueWith(c.copyRecords))
+			c.sink.StoreAppends(response.Data, appends, c.continueWith(c.copyRecords))
 			return
 		}
 		c.isStoring = true
 		c.copyRecords()
-		c.sink.storeAppends(response.Data, appends, c.continueWith(c.finishStoring))
+		c.sink.StoreAppends(response.Data, appends, c.continueWith(c.finishStoring))
 	})
 }
 
@@ -147,7 +147,7 @@ func (c *logCopy) copyKeys(cursor []byte) {
 		case keyindex.ValidatePage(response.Data) != nil:
 			c.done(false, false)
 		default:
-			c.sink.storeKeys(response.Data, c.continueWith(next))
+			c.sink.StoreKeys(response.Data, c.continueWith(next))
 		}
 	})
 }

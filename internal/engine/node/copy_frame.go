@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
 // Field numbers in peer.proto.
@@ -18,10 +19,10 @@ const (
 func encodeEnvelopeFrame(envelope *peerpb.Envelope) [][]byte {
 	data := envelope.GetResponse().GetData()
 	if len(data) == 0 {
-		return [][]byte{{frameEnvelope}, mustMarshal(envelope)}
+		return [][]byte{{frameEnvelope}, codec.MustMarshal(envelope)}
 	}
 	envelope.Response.Data = nil
-	fields := mustMarshal(envelope.Response)
+	fields := codec.MustMarshal(envelope.Response)
 	envelope.Response.Data = data
 	fields = protowire.AppendVarint(protowire.AppendTag(fields, responseDataField, protowire.BytesType), uint64(len(data)))
 	header := protowire.AppendTag([]byte{frameEnvelope}, envelopeResponseField, protowire.BytesType)

@@ -6,6 +6,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/move"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
@@ -18,16 +19,17 @@ type leadership struct {
 	term      uint64
 	startedAt time.Duration
 
-	moves    map[uint64]*move // Into this group, by target log ID.
+	moves    *move.Set
 	transfer *transfer
 	settling bool
 }
 
 func (g *group) startLeadership() {
 	n := g.node
-	l := &leadership{node: n, group: g, term: g.replica.GetTerm(), startedAt: n.loop.Now(), moves: map[uint64]*move{}}
+	l := &leadership{node: n, group: g, term: g.replica.GetTerm(), startedAt: n.loop.Now()}
 	l.Term = n.StartTerm(g.id, g.replica, l, g.state)
 	l.SetSpaceLevel(g.findSpaceLevel())
+	l.moves = move.NewSet(g.id, l.Term, n.loop, n.metadata, n)
 	g.leadership = l
 	n.balance.changedAt = l.startedAt
 	n.logger.Debug("leading", "group", g.id, "term", l.term)
@@ -82,7 +84,7 @@ func (l *leadership) tick(now time.Duration) {
 	l.tickTransfer(now)
 	l.reconcileMembers()
 	if n.isTickDue(2, l.group.id) {
-		l.startMoves()
+		l.moves.StartListed()
 	}
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {
 		l.MaintainLogs(l.getAgreedTime(), n.findLargeLogBytes())

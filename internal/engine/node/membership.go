@@ -46,7 +46,7 @@ func (n *Node) tickMembership(now time.Duration) {
 	switch {
 	case record == nil || !n.isMetadataCurrent():
 	case record.DiskId == n.mark.DiskID:
-		if !m.reconciled && n.cache.savedVersion < m.changedVersion {
+		if !m.reconciled && n.persistence.savedMetadataVersion < m.changedVersion {
 			n.saveMetadata()
 		} else if !m.reconciled {
 			n.reconcileReplicas(record, now)

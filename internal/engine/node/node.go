@@ -15,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metasync"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
@@ -82,11 +83,11 @@ type Node struct {
 	mark         witness.Mark // This node's own.
 	raftPosition uint64       // End of the last WAL record that a mark must cover.
 
-	calls       callTable
-	cache       metadataCache
-	membership  membership
-	persistence persistence
-	balance     balancer
+	calls         callTable
+	metadataCache *metasync.Cache
+	membership    membership
+	persistence   persistence
+	balance       balancer
 
 	isRepairing bool
 }
@@ -107,8 +108,9 @@ func New(config Config) (*Node, error) {
 		mark:      witness.Mark{DiskID: config.Store.GetDiskID(), BootID: boot.ID, BootNumber: boot.Number},
 		calls:     callTable{nextID: config.Random.Uint64() >> 1, pending: map[uint64]*call{}, leaderHints: map[uint32]uint32{}},
 	}
+	n.metadataCache = metasync.NewCache(n.id, n.loop, n.metadata, n)
 	n.indexes = groupstate.Indexes{
-		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.applyMetadata,
+		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.metadataCache.ApplyCommand,
 	}
 	n.leaders = leader.NewSet(leader.Config{
 		NodeID: n.id, Host: n, Loop: n.loop, Metadata: n.metadata, Scheduler: n.scheduler,
@@ -177,7 +179,7 @@ func (n *Node) runTick() {
 	now := n.loop.Now()
 	n.tickCount++
 	n.tickCalls(now)
-	n.tickMetadata(now)
+	n.metadataCache.Tick(now)
 	n.tickMembership(now)
 	for _, g := range n.groups {
 		g.tick(now)

@@ -33,9 +33,11 @@ const maxPinnedBytes = 2 << 30
 type persistence struct {
 	// checkpointPosition is the end of the WAL at the last checkpoint's capture. That checkpoint
 	// includes the effect of all records below it, but for unapplied entries.
-	checkpointPosition uint64
-	metadataVersion    uint64 // Of the last checkpoint.
-	prefix             []byte // Scratch space of appendRecord.
+	checkpointPosition   uint64
+	metadataVersion      uint64 // Of the last checkpoint.
+	savedMetadataVersion uint64 // A durable checkpoint holds at least this version.
+	isSavingMetadata     bool
+	prefix               []byte // Scratch space of appendRecord.
 }
 
 // appendRecord writes a WAL record that consists of fields, header and payload.
@@ -64,7 +66,7 @@ func (n *Node) CaptureState() storage.Capture {
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
 		cluster := n.metadata.Snapshot()
-		capture.Metadata = func() []byte { return mustMarshal(cluster) }
+		capture.Metadata = func() []byte { return codec.MustMarshal(cluster) }
 	}
 	return capture
 }
@@ -109,9 +111,9 @@ func (n *Node) tickPersistence() {
 
 // saveMetadata requests a checkpoint for the current metadata, unless one has been requested.
 func (n *Node) saveMetadata() {
-	if cache, version := &n.cache, n.metadata.GetVersion(); !cache.saving {
-		cache.saving = true
-		n.store.RequestCheckpoint(func() { cache.saving, cache.savedVersion = false, version })
+	if p, version := &n.persistence, n.metadata.GetVersion(); !p.isSavingMetadata {
+		p.isSavingMetadata = true
+		n.store.RequestCheckpoint(func() { p.isSavingMetadata, p.savedMetadataVersion = false, version })
 	}
 }
 
@@ -124,7 +126,7 @@ func (n *Node) recoverState() error {
 			return fmt.Errorf("%w: decode checkpointed metadata: %w", vfs.ErrCorrupt, err)
 		}
 		n.metadata.Restore(cluster)
-		n.persistence.metadataVersion, n.cache.savedVersion = cluster.Version, cluster.Version
+		n.persistence.metadataVersion, n.persistence.savedMetadataVersion = cluster.Version, cluster.Version
 	}
 	if len(state) > 0 {
 		if err := n.restoreCheckpoint(state); err != nil {
@@ -180,12 +182,4 @@ func (n *Node) replayRecord(record []byte, location wal.Location) error {
 		return fmt.Errorf("%w: WAL record at position %d: %w", vfs.ErrCorrupt, location.Position, err)
 	}
 	return nil
-}
-
-func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("marshal %T: %v", message, err))
-	}
-	return encoded
 }

@@ -27,7 +27,7 @@ func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 	for _, chunk := range requested {
 		request.Data, sizeBytes = chunk.Encode(request.Data), sizeBytes+int(chunk.Length)
 	}
-	n.callNode(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+	n.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		if !s.isActive() {
 			return
 		}

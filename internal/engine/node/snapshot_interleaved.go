@@ -34,7 +34,7 @@ func (s *incomingSnapshot) copyInterleaved(logIDs []uint64) {
 		ranges[index] = logstore.Range{LogID: logID, Offset: n.store.Logs.GetEndOffset(logID), EndOffset: s.state.Logs[logID].EndOffset}
 	}
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID, Data: encodeRanges(ranges)}
-	n.callNode(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+	n.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		if !s.isActive() {
 			return
 		}

@@ -22,18 +22,18 @@ type snapshotSink struct {
 	logID uint64
 }
 
-func (s snapshotSink) skipTo(start logstore.Boundary, done func(bool)) {
+func (s snapshotSink) SkipTo(start logstore.Boundary, done func(bool)) {
 	if s.isActive() {
 		s.group.node.store.Logs.Trim(s.logID, start.Offset)
 	}
 	done(s.isActive())
 }
 
-func (s snapshotSink) storeAppends(data []byte, appends []record.Append, done func(bool)) {
+func (s snapshotSink) StoreAppends(data []byte, appends []record.Append, done func(bool)) {
 	s.writeAppends(data, []copiedAppends{{s.logID, appends}}, done)
 }
 
-func (s snapshotSink) storeKeys(page []byte, done func(bool)) {
+func (s snapshotSink) StoreKeys(page []byte, done func(bool)) {
 	if !s.isActive() || s.group.node.store.Keys.Import(s.logID, page) != nil {
 		done(false)
 		return

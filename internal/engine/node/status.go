@@ -65,7 +65,7 @@ func (n *Node) handleStatus(p *peer, status *peerpb.Status) {
 	if status.NeedsReply {
 		n.sendStatus(p, false)
 	}
-	n.fetchMetadataIfNewer(p)
+	n.metadataCache.FetchIfNewer(p.id, status.MetadataVersion)
 }
 
 func (p *peer) setStatus(now time.Duration, status *peerpb.Status) {

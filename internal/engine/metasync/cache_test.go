@@ -1,0 +1,75 @@
+package metasync
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+// mockCaller answers from the Cache of another node, which leads the metadata group.
+type mockCaller struct {
+	source    *Cache
+	responses []*peerpb.Response // Of GET_METADATA.
+	isSilent  bool
+}
+
+func (m *mockCaller) Call(_ uint32, request *peerpb.Request, _ time.Duration, done func(*peerpb.Response)) {
+	if m.isSilent {
+		return
+	}
+	m.source.ServeFetch(request, func(response *peerpb.Response, _ *fairlogv1.Failure) {
+		m.responses = append(m.responses, response)
+		m.source.loop.Post(func() { done(response) })
+	})
+}
+
+func (m *mockCaller) CallLeader(_ *peerpb.Request, _ time.Duration, done func(uint32, *peerpb.Response)) {
+	done(m.source.nodeID, &peerpb.Response{Version: m.source.state.GetVersion()})
+}
+
+func newCaches(t *testing.T) (*eventloop.Manual, *Cache, *mockCaller) {
+	loop, caller := eventloop.NewManual(), &mockCaller{}
+	cache := NewCache(2, loop, metadata.NewState(), caller)
+	caller.source = NewCache(1, loop, metadata.NewState(), nil)
+	caller.source.state.Restore(leadertest.NewCluster(t))
+	return loop, cache, caller
+}
+
+func createTenant(cache *Cache, name string) {
+	cache.ApplyCommand(cache.state.GetVersion()+1, codec.MustMarshal(leadertest.MakeTenantCreation(name, 1)))
+}
+
+func TestCacheFetchesWholeMetadataAndThenOnlyChanges(t *testing.T) {
+	loop, cache, caller := newCaches(t)
+	cache.FetchIfNewer(1, caller.source.state.GetVersion())
+	createTenant(caller.source, "a") // While the first fetch is in flight.
+	cache.FetchIfNewer(1, caller.source.state.GetVersion())
+	loop.RunUntilIdle()
+	if cache.state.GetTenantByName("a") == nil {
+		t.Fatal(`tenant "a" is missing`)
+	}
+	if responses := caller.responses; len(responses) != 2 || len(responses[1].Changes) != 1 || responses[1].Data != nil {
+		t.Fatalf("responses = %v, expected the whole metadata and then one change", responses)
+	}
+}
+
+func TestSyncFailsUnlessTheLeadersVersionArrives(t *testing.T) {
+	for isSilent, expected := range map[bool]fairlogv1.Reason{false: 0, true: fairlogv1.Reason_TIMEOUT} {
+		loop, cache, caller := newCaches(t)
+		caller.isSilent = isSilent
+		var reasons []fairlogv1.Reason
+		cache.SyncMetadata(func(failure *fairlogv1.Failure) { reasons = append(reasons, failure.GetReason()) })
+		loop.Advance(metadataSyncTimeout)
+		cache.Tick(loop.Now())
+		if !slices.Equal(reasons, []fairlogv1.Reason{expected}) {
+			t.Errorf("isSilent=%t: reasons = %v, expected %v", isSilent, reasons, expected)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package metasync
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+)
+
+// busyRetryDelay is the retry hint while another command is in progress.
+const busyRetryDelay = 50 * time.Millisecond
+
+// Leader is this node's term as the leader of the metadata group.
+type Leader interface {
+	ConfirmReads(done func(*fairlogv1.Failure))
+	CheckCommitting() *fairlogv1.Failure
+	AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure))
+	ProposeEntry() bool
+	HasProposals() bool
+}
+
+// ServeVersion answers GET_METADATA_VERSION.
+func (c *Cache) ServeVersion(l Leader, respond func(*peerpb.Response, *fairlogv1.Failure)) {
+	l.ConfirmReads(func(failure *fairlogv1.Failure) {
+		respond(&peerpb.Response{Version: c.state.GetVersion()}, failure)
+	})
+}
+
+// ServeChange answers CHANGE_METADATA.
+func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*peerpb.Response, *fairlogv1.Failure)) {
+	command := &metadatapb.Command{}
+	if err := command.UnmarshalVT(request.Data); err != nil || request.GroupId != metadata.GroupID {
+		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "malformed metadata command for group %d", request.GroupId))
+		return
+	}
+	failure := l.CheckCommitting()
+	if registration := command.GetRegisterDisk(); failure == nil && registration != nil {
+		failure = c.checkRegistration(l, registration.NodeId)
+	}
+	if failure != nil {
+		respond(nil, failure)
+		return
+	}
+	l.ProposeEntry()
+	l.AddCommands(groupstate.Batch{}.ChangeMetadata(request.Data), func(failure *fairlogv1.Failure) {
+		if failure == nil {
+			failure = c.lastResult
+		}
+		respond(&peerpb.Response{Version: c.state.GetVersion()}, failure)
+	})
+	l.ProposeEntry()
+}
+
+// checkRegistration decides on a new disk from the applied metadata, so it waits for the proposed commands.
+func (c *Cache) checkRegistration(l Leader, nodeID uint32) *fairlogv1.Failure {
+	if l.HasProposals() {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "another metadata command is in progress").WithRetryAfter(busyRetryDelay)
+	}
+	return c.state.CheckDiskRegistration(nodeID)
+}

@@ -1,0 +1,187 @@
+// Package move moves tenants into a group that this node leads.
+package move
+
+import (
+	"maps"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	maxGroupMoves = 2
+	// A move seals its source after a round that took less than shortRoundTime, or less than longRoundTime after
+	// maxMoveRounds. The tenant is unavailable for about as long as that round took.
+	longRoundTime  = 2 * time.Second
+	shortRoundTime = 200 * time.Millisecond
+	maxMoveRounds  = 8
+	moveRetryDelay = 200 * time.Millisecond
+	// prepareTimeout allows for a checkpoint at the source.
+	prepareTimeout = 10 * time.Second
+)
+
+// Copy names what one round fetches from the source.
+type Copy struct {
+	GroupID   uint32
+	ReplicaID uint64
+	LogID     uint64
+	Target    *groupstate.Log // The round ends when the sink has all that this names.
+	Offset    uint64          // The sink's end offset.
+	SinceTime int64           // The sink has the keys up to this commit time.
+}
+
+// Sink stores what a round fetches. Each method calls done when it can take more, with false to end the round.
+type Sink interface {
+	SkipTo(start logstore.Boundary, done func(ok bool))
+	StoreAppends(data []byte, appends []record.Append, done func(ok bool))
+	StoreKeys(page []byte, done func(ok bool))
+}
+
+// Host is what moves need from their node.
+type Host interface {
+	CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response))
+	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
+	CopyLog(round Copy, sink Sink, done func(ok bool))
+}
+
+// Set is the moves into one group during one leader term.
+type Set struct {
+	groupID  uint32
+	term     *leader.Term
+	loop     eventloop.Loop
+	metadata *metadata.State
+	host     Host
+	moves    map[uint64]*move // By target log ID.
+}
+
+// NewSet returns a Set without moves.
+func NewSet(groupID uint32, term *leader.Term, loop eventloop.Loop, state *metadata.State, host Host) *Set {
+	return &Set{groupID: groupID, term: term, loop: loop, metadata: state, host: host, moves: map[uint64]*move{}}
+}
+
+// Count returns the number of moves in progress.
+func (s *Set) Count() int { return len(s.moves) }
+
+// move copies a tenant into this group, as bulk work of that tenant. The source keeps serving until
+// the last round, which seals it. The metadata then switches the tenant to the new log.
+type move struct {
+	set        *Set
+	target     leader.Import
+	source     *metadatapb.Tenant
+	copiedTime int64 // The keys up to this commit time have been copied in this term.
+	roundCount int
+	seal       bool
+}
+
+// StartListed starts the moves into this group that the metadata lists.
+func (s *Set) StartListed() {
+	maps.DeleteFunc(s.moves, func(_ uint64, m *move) bool { return !m.target.IsOpen() })
+	for _, record := range s.metadata.GetMovingTenants() {
+		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil || len(s.moves) >= maxGroupMoves {
+			continue
+		}
+		m := &move{set: s, target: s.term.OpenImport(record), source: record}
+		s.moves[record.TargetLogId] = m
+		m.runRound()
+	}
+}
+
+// retryRound starts again once all that the move has proposed is applied.
+func (m *move) retryRound() {
+	m.set.loop.After(moveRetryDelay, func() {
+		if m.target.IsOpen() {
+			m.set.term.ConfirmProposals(func(failure *fairlogv1.Failure) {
+				if failure != nil {
+					m.retryRound()
+				} else {
+					m.runRound()
+				}
+			})
+		}
+	})
+}
+
+func (m *move) runRound() {
+	loop, host := m.set.loop, m.set.host
+	if !m.target.IsOpen() {
+		return
+	}
+	if m.target.IsActivated() {
+		completion := &metadatapb.CompleteMove{TenantId: m.source.Id, TargetLogId: m.source.TargetLogId}
+		host.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CompleteMove{CompleteMove: completion}}, func(*fairlogv1.Failure) { m.retryRound() })
+		return
+	}
+	request := &peerpb.Request{Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal}
+	host.CallLeader(request, loop.Now()+prepareTimeout, func(_ uint32, response *peerpb.Response) {
+		reader := codec.NewReader(response.Log)
+		source := groupstate.DecodeLog(&reader)
+		if response.Failure != nil || reader.Err() != nil {
+			m.retryRound()
+			return
+		}
+		m.seal = m.seal || source.Phase == groupstate.Sealed // By an earlier leader.
+		startedAt := loop.Now()
+		round := Copy{
+			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, LogID: m.source.LogId, Target: source,
+			Offset: m.target.GetEndOffset(), SinceTime: m.copiedTime,
+		}
+		host.CopyLog(round, m, func(ok bool) {
+			if !ok {
+				m.retryRound()
+				return
+			}
+			m.finishRound(source, loop.Now()-startedAt)
+		})
+	})
+}
+
+func (m *move) finishRound(source *groupstate.Log, elapsed time.Duration) {
+	m.copiedTime = source.LastTime
+	if source.Phase != groupstate.Sealed {
+		m.roundCount++
+		m.seal = elapsed < shortRoundTime || m.roundCount >= maxMoveRounds && elapsed < longRoundTime
+		m.runRound()
+		return
+	}
+	m.target.Activate(source, func(ok bool) {
+		if ok {
+			m.runRound()
+		} else {
+			m.retryRound()
+		}
+	})
+}
+
+// hasSpace reports whether the move may store data. Low space must not keep a sealed tenant unavailable.
+func (m *move) hasSpace() bool {
+	level := m.set.term.GetSpaceLevel()
+	return level == storage.SpaceAvailable || level == storage.SpaceLow && m.seal
+}
+
+func (m *move) SkipTo(start logstore.Boundary, done func(bool)) { m.target.SkipTo(start, done) }
+
+func (m *move) StoreKeys(page []byte, done func(bool)) {
+	if !m.hasSpace() {
+		done(false)
+		return
+	}
+	m.target.StoreKeys(page, done)
+}
+
+func (m *move) StoreAppends(_ []byte, appends []record.Append, done func(bool)) {
+	if !m.hasSpace() {
+		done(false)
+		return
+	}
+	m.target.StoreAppends(appends, done)
+}
