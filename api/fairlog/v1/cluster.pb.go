@@ -1212,6 +1212,59 @@ func (x *NodeRequest) GetNodeId() uint32 {
 	return 0
 }
 
+type ConfirmDiskRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Lets a disk that is known to be an old copy vote. Writes that no other running replica has are lost.
+	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ConfirmDiskRequest) Reset() {
+	*x = ConfirmDiskRequest{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDiskRequest) ProtoMessage() {}
+
+func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ConfirmDiskRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ConfirmDiskRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
 type CheckSafeToStopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Safe  bool                   `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
@@ -1223,7 +1276,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1288,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1301,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1274,7 +1327,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1339,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1352,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1320,7 +1373,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1385,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1398,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1376,7 +1429,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1441,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1454,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1436,7 +1489,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1501,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1514,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1496,7 +1549,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1561,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1574,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -1559,7 +1612,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1624,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1637,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -1660,7 +1713,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1725,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1767,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1779,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1827,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1839,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1989,10 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0elatency_target\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rlatencyTargetB\x11\n" +
 	"\x0f_point_capacity\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"G\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"W\n" +
+	"\x12ConfirmDiskRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"G\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x18\n" +
 	"\areasons\x18\x02 \x03(\tR\areasons\"(\n" +
@@ -1970,7 +2026,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\vfsync_error\x18\a \x01(\bR\n" +
 	"fsyncError\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
-	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\xba\f\n" +
+	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\xfc\f\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -1990,7 +2046,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\tDrainNode\x12\x17.fairlog.v1.NodeRequest\x1a\x11.fairlog.v1.Empty\x128\n" +
 	"\n" +
 	"RemoveNode\x12\x17.fairlog.v1.NodeRequest\x1a\x11.fairlog.v1.Empty\x12O\n" +
-	"\x0fCheckSafeToStop\x12\x17.fairlog.v1.NodeRequest\x1a#.fairlog.v1.CheckSafeToStopResponse\x12<\n" +
+	"\x0fCheckSafeToStop\x12\x17.fairlog.v1.NodeRequest\x1a#.fairlog.v1.CheckSafeToStopResponse\x12@\n" +
+	"\vConfirmDisk\x12\x1e.fairlog.v1.ConfirmDiskRequest\x1a\x11.fairlog.v1.Empty\x12<\n" +
 	"\tAddGroups\x12\x1c.fairlog.v1.AddGroupsRequest\x1a\x11.fairlog.v1.Empty\x12F\n" +
 	"\x0eTransferLeader\x12!.fairlog.v1.TransferLeaderRequest\x1a\x11.fairlog.v1.Empty\x12N\n" +
 	"\vCreateToken\x12\x1e.fairlog.v1.CreateTokenRequest\x1a\x1f.fairlog.v1.CreateTokenResponse\x12@\n" +
@@ -2009,7 +2066,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),        // 1: fairlog.v1.GetRoutesRequest
@@ -2029,47 +2086,48 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*UpdateNodeRequest)(nil),       // 15: fairlog.v1.UpdateNodeRequest
 	(*UpdateClusterRequest)(nil),    // 16: fairlog.v1.UpdateClusterRequest
 	(*NodeRequest)(nil),             // 17: fairlog.v1.NodeRequest
-	(*CheckSafeToStopResponse)(nil), // 18: fairlog.v1.CheckSafeToStopResponse
-	(*AddGroupsRequest)(nil),        // 19: fairlog.v1.AddGroupsRequest
-	(*TransferLeaderRequest)(nil),   // 20: fairlog.v1.TransferLeaderRequest
-	(*CreateTokenRequest)(nil),      // 21: fairlog.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 22: fairlog.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),      // 23: fairlog.v1.RevokeTokenRequest
-	(*SetFaultsRequest)(nil),        // 24: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),  // 25: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil), // 26: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil), // 27: fairlog.v1.GetRoutesResponse.Route
-	(*durationpb.Duration)(nil),     // 28: google.protobuf.Duration
-	(*TenantUsage)(nil),             // 29: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),   // 30: google.protobuf.Timestamp
-	(*GetUsageHistoryRequest)(nil),  // 31: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),     // 32: fairlog.v1.GetNodeUsageRequest
-	(*GetStatusRequest)(nil),        // 33: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),    // 34: fairlog.v1.GetNodeReportRequest
-	(*GetUsageHistoryResponse)(nil), // 35: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),    // 36: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),       // 37: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),              // 38: fairlog.v1.NodeReport
+	(*ConfirmDiskRequest)(nil),      // 18: fairlog.v1.ConfirmDiskRequest
+	(*CheckSafeToStopResponse)(nil), // 19: fairlog.v1.CheckSafeToStopResponse
+	(*AddGroupsRequest)(nil),        // 20: fairlog.v1.AddGroupsRequest
+	(*TransferLeaderRequest)(nil),   // 21: fairlog.v1.TransferLeaderRequest
+	(*CreateTokenRequest)(nil),      // 22: fairlog.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 23: fairlog.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),      // 24: fairlog.v1.RevokeTokenRequest
+	(*SetFaultsRequest)(nil),        // 25: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),  // 26: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil), // 27: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil), // 28: fairlog.v1.GetRoutesResponse.Route
+	(*durationpb.Duration)(nil),     // 29: google.protobuf.Duration
+	(*TenantUsage)(nil),             // 30: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),   // 31: google.protobuf.Timestamp
+	(*GetUsageHistoryRequest)(nil),  // 32: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),     // 33: fairlog.v1.GetNodeUsageRequest
+	(*GetStatusRequest)(nil),        // 34: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),    // 35: fairlog.v1.GetNodeReportRequest
+	(*GetUsageHistoryResponse)(nil), // 36: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),    // 37: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),       // 38: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),              // 39: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	25, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	26, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	27, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	28, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	28, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	29, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	28, // 6: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	28, // 7: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	26, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	27, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	28, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	29, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	29, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	30, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	29, // 6: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	29, // 7: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
 	4,  // 8: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 9: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	28, // 10: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	28, // 11: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	28, // 12: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	28, // 13: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
-	28, // 14: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	30, // 15: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	28, // 16: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	28, // 17: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	29, // 10: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	29, // 11: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	29, // 12: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	29, // 13: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	29, // 14: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	31, // 15: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	29, // 16: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	29, // 17: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
 	1,  // 18: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
 	4,  // 19: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
 	5,  // 20: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
@@ -2079,43 +2137,45 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	10, // 24: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
 	11, // 25: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
 	12, // 26: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	31, // 27: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	32, // 28: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	33, // 29: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	34, // 30: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	32, // 27: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	33, // 28: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	34, // 29: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	35, // 30: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
 	14, // 31: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
 	17, // 32: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
 	17, // 33: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
 	17, // 34: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	19, // 35: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	20, // 36: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	21, // 37: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	23, // 38: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	24, // 39: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 40: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 41: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 42: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 43: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 44: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 45: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 46: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 47: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	13, // 48: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	35, // 49: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	36, // 50: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	37, // 51: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	38, // 52: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 53: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 54: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 55: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	18, // 56: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 57: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 58: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	22, // 59: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 60: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 61: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	40, // [40:62] is the sub-list for method output_type
-	18, // [18:40] is the sub-list for method input_type
+	18, // 35: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	20, // 36: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	21, // 37: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	22, // 38: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	24, // 39: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	25, // 40: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 41: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 42: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 43: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 44: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 45: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 46: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 47: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 48: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	13, // 49: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	36, // 50: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	37, // 51: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	38, // 52: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	39, // 53: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 54: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 55: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 56: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	19, // 57: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 58: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
+	0,  // 59: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 60: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	23, // 61: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 62: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 63: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	41, // [41:64] is the sub-list for method output_type
+	18, // [18:41] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2136,7 +2196,7 @@ func file_api_fairlog_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

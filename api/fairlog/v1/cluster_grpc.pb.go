@@ -36,6 +36,7 @@ const (
 	ClusterService_DrainNode_FullMethodName       = "/fairlog.v1.ClusterService/DrainNode"
 	ClusterService_RemoveNode_FullMethodName      = "/fairlog.v1.ClusterService/RemoveNode"
 	ClusterService_CheckSafeToStop_FullMethodName = "/fairlog.v1.ClusterService/CheckSafeToStop"
+	ClusterService_ConfirmDisk_FullMethodName     = "/fairlog.v1.ClusterService/ConfirmDisk"
 	ClusterService_AddGroups_FullMethodName       = "/fairlog.v1.ClusterService/AddGroups"
 	ClusterService_TransferLeader_FullMethodName  = "/fairlog.v1.ClusterService/TransferLeader"
 	ClusterService_CreateToken_FullMethodName     = "/fairlog.v1.ClusterService/CreateToken"
@@ -76,6 +77,8 @@ type ClusterServiceClient interface {
 	// RemoveNode removes a drained or dead node. A dead node's replicas are rebuilt in its zone.
 	RemoveNode(ctx context.Context, in *NodeRequest, opts ...grpc.CallOption) (*Empty, error)
 	CheckSafeToStop(ctx context.Context, in *NodeRequest, opts ...grpc.CallOption) (*CheckSafeToStopResponse, error)
+	// ConfirmDisk states that the disk of a node's running process is not an old copy. It needs no quorum.
+	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*Empty, error)
 	AddGroups(ctx context.Context, in *AddGroupsRequest, opts ...grpc.CallOption) (*Empty, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*Empty, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
@@ -263,6 +266,16 @@ func (c *clusterServiceClient) CheckSafeToStop(ctx context.Context, in *NodeRequ
 	return out, nil
 }
 
+func (c *clusterServiceClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ClusterService_ConfirmDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) AddGroups(ctx context.Context, in *AddGroupsRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -346,6 +359,8 @@ type ClusterServiceServer interface {
 	// RemoveNode removes a drained or dead node. A dead node's replicas are rebuilt in its zone.
 	RemoveNode(context.Context, *NodeRequest) (*Empty, error)
 	CheckSafeToStop(context.Context, *NodeRequest) (*CheckSafeToStopResponse, error)
+	// ConfirmDisk states that the disk of a node's running process is not an old copy. It needs no quorum.
+	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*Empty, error)
 	AddGroups(context.Context, *AddGroupsRequest) (*Empty, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*Empty, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
@@ -413,6 +428,9 @@ func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *NodeReques
 }
 func (UnimplementedClusterServiceServer) CheckSafeToStop(context.Context, *NodeRequest) (*CheckSafeToStopResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSafeToStop not implemented")
+}
+func (UnimplementedClusterServiceServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
 }
 func (UnimplementedClusterServiceServer) AddGroups(context.Context, *AddGroupsRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddGroups not implemented")
@@ -756,6 +774,24 @@ func _ClusterService_CheckSafeToStop_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ConfirmDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ConfirmDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ConfirmDisk(ctx, req.(*ConfirmDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_AddGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddGroupsRequest)
 	if err := dec(in); err != nil {
@@ -920,6 +956,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckSafeToStop",
 			Handler:    _ClusterService_CheckSafeToStop_Handler,
+		},
+		{
+			MethodName: "ConfirmDisk",
+			Handler:    _ClusterService_ConfirmDisk_Handler,
 		},
 		{
 			MethodName: "AddGroups",

@@ -47,6 +47,8 @@ type NodeReport struct {
 	InShareP99Ms  float64        `protobuf:"fixed64,14,opt,name=in_share_p99_ms,json=inShareP99Ms,proto3" json:"in_share_p99_ms,omitempty"`
 	ElectionCount uint64         `protobuf:"varint,15,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	Process       *ProcessReport `protobuf:"bytes,16,opt,name=process,proto3" json:"process,omitempty"`
+	// What keeps replicas of the node from taking part in their groups. /readyz prints the messages.
+	Problems []*Problem `protobuf:"bytes,60,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The version of the node's program.
 	Build string `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	// The highest format version that the program supports. 0 means 1.
@@ -203,6 +205,13 @@ func (x *NodeReport) GetElectionCount() uint64 {
 func (x *NodeReport) GetProcess() *ProcessReport {
 	if x != nil {
 		return x.Process
+	}
+	return nil
+}
+
+func (x *NodeReport) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
 	}
 	return nil
 }
@@ -730,7 +739,7 @@ type ReplicaReport struct {
 	// 0 is the metadata group.
 	GroupId   uint32 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ReplicaId uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// "leader", "follower", "candidate", "learner" or "unconfirmed".
+	// "leader", "follower", "candidate", "learner", "unconfirmed" or "diverged".
 	Role         string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
 	LeaderNodeId uint32 `protobuf:"varint,4,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	Term         uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
@@ -1518,7 +1527,8 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\t\n" +
+	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\n" +
+	"\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -1539,7 +1549,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fin_share_p50_ms\x18\r \x01(\x01R\finShareP50Ms\x12%\n" +
 	"\x0fin_share_p99_ms\x18\x0e \x01(\x01R\finShareP99Ms\x12%\n" +
 	"\x0eelection_count\x18\x0f \x01(\x04R\relectionCount\x123\n" +
-	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x12\x14\n" +
+	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x12/\n" +
+	"\bproblems\x18< \x03(\v2\x13.fairlog.v1.ProblemR\bproblems\x12\x14\n" +
 	"\x05build\x18\x1e \x01(\tR\x05build\x12,\n" +
 	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x12=\n" +
 	"\rtenant_counts\x18  \x01(\v2\x18.fairlog.v1.TenantCountsR\ftenantCounts\x12F\n" +
@@ -1715,24 +1726,25 @@ var file_api_fairlog_v1_status_proto_depIdxs = []int32{
 	9,  // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
 	16, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
 	5,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
-	1,  // 6: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
-	2,  // 7: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	2,  // 8: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	18, // 9: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	3,  // 10: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	18, // 11: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	7,  // 12: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	17, // 13: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 14: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	10, // 15: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	11, // 16: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	11, // 17: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	14, // 18: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 6: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
+	1,  // 7: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
+	2,  // 8: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	2,  // 9: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	18, // 10: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	3,  // 11: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
+	18, // 12: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	7,  // 13: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	17, // 14: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 15: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	10, // 16: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	11, // 17: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	11, // 18: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	14, // 19: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_status_proto_init() }

@@ -91,17 +91,19 @@ func (x Request_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Method.Descriptor instead.
 func (Request_Method) EnumDescriptor() ([]byte, []int) {
-	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Envelope is a peer frame that holds no Raft messages. It has one field set.
 type Envelope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *Status                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Request       *Request               `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Response      *Response              `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Status            *Status                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Request           *Request               `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Response          *Response              `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	ClearanceQuestion *ClearanceQuestion     `protobuf:"bytes,10,opt,name=clearance_question,json=clearanceQuestion,proto3" json:"clearance_question,omitempty"`
+	ClearanceAnswer   *ClearanceAnswer       `protobuf:"bytes,11,opt,name=clearance_answer,json=clearanceAnswer,proto3" json:"clearance_answer,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -155,6 +157,20 @@ func (x *Envelope) GetResponse() *Response {
 	return nil
 }
 
+func (x *Envelope) GetClearanceQuestion() *ClearanceQuestion {
+	if x != nil {
+		return x.ClearanceQuestion
+	}
+	return nil
+}
+
+func (x *Envelope) GetClearanceAnswer() *ClearanceAnswer {
+	if x != nil {
+		return x.ClearanceAnswer
+	}
+	return nil
+}
+
 // Status is sent periodically, and at once when it matters. Each one replaces the last.
 type Status struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -166,6 +182,9 @@ type Status struct {
 	WitnessedBootId uint64 `protobuf:"varint,4,opt,name=witnessed_boot_id,json=witnessedBootId,proto3" json:"witnessed_boot_id,omitempty"`
 	WitnessedMark   []byte `protobuf:"bytes,5,opt,name=witnessed_mark,json=witnessedMark,proto3" json:"witnessed_mark,omitempty"`
 	NeedsReply      bool   `protobuf:"varint,6,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	// The last witnessed_mark that the sender has compared with its disk. The receiver admits the boot in
+	// mark only if it still holds exactly this one.
+	VerifiedMark    []byte `protobuf:"bytes,70,opt,name=verified_mark,json=verifiedMark,proto3" json:"verified_mark,omitempty"`
 	MetadataVersion uint64 `protobuf:"varint,7,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
 	UnixNano        int64  `protobuf:"varint,8,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`
 	Slow            bool   `protobuf:"varint,9,opt,name=slow,proto3" json:"slow,omitempty"`
@@ -268,6 +287,13 @@ func (x *Status) GetNeedsReply() bool {
 		return x.NeedsReply
 	}
 	return false
+}
+
+func (x *Status) GetVerifiedMark() []byte {
+	if x != nil {
+		return x.VerifiedMark
+	}
+	return nil
 }
 
 func (x *Status) GetMetadataVersion() uint64 {
@@ -389,6 +415,215 @@ func (x *Status) GetClusterUnixNano() int64 {
 	return 0
 }
 
+// ClearanceQuestion asks for the state of the receiver's replicas. It is repeated until it is answered.
+type ClearanceQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        uint64                 `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	GroupIds      []uint32               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearanceQuestion) Reset() {
+	*x = ClearanceQuestion{}
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearanceQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearanceQuestion) ProtoMessage() {}
+
+func (x *ClearanceQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearanceQuestion.ProtoReflect.Descriptor instead.
+func (*ClearanceQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClearanceQuestion) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ClearanceQuestion) GetGroupIds() []uint32 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+// ClearanceAnswer is sent once the questioner's boot has been admitted, and the states are durable.
+type ClearanceAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the question.
+	BootId        uint64          `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Replicas      []*ReplicaState `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearanceAnswer) Reset() {
+	*x = ClearanceAnswer{}
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearanceAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearanceAnswer) ProtoMessage() {}
+
+func (x *ClearanceAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearanceAnswer.ProtoReflect.Descriptor instead.
+func (*ClearanceAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClearanceAnswer) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ClearanceAnswer) GetReplicas() []*ReplicaState {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaState struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GroupId      uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId    uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm     uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex    uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The voters at applied_index, in both halves of a joint configuration, and those that later entries add.
+	Voters []uint64 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// The replica is known to have lost writes, and has not caught up.
+	IsRolledBack  bool `protobuf:"varint,8,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaState) Reset() {
+	*x = ReplicaState{}
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaState) ProtoMessage() {}
+
+func (x *ReplicaState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
+func (*ReplicaState) Descriptor() ([]byte, []int) {
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicaState) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -409,7 +644,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +656,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +669,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() uint64 {
@@ -542,7 +777,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +789,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +802,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetId() uint64 {
@@ -644,7 +879,7 @@ type MetadataChange struct {
 
 func (x *MetadataChange) Reset() {
 	*x = MetadataChange{}
-	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +891,7 @@ func (x *MetadataChange) String() string {
 func (*MetadataChange) ProtoMessage() {}
 
 func (x *MetadataChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +904,7 @@ func (x *MetadataChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataChange.ProtoReflect.Descriptor instead.
 func (*MetadataChange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetadataChange) GetPreviousVersion() uint64 {
@@ -697,11 +932,14 @@ var File_internal_engine_node_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/engine/node/peerpb/peer.proto\x12\ffairlog.peer\x1a\x1capi/fairlog/v1/failure.proto\"\x9d\x01\n" +
+	"&internal/engine/node/peerpb/peer.proto\x12\ffairlog.peer\x1a\x1capi/fairlog/v1/failure.proto\"\xb7\x02\n" +
 	"\bEnvelope\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.fairlog.peer.StatusR\x06status\x12/\n" +
 	"\arequest\x18\x02 \x01(\v2\x15.fairlog.peer.RequestR\arequest\x122\n" +
-	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\"\x92\x06\n" +
+	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
+	"\x12clearance_question\x18\n" +
+	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xb7\x06\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -709,7 +947,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x11witnessed_boot_id\x18\x04 \x01(\x04R\x0fwitnessedBootId\x12%\n" +
 	"\x0ewitnessed_mark\x18\x05 \x01(\fR\rwitnessedMark\x12\x1f\n" +
 	"\vneeds_reply\x18\x06 \x01(\bR\n" +
-	"needsReply\x12)\n" +
+	"needsReply\x12#\n" +
+	"\rverified_mark\x18F \x01(\fR\fverifiedMark\x12)\n" +
 	"\x10metadata_version\x18\a \x01(\x04R\x0fmetadataVersion\x12\x1b\n" +
 	"\tunix_nano\x18\b \x01(\x03R\bunixNano\x12\x12\n" +
 	"\x04slow\x18\t \x01(\bR\x04slow\x12\x1f\n" +
@@ -728,7 +967,24 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
-	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNano\"\x80\x04\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNano\"I\n" +
+	"\x11ClearanceQuestion\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +
+	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"b\n" +
+	"\x0fClearanceAnswer\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x126\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1a.fairlog.peer.ReplicaStateR\breplicas\"\xfb\x01\n" +
+	"\fReplicaState\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
+	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
+	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -785,28 +1041,34 @@ func file_internal_engine_node_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_engine_node_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_node_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_engine_node_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_engine_node_peerpb_peer_proto_goTypes = []any{
-	(Request_Method)(0),    // 0: fairlog.peer.Request.Method
-	(*Envelope)(nil),       // 1: fairlog.peer.Envelope
-	(*Status)(nil),         // 2: fairlog.peer.Status
-	(*Request)(nil),        // 3: fairlog.peer.Request
-	(*Response)(nil),       // 4: fairlog.peer.Response
-	(*MetadataChange)(nil), // 5: fairlog.peer.MetadataChange
-	(*v1.Failure)(nil),     // 6: fairlog.v1.Failure
+	(Request_Method)(0),       // 0: fairlog.peer.Request.Method
+	(*Envelope)(nil),          // 1: fairlog.peer.Envelope
+	(*Status)(nil),            // 2: fairlog.peer.Status
+	(*ClearanceQuestion)(nil), // 3: fairlog.peer.ClearanceQuestion
+	(*ClearanceAnswer)(nil),   // 4: fairlog.peer.ClearanceAnswer
+	(*ReplicaState)(nil),      // 5: fairlog.peer.ReplicaState
+	(*Request)(nil),           // 6: fairlog.peer.Request
+	(*Response)(nil),          // 7: fairlog.peer.Response
+	(*MetadataChange)(nil),    // 8: fairlog.peer.MetadataChange
+	(*v1.Failure)(nil),        // 9: fairlog.v1.Failure
 }
 var file_internal_engine_node_peerpb_peer_proto_depIdxs = []int32{
 	2, // 0: fairlog.peer.Envelope.status:type_name -> fairlog.peer.Status
-	3, // 1: fairlog.peer.Envelope.request:type_name -> fairlog.peer.Request
-	4, // 2: fairlog.peer.Envelope.response:type_name -> fairlog.peer.Response
-	0, // 3: fairlog.peer.Request.method:type_name -> fairlog.peer.Request.Method
-	6, // 4: fairlog.peer.Response.failure:type_name -> fairlog.v1.Failure
-	5, // 5: fairlog.peer.Response.changes:type_name -> fairlog.peer.MetadataChange
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 1: fairlog.peer.Envelope.request:type_name -> fairlog.peer.Request
+	7, // 2: fairlog.peer.Envelope.response:type_name -> fairlog.peer.Response
+	3, // 3: fairlog.peer.Envelope.clearance_question:type_name -> fairlog.peer.ClearanceQuestion
+	4, // 4: fairlog.peer.Envelope.clearance_answer:type_name -> fairlog.peer.ClearanceAnswer
+	5, // 5: fairlog.peer.ClearanceAnswer.replicas:type_name -> fairlog.peer.ReplicaState
+	0, // 6: fairlog.peer.Request.method:type_name -> fairlog.peer.Request.Method
+	9, // 7: fairlog.peer.Response.failure:type_name -> fairlog.v1.Failure
+	8, // 8: fairlog.peer.Response.changes:type_name -> fairlog.peer.MetadataChange
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_node_peerpb_peer_proto_init() }
@@ -820,7 +1082,7 @@ func file_internal_engine_node_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_node_peerpb_peer_proto_rawDesc), len(file_internal_engine_node_peerpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
