@@ -72,7 +72,14 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(Tail
 
 // Trim drops the whole appends below offset, and returns the log's new start offset.
 func (c *Client) Trim(ctx context.Context, tenant string, offset uint64) (startOffset uint64, err error) {
-	response, err := c.core.ForwardTrim(ctx, &fairlogv1.TrimRequest{Tenant: tenant, Offset: offset})
+	return c.TrimToPosition(ctx, tenant, Position{Offset: offset})
+}
+
+// TrimToPosition is Trim for a reader's position, and fails unless that is in the tenant's current log.
+func (c *Client) TrimToPosition(ctx context.Context, tenant string, position Position) (startOffset uint64, err error) {
+	response, err := c.core.ForwardTrim(ctx, &fairlogv1.TrimRequest{
+		Tenant: tenant, TenantId: position.TenantID, LogEpoch: position.LogEpoch, Offset: position.Offset,
+	})
 	return response.GetStartOffset(), err
 }
 

@@ -40,6 +40,10 @@ type OffsetMismatchError = clientcore.OffsetMismatchError
 // OffsetTrimmedError means that a read began below its StartOffset.
 type OffsetTrimmedError = clientcore.OffsetTrimmedError
 
+// PositionDiscardedError means that a recovery or a restore discarded records before a Position.
+// Of the records that were read, those below its EndOffset are still in the log.
+type PositionDiscardedError = clientcore.PositionDiscardedError
+
 // NewError returns the typed error for failure.
 func NewError(failure *fairlogv1.Failure) error { return clientcore.NewError(failure) }
 

@@ -18,7 +18,7 @@ type WriterOptions = clientcore.WriterOptions
 type AppendRequest = clientcore.AppendRequest
 
 // AppendResult has the FirstOffset and RecordCount of a stored append, and whether it was a Duplicate.
-// Key, FirstSentTime and AttemptCount are also set with an error.
+// TenantID, Key, FirstSentTime and AttemptCount are also set with an error.
 type AppendResult = clientcore.AppendResult
 
 // KeyRequest names an idempotency key by Tenant and Key. [clientcore.KeyRequest] documents the other fields.
@@ -39,10 +39,15 @@ const (
 	KeyNotFound  = clientcore.KeyNotFound // LookupKey only.
 )
 
-// ReadRequest asks for the records of Tenant from Offset on. [clientcore.ReadRequest] documents the other fields.
+// Position is an offset together with the log that it belongs to. Save it, not the offset: a call with a Position
+// fails if the tenant was deleted and created again, or if records before it were discarded. The zero value is
+// offset 0 of the tenant's current log. It marshals to text and JSON as a short string.
+type Position = clientcore.Position
+
+// ReadRequest asks for the records of Tenant from Position on. [clientcore.ReadRequest] documents the other fields.
 type ReadRequest = clientcore.ReadRequest
 
-// ReadResult is a page of Records that ends on an append boundary, with the NextOffset to read and the
+// ReadResult is a page of Records that ends on an append boundary, with the NextPosition to read and the
 // log's StartOffset and EndOffset.
 type ReadResult = clientcore.ReadResult
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -109,7 +110,9 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 
 	result, err := connection.Append(command.Context(), request)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
-		return &exitError{code: exitOutcomeUnknown, cause: fmt.Errorf("%w\nRepeat the command with --key %q, or run 'fairlog resolve'", err, result.Key)}
+		return &exitError{code: exitOutcomeUnknown, cause: fmt.Errorf(
+			"%w\nRepeat the command with --key %q, or run 'fairlog resolve' with --tenant-id %d --first-sent-time %s",
+			err, result.Key, result.TenantID, result.FirstSentTime.UTC().Format(time.RFC3339))}
 	} else if err != nil {
 		return err
 	}

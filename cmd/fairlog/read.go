@@ -30,22 +30,27 @@ func newReadCommand() *cobra.Command {
 		Use:   "read TENANT",
 		Short: "Print a log's records, one per line, up to its current end",
 		Example: `  fairlog read payments --offset 100 --limit 10 --json
+  fairlog read payments --position 17:1:110 --json
   fairlog read images --offset 0 --limit 1 --binary > logo.png`,
 		Args: cobra.ExactArgs(1),
 	}
 	offset := new(uint64)
 	command.Flags().Var((*decimalValue)(offset), "offset", "first offset (default: the log's start offset)")
+	var position client.Position
+	command.Flags().Func("position", "resume at this `position`, a nextPosition that --json printed",
+		func(text string) error { return position.UnmarshalText([]byte(text)) })
+	command.MarkFlagsMutuallyExclusive("offset", "position")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
 		ctx := command.Context()
-		request := client.ReadRequest{Tenant: arguments[0], Offset: *offset}
+		request := client.ReadRequest{Tenant: arguments[0], Position: position, Offset: *offset}
 		if printer.limit > 0 && printer.limit < defaultPageBytes/expectedRecordBytes {
 			request.MaxBytes = int(printer.limit) * expectedRecordBytes
 		}
 		var page client.ReadResult
 		var err error
-		if command.Flags().Changed("offset") {
+		if command.Flags().Changed("offset") || command.Flags().Changed("position") {
 			page, err = connection.Read(ctx, request)
 		} else {
 			page, err = readFirstPage(ctx, connection, request)
@@ -53,24 +58,28 @@ func newReadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := printer.printRecords("", page.Records); err != nil || page.NextOffset >= page.EndOffset || printer.getRemainingCount() == 0 {
+		err = printer.printRecords("", page.NextPosition, page.Records)
+		if err != nil || page.NextOffset >= page.EndOffset || printer.getRemainingCount() == 0 {
 			return err
 		}
-		return streamRecords(ctx, connection, printer, request.Tenant, page.NextOffset, page.EndOffset)
+		return streamRecords(ctx, connection, printer, request.Tenant, page.NextPosition, page.EndOffset)
 	})
 	return command
 }
 
-// streamRecords prints the committed records from offset to endOffset. It uses Tail, on which the
+// streamRecords prints the committed records from position to endOffset. It uses Tail, on which the
 // node encodes a page while this process decodes the previous one: see journal/request-paths.md.
-func streamRecords(ctx context.Context, connection *client.Client, printer *recordPrinter, tenant string, offset, endOffset uint64) error {
+func streamRecords(ctx context.Context, connection *client.Client, printer *recordPrinter, tenant string,
+	position client.Position, endOffset uint64,
+) error {
 	// Tail itself waits for a leader without limit.
 	timeout := cmp.Or(globalFlags.timeout, pageTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the leader of tenant %q sent no records for %v", tenant, timeout)) })
 	defer timer.Stop()
-	err := connection.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{tenant: offset}}, func(batch client.TailBatch) error {
+	request := client.TailRequest{Positions: map[string]client.Position{tenant: position}}
+	err := connection.Tail(ctx, request, func(batch client.TailBatch) error {
 		if batch.Err != nil || len(batch.Records) == 0 {
 			return batch.Err
 		}
@@ -78,7 +87,8 @@ func streamRecords(ctx context.Context, connection *client.Client, printer *reco
 		defer timer.Reset(timeout)
 		// Records that are appended during the command are left out, so that it ends.
 		records := batch.Records[:min(uint64(len(batch.Records)), endOffset-batch.Records[0].Offset)]
-		if err := printer.printRecords("", records); err != nil || batch.NextOffset < endOffset && printer.getRemainingCount() > 0 {
+		err := printer.printRecords("", batch.NextPosition, records)
+		if err != nil || batch.NextOffset < endOffset && printer.getRemainingCount() > 0 {
 			return err
 		}
 		return errLimitReached

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"fmt"
 	"math"
 	"os"
 	"unicode/utf8"
@@ -41,13 +43,14 @@ func (p *recordPrinter) getRemainingCount() uint64 {
 }
 
 // printRecords prints records up to the limit. If tenant is not empty, each line names it.
-func (p *recordPrinter) printRecords(tenant string, records []client.Record) error {
+// position is any position in their log.
+func (p *recordPrinter) printRecords(tenant string, position client.Position, records []client.Record) error {
 	records = records[:min(uint64(len(records)), p.getRemainingCount())]
 	p.printedCount += uint64(len(records))
 	for index := range records {
 		record := &records[index]
 		if globalFlags.json {
-			if err := p.printJSON(tenant, record); err != nil {
+			if err := p.printJSON(tenant, position.WithOffset(record.Offset+1), record); err != nil {
 				return err
 			}
 			continue
@@ -68,7 +71,7 @@ func (p *recordPrinter) printRecords(tenant string, records []client.Record) err
 	return p.output.Flush()
 }
 
-func (p *recordPrinter) printJSON(tenant string, record *client.Record) error {
+func (p *recordPrinter) printJSON(tenant string, nextPosition client.Position, record *client.Record) error {
 	message := &fairlogv1.Record{
 		Offset: record.Offset, Data: record.Data, CommitTime: timestamppb.New(record.CommitTime), Headers: record.Headers,
 		AppendFirstOffset: record.AppendFirstOffset, AppendRecordCount: record.AppendRecordCount,
@@ -78,12 +81,13 @@ func (p *recordPrinter) printJSON(tenant string, record *client.Record) error {
 	} else {
 		message.BinaryIdempotencyKey = []byte(record.Key)
 	}
-	if tenant == "" {
-		return writeJSONLine(p.output, message)
-	}
 	encoded, err := encodeMessage(message)
 	if err != nil {
 		return err
+	}
+	encoded = fmt.Appendf(bytes.TrimSuffix(encoded, []byte("}")), `,"nextPosition":"%v"}`, nextPosition)
+	if tenant == "" {
+		return writeJSONLine(p.output, encoded)
 	}
 	return writeJSONLine(p.output, map[string]any{"tenant": tenant, "record": encoded})
 }

@@ -27,8 +27,12 @@ func newKeyQueryCommand(name, summary string, queryKey func(*client.Client, cont
 	}
 	firstSentTime := command.Flags().Time("first-sent-time", time.Time{}, []string{time.RFC3339},
 		"when the key was first sent, in RFC 3339 form; a key older than those still held is then reported as EXPIRED")
+	var tenantID decimalValue
+	command.Flags().Var(&tenantID, "tenant-id", "fail unless TENANT has this ID, as it had when the key was sent")
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
-		result, err := queryKey(connection, command.Context(), client.KeyRequest{Tenant: arguments[0], Key: arguments[1], FirstSentTime: *firstSentTime})
+		result, err := queryKey(connection, command.Context(), client.KeyRequest{
+			Tenant: arguments[0], TenantID: uint64(tenantID), Key: arguments[1], FirstSentTime: *firstSentTime,
+		})
 		if err != nil {
 			return err
 		}

@@ -24,25 +24,35 @@ func newTailCommand() *cobra.Command {
 	offset := new(uint64)
 	command.Flags().Var((*decimalValue)(offset), "offset", "first offset (default: the log's end offset)")
 	fromStart := command.Flags().Bool("from-start", false, "begin at the log's start offset")
-	command.MarkFlagsMutuallyExclusive("offset", "from-start")
+	positionTexts := command.Flags().StringSlice("position", nil,
+		"resume at a nextPosition that --json printed; one for each TENANT, in the same order")
+	command.MarkFlagsMutuallyExclusive("offset", "from-start", "position")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, tenants []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
 		ctx := command.Context()
-		offsets := make(map[string]uint64, len(tenants))
-		for _, tenant := range tenants {
-			if offsets[tenant] = *offset; command.Flags().Changed("offset") {
-				continue
-			}
-			page, err := readFirstPage(ctx, connection, client.ReadRequest{Tenant: tenant, MaxBytes: 1})
-			if err != nil {
-				return err
-			}
-			if offsets[tenant] = page.EndOffset; *fromStart {
-				offsets[tenant] = page.StartOffset
-			}
+		if command.Flags().Changed("position") && len(*positionTexts) != len(tenants) {
+			return newUsageError("--position has %s, expected %d", formatCount(len(*positionTexts), "value"), len(tenants))
 		}
-		err := connection.Tail(ctx, client.TailRequest{Offsets: offsets}, func(batch client.TailBatch) error {
+		positions := make(map[string]client.Position, len(tenants))
+		for index, tenant := range tenants {
+			position := client.Position{Offset: *offset}
+			if len(*positionTexts) > 0 {
+				if err := position.UnmarshalText([]byte((*positionTexts)[index])); err != nil {
+					return newUsageError("--position: %w", err)
+				}
+			} else if !command.Flags().Changed("offset") {
+				page, err := readFirstPage(ctx, connection, client.ReadRequest{Tenant: tenant, MaxBytes: 1})
+				if err != nil {
+					return err
+				}
+				if position = page.NextPosition.WithOffset(page.EndOffset); *fromStart {
+					position.Offset = page.StartOffset
+				}
+			}
+			positions[tenant] = position
+		}
+		err := connection.Tail(ctx, client.TailRequest{Positions: positions}, func(batch client.TailBatch) error {
 			if batch.Err != nil {
 				return fmt.Errorf("tenant %q: %w", batch.Tenant, batch.Err)
 			}
@@ -50,7 +60,8 @@ func newTailCommand() *cobra.Command {
 			if len(tenants) > 1 {
 				label = batch.Tenant
 			}
-			if err := printer.printRecords(label, batch.Records); err != nil || printer.getRemainingCount() > 0 {
+			err := printer.printRecords(label, batch.NextPosition, batch.Records)
+			if err != nil || printer.getRemainingCount() > 0 {
 				return err
 			}
 			return errLimitReached

@@ -13,17 +13,18 @@ func init() { rootCommand.AddCommand(newTrimCommand()) }
 
 func newTrimCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "trim TENANT OFFSET",
+		Use:     "trim TENANT (OFFSET | POSITION)",
 		Short:   "Permanently drop the whole appends below an offset",
 		Example: "  fairlog trim payments 1000",
 		Args:    cobra.ExactArgs(2),
 	}
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		offset, err := strconv.ParseUint(arguments[1], 10, 64)
-		if err != nil {
-			return newUsageError("OFFSET is %q, expected an unsigned integer", arguments[1])
+		position := client.Position{Offset: offset}
+		if err != nil && position.UnmarshalText([]byte(arguments[1])) != nil {
+			return newUsageError("OFFSET is %q, expected an unsigned integer or a position", arguments[1])
 		}
-		startOffset, err := connection.Trim(command.Context(), arguments[0], offset)
+		startOffset, err := connection.TrimToPosition(command.Context(), arguments[0], position)
 		if err != nil {
 			return err
 		}

@@ -69,12 +69,14 @@ func storeTransfer(ctx context.Context, fairlog *client.Client, request client.A
 	if err == nil {
 		return result.FirstOffset, false, nil
 	}
-	// A real ledger saves the key and this time before it sends, so that it can also recover from its own crash.
-	request.FirstSentTime, request.Retry = result.FirstSentTime, nil
+	// A real ledger saves the key, the tenant ID and this time before it sends, to recover from its own crash too.
+	request.TenantID, request.FirstSentTime, request.Retry = result.TenantID, result.FirstSentTime, nil
 
 	// ErrKeyFenced means that an earlier run crashed between ResolveKey and its new attempt.
 	if errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrKeyFenced) {
-		resolution, err := fairlog.ResolveKey(ctx, client.KeyRequest{Tenant: request.Tenant, Key: request.Key, FirstSentTime: request.FirstSentTime})
+		resolution, err := fairlog.ResolveKey(ctx, client.KeyRequest{
+			Tenant: request.Tenant, TenantID: request.TenantID, Key: request.Key, FirstSentTime: request.FirstSentTime,
+		})
 		switch {
 		case err != nil:
 			return 0, false, fmt.Errorf("outcome is still unknown: %w", err)

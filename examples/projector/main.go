@@ -1,10 +1,11 @@
 // Command projector tails the transfers of the ledger example and keeps account balances.
 //
-// It saves the balances and the offsets in one atomically replaced file, so after a restart each
-// transfer has been applied exactly once.
+// It saves the balances and the positions in one atomically replaced file, so after a restart each
+// transfer has been applied exactly once. It stops with an error if a tenant's log is no longer the one that it read.
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,15 +27,15 @@ type transfer struct {
 }
 
 type projection struct {
-	NextOffsets   map[string]uint64 `json:"nextOffsets"`  // By tenant.
-	BalanceCents  map[string]int64  `json:"balanceCents"` // By TENANT/ACCOUNT.
-	TransferCount int               `json:"transferCount"`
+	NextPositions map[string]client.Position `json:"nextPositions"` // By tenant.
+	BalanceCents  map[string]int64           `json:"balanceCents"`  // By TENANT/ACCOUNT.
+	TransferCount int                        `json:"transferCount"`
 }
 
 var errLimitReached = errors.New("transfer limit reached")
 
 func main() {
-	statePath := flag.String("state", "projection.json", "file of the balances and offsets")
+	statePath := flag.String("state", "projection.json", "file of the balances and positions")
 	transferLimit := flag.Int("transfers", 0, "exit once this many transfers are applied; 0 to run until interrupted")
 	flag.Parse()
 	if flag.NArg() == 0 {
@@ -64,9 +65,9 @@ func runProjector(ctx context.Context, tenants []string, statePath string, trans
 	}
 	defer func() { _ = fairlog.Close() }()
 
-	request := client.TailRequest{Offsets: map[string]uint64{}}
+	request := client.TailRequest{Positions: map[string]client.Position{}}
 	for _, tenant := range tenants {
-		request.Offsets[tenant] = state.NextOffsets[tenant]
+		request.Positions[tenant] = state.NextPositions[tenant]
 	}
 	return fairlog.Tail(ctx, request, func(batch client.TailBatch) error {
 		if err := state.applyBatch(batch); err != nil {
@@ -96,19 +97,21 @@ func (p *projection) applyBatch(batch client.TailBatch) error {
 		p.BalanceCents[batch.Tenant+"/"+decoded.To] += decoded.AmountCents
 		p.TransferCount++
 	}
-	p.NextOffsets[batch.Tenant] = batch.NextOffset
+	p.NextPositions[batch.Tenant] = batch.NextPosition
 	return nil
 }
 
 func loadProjection(path string) (*projection, error) {
-	state := &projection{NextOffsets: map[string]uint64{}, BalanceCents: map[string]int64{}}
+	state := &projection{NextPositions: map[string]client.Position{}, BalanceCents: map[string]int64{}}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return state, json.Unmarshal(data, state)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return state, decoder.Decode(state)
 }
 
 // saveFile does not fsync: after a power loss, delete the file and the projection is rebuilt from the log.

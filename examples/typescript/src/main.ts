@@ -54,19 +54,21 @@ async function appendRecords(tenant: string, idempotencyKey: string, texts: stri
   }
 }
 
-const { name: tenant } = await createClient(ClusterService, transport).createTenant({ name: `typescript-${randomUUID()}` });
+const { name: tenant, tenantId } = await createClient(ClusterService, transport).createTenant({ name: `typescript-${randomUUID()}` });
 
 const stored = await appendRecords(tenant, "payment-1", ["debit", "credit"]);
 assert.deepEqual([stored.firstOffset, stored.recordCount], [0n, 2]);
 assert.equal((await appendRecords(tenant, "payment-1", ["debit", "credit"])).duplicate, true);
 await assert.rejects(appendRecords(tenant, "payment-1", ["other"]), (error) => getFailure(error)?.reason === Reason.KEY_CONFLICT);
-assert.equal((await log.resolveKey({ tenant, idempotencyKey: "payment-1" })).state, KeyResponse_State.STORED);
+assert.equal((await log.resolveKey({ tenant, tenantId, idempotencyKey: "payment-1" })).state, KeyResponse_State.STORED);
 
 const page = await log.read({ tenant, offset: 0n });
 assert.deepEqual(page.records.map((record) => Buffer.from(record.data).toString()), ["debit", "credit"]);
 
 await appendRecords(tenant, "payment-2", ["refund"]);
-for await (const response of log.tail({ positions: [{ tenant, offset: page.nextOffset }] })) {
+// The tenant ID and the epoch identify the log that the offset belongs to.
+const position = { tenant, tenantId: page.tenantId, logEpoch: page.logEpoch, offset: page.nextOffset };
+for await (const response of log.tail({ positions: [position] })) {
   assert.deepEqual(response.records.map((record) => record.idempotencyKey), ["payment-2"]);
   break;
 }

@@ -178,6 +178,10 @@ func (op *operation) checkConditions() bool {
 		op.refuseAsExpired(now)
 		return false
 	}
+	if failure := t.checkPosition(request.LogEpoch, request.ExpectedOffset); failure != nil {
+		op.refuseConfirmed(failure)
+		return false
+	}
 	if request.HasExpectedOffset && request.ExpectedOffset != t.endOffset {
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_MISMATCH, "expected_offset is %d, but the end offset is %d", request.ExpectedOffset, t.endOffset)
 		failure.EndOffset = t.endOffset

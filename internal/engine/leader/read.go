@@ -7,6 +7,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -92,7 +93,11 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 
 func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	s, log := t.set, t.getApplied()
-	result := nodeapi.ReadResult{StartOffset: log.Start.Offset, EndOffset: log.EndOffset}
+	result := nodeapi.ReadResult{StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetLogEpoch(t.record)}
+	if failure := t.checkPosition(request.LogEpoch, request.Offset); failure != nil {
+		done(result, failure)
+		return
+	}
 	if request.Offset < log.Start.Offset || request.Offset > log.EndOffset {
 		done(result, refuseOffset(request.Offset, log))
 		return

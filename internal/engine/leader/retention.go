@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -16,9 +17,11 @@ import (
 const horizonStep = 10 * time.Minute
 
 // Trim implements nodeapi.Engine.
-func (s *Set) Trim(tenantID, offset uint64, done func(startOffset uint64, failure *fairlogv1.Failure)) {
-	runQuery(s, tenantID, done, func(t *tenant, done func(uint64, *fairlogv1.Failure)) {
+func (s *Set) Trim(request nodeapi.TrimRequest, done func(startOffset uint64, failure *fairlogv1.Failure)) {
+	offset := request.Offset
+	runQuery(s, request.TenantID, done, func(t *tenant, done func(uint64, *fairlogv1.Failure)) {
 		t.confirmReads(func(failure *fairlogv1.Failure) {
+			failure = cmp.Or(failure, t.checkPosition(request.LogEpoch, offset))
 			switch log := t.getApplied(); {
 			case failure != nil:
 				done(0, failure)

@@ -13,6 +13,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
 	"github.com/hollowmere/fairlog/internal/serving/daemon"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -85,7 +86,7 @@ func writeFixture(t *testing.T, directory string) {
 		}
 		h.resolveKey("payments", stage+"-fenced")
 		requireResult(h, func(done func(uint64, *fairlogv1.Failure)) {
-			h.engine.Trim(h.getTenantID("payments"), trimOffsets[stage], done)
+			h.engine.Trim(nodeapi.TrimRequest{TenantID: h.getTenantID("payments"), Offset: trimOffsets[stage]}, done)
 		})
 		h.loop.Advance(idleTimes[stage])
 		if actual, expected := h.store.GetCheckpointCount() > checkpointCount, stage != tailStage; actual != expected {

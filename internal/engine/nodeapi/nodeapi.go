@@ -33,8 +33,8 @@ type Engine interface {
 	// Watch calls notify once the log's end offset exceeds offset or a Read there would fail,
 	// unless cancel is called first. It can wait indefinitely.
 	Watch(tenantID, offset uint64, notify func()) (cancel func())
-	// Trim drops the whole appends below offset.
-	Trim(tenantID, offset uint64, done func(startOffset uint64, failure *fairlogv1.Failure))
+	// Trim drops the whole appends below request.Offset.
+	Trim(request TrimRequest, done func(startOffset uint64, failure *fairlogv1.Failure))
 	// CheckDeletion counts the records that the limits of request select.
 	CheckDeletion(tenantID uint64, request *fairlogv1.CheckDeletionRequest,
 		done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure))
@@ -77,6 +77,7 @@ type Append struct {
 
 	HasExpectedOffset bool
 	ExpectedOffset    uint64
+	LogEpoch          uint64 // Of ExpectedOffset; 0 for the current one.
 	FenceToken        uint64
 	FirstSentTime     int64         // Unix nanoseconds; 0 if unknown.
 	Timeout           time.Duration // The append is not proposed later than this; 0 for the default.
@@ -129,6 +130,7 @@ type KeyQuery struct {
 // ReadRequest asks for the appends from the one that contains Offset.
 type ReadRequest struct {
 	TenantID uint64
+	LogEpoch uint64 // Of Offset; 0 for the current one.
 	Offset   uint64
 	MaxBytes int // Of stored appends. Only the first append can exceed it.
 	// Tailing skips the read barrier where the result has records. They are committed, but may not be the newest.
@@ -140,4 +142,12 @@ type ReadResult struct {
 	Appends     []record.Append
 	StartOffset uint64
 	EndOffset   uint64
+	LogEpoch    uint64
+}
+
+// TrimRequest asks to drop the whole appends below Offset.
+type TrimRequest struct {
+	TenantID uint64
+	LogEpoch uint64 // Of Offset; 0 for the current one.
+	Offset   uint64
 }

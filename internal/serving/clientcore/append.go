@@ -129,6 +129,7 @@ func (c *Client) ForwardAppend(ctx context.Context, request *fairlogv1.AppendReq
 		Records:        request.Records,
 		Headers:        request.Headers,
 		ExpectedOffset: request.ExpectedOffset,
+		LogEpoch:       request.LogEpoch,
 		FenceToken:     request.FenceToken,
 		Bulk:           request.Bulk,
 	}}

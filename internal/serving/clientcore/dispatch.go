@@ -200,7 +200,7 @@ func (c *Client) finishCall(call *call, failure *fairlogv1.Failure, cause error)
 		call.err = newError(failure, cause)
 	}
 	call.result.Key, call.result.FirstSentTime = call.request.Key, call.request.FirstSentTime
-	call.result.AttemptCount = call.attemptCount
+	call.result.TenantID, call.result.AttemptCount = call.tenantID, call.attemptCount
 	call.state = stateFinished
 
 	c.activeCalls[call.activeIndex] = nil

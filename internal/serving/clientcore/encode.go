@@ -54,7 +54,8 @@ func (m *appendMessage) setRequest(source *AppendRequest, tenantID uint64, timeo
 	request.IdempotencyKey, request.BinaryIdempotencyKey = splitKey(source.Key)
 	request.AfterKey, request.BinaryAfterKey = splitKey(source.AfterKey)
 	request.Records, request.Headers, request.Bulk = source.Records, source.Headers, source.Bulk
-	request.ExpectedOffset, request.FenceToken = source.ExpectedOffset, source.FenceToken
+	request.ExpectedOffset, request.LogEpoch = source.ExpectedOffset, source.LogEpoch
+	request.FenceToken = source.FenceToken
 	// The server stops earlier than the client, so that an append that is still queued ends as a refusal, not as unknown.
 	request.TimeoutMs = uint32(min(max((timeout-timeout/8).Milliseconds(), 1), math.MaxUint32))
 	request.FirstSentTime = nil

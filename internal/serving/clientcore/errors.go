@@ -101,6 +101,13 @@ type OffsetTrimmedError struct {
 	StartOffset uint64
 }
 
+// PositionDiscardedError means that a recovery or a restore discarded records before a Position.
+// Of the records that were read, those below EndOffset are still in the log.
+type PositionDiscardedError struct {
+	wrappedError
+	EndOffset uint64
+}
+
 // NewError returns the typed error for failure.
 func NewError(failure *fairlogv1.Failure) error { return newError(failure, nil) }
 
@@ -116,6 +123,8 @@ func newError(failure *fairlogv1.Failure, cause error) error {
 		return &OffsetMismatchError{wrapped, failure.EndOffset}
 	case reason == fairlogv1.Reason_OFFSET_TRIMMED:
 		return &OffsetTrimmedError{wrapped, failure.StartOffset}
+	case reason == fairlogv1.Reason_POSITION_DISCARDED:
+		return &PositionDiscardedError{wrapped, failure.EndOffset}
 	}
 	return &Error{Failure: failure, cause: cause}
 }

@@ -17,23 +17,32 @@ const tailRestartDelay = 5 * time.Millisecond
 // A batch with Err, such as an *OffsetTrimmedError, ends only that tenant. Tail returns the error
 // of handle, of ctx or of the token, or nil once no tenant is left.
 func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(TailBatch) error) error {
-	if len(request.Offsets) == 0 {
-		return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "tail has 0 tenants, expected at least 1"))
+	cursors := map[string]*tailCursor{}
+	for tenant, position := range request.Positions {
+		cursors[tenant] = &tailCursor{tenant: tenant, position: position}
+	}
+	for tenant, offset := range request.Offsets {
+		if cursors[tenant] != nil {
+			return newArgumentError("tail has tenant %q in both Positions and Offsets", tenant)
+		}
+		cursors[tenant] = &tailCursor{tenant: tenant, position: Position{Offset: offset}}
+	}
+	if len(cursors) == 0 {
+		return newArgumentError("tail has 0 tenants, expected at least 1")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t := &tail{
 		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes), handleBatch: handle,
-		cursors: map[string]*tailCursor{},
+		cursors: cursors,
 		streams: map[*node]*tailStream{},
 		arrived: map[*node]bool{},
-		located: make(chan *call, len(request.Offsets)),
+		located: make(chan *call, len(cursors)),
 		events:  make(chan tailEvent),
 	}
 	c.lock()
-	for tenant, offset := range request.Offsets {
+	for tenant := range cursors {
 		c.tenants.forgetRoute(tenant) // A cursor keeps its first tenant ID, which must not be that of a deleted tenant.
-		t.cursors[tenant] = &tailCursor{position: &fairlogv1.TailPosition{Tenant: tenant, Offset: offset}}
 	}
 	c.mutex.Unlock()
 	for _, cursor := range t.cursors {
@@ -56,11 +65,16 @@ type tail struct {
 	events  chan tailEvent
 }
 
-// tailCursor is the next offset to deliver for one tenant.
+// tailCursor is the next position to deliver for one tenant.
 type tailCursor struct {
-	position *fairlogv1.TailPosition
+	tenant   string
+	position Position
 	node     *node       // Nil while the leader is being located.
 	stream   *tailStream // The only stream whose responses count, or nil.
+}
+
+func (c *tailCursor) newBatch(records []Record, err error) TailBatch {
+	return TailBatch{Tenant: c.tenant, Records: records, NextPosition: c.position, NextOffset: c.position.Offset, Err: err}
 }
 
 type tailStream struct {
@@ -109,7 +123,7 @@ func (t *tail) runLoop() error {
 }
 
 func (t *tail) newLocateCall(cursor *tailCursor) *call {
-	call := &call{ctx: t.ctx, request: AppendRequest{Tenant: cursor.position.Tenant, TenantID: cursor.position.TenantId}, class: classLocate, isReadOnly: true}
+	call := &call{ctx: t.ctx, request: AppendRequest{Tenant: cursor.tenant, TenantID: cursor.position.TenantID}, class: classLocate, isReadOnly: true}
 	call.done = func(AppendResult, error) { t.located <- call }
 	return call
 }
@@ -132,7 +146,7 @@ func (t *tail) relocateCursor(cursor *tailCursor, failure *fairlogv1.Failure) {
 func (t *tail) handleLocation(call *call) error {
 	cursor := t.cursors[call.request.Tenant]
 	if call.err == nil {
-		cursor.node, cursor.position.TenantId = call.node, call.tenantID
+		cursor.node, cursor.position.TenantID = call.node, call.tenantID
 		t.arrived[call.node] = true
 		return nil
 	}
@@ -141,7 +155,7 @@ func (t *tail) handleLocation(call *call) error {
 		return call.err
 	}
 	delete(t.cursors, call.request.Tenant)
-	return t.handleBatch(TailBatch{Tenant: cursor.position.Tenant, NextOffset: cursor.position.Offset, Err: NewError(failure)})
+	return t.handleBatch(cursor.newBatch(nil, NewError(failure)))
 }
 
 // restartStreams replaces the stream of each node that has new tenants.
@@ -156,7 +170,10 @@ func (t *tail) restartStreams() {
 		for _, cursor := range t.cursors {
 			if cursor.node == node {
 				cursor.stream = stream
-				request.Positions = append(request.Positions, cursor.position.CloneVT())
+				request.Positions = append(request.Positions, &fairlogv1.TailPosition{
+					Tenant: cursor.tenant, TenantId: cursor.position.TenantID,
+					LogEpoch: cursor.position.LogEpoch, Offset: cursor.position.Offset,
+				})
 			}
 		}
 		t.streams[node] = stream
@@ -204,8 +221,8 @@ func (t *tail) handleResponse(stream *tailStream, response *fairlogv1.TailRespon
 	if actual, expected := response.Records[0].Offset, cursor.position.Offset; actual != expected {
 		return NewError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "tail of tenant %q received offset %d, expected %d", response.Tenant, actual, expected))
 	}
-	cursor.position.Offset = response.NextOffset
-	return t.handleBatch(TailBatch{Tenant: response.Tenant, Records: convertRecords(response.Records), NextOffset: response.NextOffset})
+	cursor.position.LogEpoch, cursor.position.Offset = response.LogEpoch, response.NextOffset
+	return t.handleBatch(cursor.newBatch(convertRecords(response.Records), nil))
 }
 
 // endStream relocates the tenants of a stream that has failed with err.

@@ -28,19 +28,22 @@ type AppendRequest struct {
 	Bulk bool
 	// TenantID, if not 0, must be the ID of Tenant.
 	TenantID uint64
+	// LogEpoch, if not 0, is that of the Position from which ExpectedOffset was taken.
+	LogEpoch uint64
 	// Retry, if set, replaces the client's policy.
 	Retry *RetryPolicy
 	// OnProgress, if set, is called after each chunk of a bulk append. sentBytes restarts with each attempt.
 	OnProgress func(sentBytes, totalBytes int)
 }
 
-// AppendResult describes a stored append. Key, FirstSentTime and AttemptCount are also set with an error.
+// AppendResult describes a stored append. The fields from TenantID on are also set with an error.
 type AppendResult struct {
 	FirstOffset uint64
 	RecordCount uint32
 	// Duplicate reports that an earlier attempt or call stored the append.
 	Duplicate bool
 
+	TenantID      uint64 // 0 if the append was never sent.
 	Key           string
 	FirstSentTime time.Time
 	AttemptCount  int
@@ -50,6 +53,8 @@ type AppendResult struct {
 type KeyRequest struct {
 	Tenant string
 	Key    string
+	// TenantID, if not 0, must be the ID of Tenant. Take it from the append's result.
+	TenantID uint64
 	// FirstSentTime is when Key was first sent. Without it, a key that has expired looks like one that was never stored.
 	FirstSentTime time.Time
 	// Retry, if set, replaces the client's policy.
@@ -73,11 +78,15 @@ type KeyResult struct {
 	FirstOffset uint64
 	RecordCount uint32
 	FenceToken  uint64
+	TenantID    uint64 // Of the tenant that answered.
 }
 
-// ReadRequest asks for the records from Offset on.
+// ReadRequest asks for the records from Position on.
 type ReadRequest struct {
 	Tenant string
+	// Position is the zero value, or the NextPosition of an earlier result.
+	Position Position
+	// Offset replaces Position for random access to the log that has the name now.
 	Offset uint64
 	// MaxBytes is exceeded only by a single append. The default is 1 MiB, and the maximum 16 MiB.
 	MaxBytes int
@@ -87,10 +96,11 @@ type ReadRequest struct {
 
 // ReadResult is a page of a log that ends on an append boundary.
 type ReadResult struct {
-	Records     []Record
-	NextOffset  uint64
-	StartOffset uint64
-	EndOffset   uint64
+	Records      []Record
+	NextPosition Position
+	NextOffset   uint64
+	StartOffset  uint64
+	EndOffset    uint64
 }
 
 // Record is one committed record. Data and Key share memory with the other records of their response.
@@ -108,7 +118,9 @@ type Record struct {
 
 // TailRequest names the tenants to follow.
 type TailRequest struct {
-	// Offsets has the first offset to deliver, by tenant.
+	// Positions has the position of the first record to deliver, by tenant.
+	Positions map[string]Position
+	// Offsets replaces Positions for random access to the logs that have the names now.
 	Offsets map[string]uint64
 	// MaxBytes limits a batch, as in ReadRequest.
 	MaxBytes int
@@ -116,10 +128,11 @@ type TailRequest struct {
 
 // TailBatch has whole appends of one tenant, or the error that ends that tenant's part of the tail.
 type TailBatch struct {
-	Tenant     string
-	Records    []Record
-	NextOffset uint64
-	Err        error
+	Tenant       string
+	Records      []Record
+	NextPosition Position
+	NextOffset   uint64
+	Err          error
 }
 
 // WriterOptions configures a Writer.

@@ -14,12 +14,30 @@ import (
 
 // Read returns committed records. It includes every append that was acknowledged before it began.
 func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
-	message := &fairlogv1.ReadRequest{Tenant: request.Tenant, Offset: request.Offset, MaxBytes: clampMaxBytes(request.MaxBytes)}
+	position := request.Position
+	if request.Offset != 0 {
+		if position != (Position{}) {
+			return ReadResult{}, newArgumentError("read has both Position %v and Offset %d", position, request.Offset)
+		}
+		position.Offset = request.Offset
+	}
+	message := &fairlogv1.ReadRequest{
+		Tenant: request.Tenant, TenantId: position.TenantID, LogEpoch: position.LogEpoch, Offset: position.Offset,
+		MaxBytes: clampMaxBytes(request.MaxBytes),
+	}
 	response, err := c.sendRead(ctx, message, request.Retry)
 	if err != nil {
 		return ReadResult{}, err
 	}
-	return ReadResult{Records: convertRecords(response.Records), NextOffset: response.NextOffset, StartOffset: response.StartOffset, EndOffset: response.EndOffset}, nil
+	return ReadResult{
+		Records:      convertRecords(response.Records),
+		NextPosition: Position{TenantID: message.TenantId, LogEpoch: response.LogEpoch, Offset: response.NextOffset},
+		NextOffset:   response.NextOffset, StartOffset: response.StartOffset, EndOffset: response.EndOffset,
+	}, nil
+}
+
+func newArgumentError(format string, arguments ...any) error {
+	return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, format, arguments...))
 }
 
 // ResolveKey gives the final outcome of a key. If it is KeyNotStored, no earlier attempt can be
@@ -63,7 +81,7 @@ func (c *Client) sendKeyRequest(ctx context.Context, method string, request *fai
 }
 
 func (c *Client) queryKey(ctx context.Context, method string, request KeyRequest) (KeyResult, error) {
-	message := &fairlogv1.KeyRequest{Tenant: request.Tenant}
+	message := &fairlogv1.KeyRequest{Tenant: request.Tenant, TenantId: request.TenantID}
 	message.IdempotencyKey, message.BinaryIdempotencyKey = splitKey(request.Key)
 	if !request.FirstSentTime.IsZero() {
 		message.FirstSentTime = timestamppb.New(request.FirstSentTime)
@@ -72,7 +90,10 @@ func (c *Client) queryKey(ctx context.Context, method string, request KeyRequest
 	if err != nil {
 		return KeyResult{}, err
 	}
-	return KeyResult{State: response.State, FirstOffset: response.FirstOffset, RecordCount: response.RecordCount, FenceToken: response.FenceToken}, nil
+	return KeyResult{
+		State: response.State, FirstOffset: response.FirstOffset, RecordCount: response.RecordCount,
+		FenceToken: response.FenceToken, TenantID: message.TenantId,
+	}, nil
 }
 
 // invokeLeader calls a unary method of LogService on the leader of request's tenant. tenantIDField

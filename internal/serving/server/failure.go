@@ -32,6 +32,7 @@ var refusalCodes = map[fairlogv1.Reason]statusCodes{
 	fairlogv1.Reason_PREDECESSOR_MISSING: {codes.FailedPrecondition, http.StatusConflict},
 	fairlogv1.Reason_FAILED_PRECONDITION: {codes.FailedPrecondition, http.StatusConflict},
 	fairlogv1.Reason_KEY_EXPIRED:         {codes.FailedPrecondition, http.StatusGone},
+	fairlogv1.Reason_POSITION_DISCARDED:  {codes.FailedPrecondition, http.StatusGone},
 	fairlogv1.Reason_OFFSET_TRIMMED:      {codes.OutOfRange, http.StatusGone},
 	fairlogv1.Reason_OFFSET_OUT_OF_RANGE: {codes.OutOfRange, http.StatusRequestedRangeNotSatisfiable},
 	fairlogv1.Reason_TENANT_NOT_FOUND:    {codes.NotFound, http.StatusNotFound},

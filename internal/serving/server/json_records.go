@@ -117,7 +117,8 @@ func encodeReadJSON(response *fairlogv1.ReadResponse) []byte {
 		body = base64.StdEncoding.AppendEncode(append(body, `","data":"`...), record.Data)
 		body, previous = append(append(body, `",`...), appendFields...), record
 	}
-	return fmt.Appendf(body, `],"nextOffset":"%d","endOffset":"%d","startOffset":"%d"}`+"\n", response.NextOffset, response.EndOffset, response.StartOffset)
+	return fmt.Appendf(body, `],"nextOffset":"%d","endOffset":"%d","startOffset":"%d","tenantId":"%d","logEpoch":"%d"}`+"\n",
+		response.NextOffset, response.EndOffset, response.StartOffset, response.TenantId, response.LogEpoch)
 }
 
 // encodeAppendFields appends the members that the records of one append share, and the closing brace.

@@ -176,7 +176,8 @@ func (e *mockEngine) Watch(tenantID, offset uint64, notify func()) func() {
 	return func() { delete(e.watches, &notify) }
 }
 
-func (e *mockEngine) Trim(_, offset uint64, done func(uint64, *fairlogv1.Failure)) {
+func (e *mockEngine) Trim(request nodeapi.TrimRequest, done func(uint64, *fairlogv1.Failure)) {
+	offset := request.Offset
 	done(offset, e.checkLeader())
 }
 

@@ -106,13 +106,17 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, t
 
 // fetchRecords reads from the engine or from the leader, and holds a read slot meanwhile.
 func (s *Server) fetchRecords(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (response *fairlogv1.ReadResponse, isForwarded bool, failure *fairlogv1.Failure) {
-	query := nodeapi.ReadRequest{TenantID: request.TenantId, Offset: request.Offset, MaxBytes: int(request.MaxBytes), Tailing: tailing}
+	query := nodeapi.ReadRequest{
+		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
+		MaxBytes: int(request.MaxBytes), Tailing: tailing,
+	}
 	if failure := s.readSlots.acquire(ctx, query.TenantID, 1); failure != nil {
 		return nil, false, failure
 	}
 	result, failure := callEngine(ctx, s, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) { s.engine.Read(query, done) })
 	if failure == nil {
 		response = buildReadResponse(result, query.Offset, query.MaxBytes)
+		response.TenantId, response.LogEpoch = query.TenantID, result.LogEpoch
 	}
 	s.readSlots.release(query.TenantID, 1)
 	if !shouldForward(ctx, failure) {

@@ -39,12 +39,19 @@ type tailStream struct {
 type tailPosition struct {
 	name     string
 	tenantID uint64
+	logEpoch uint64
 	offset   uint64
 	isRemote bool               // Another node leads the tenant.
 	failure  *fairlogv1.Failure // Set if the tenant cannot be followed.
 	// readBytes starts small and doubles while the client keeps up, so that a client that never
 	// reads holds little memory.
 	readBytes uint32
+}
+
+func (p *tailPosition) newResponse(records []*fairlogv1.Record, failure *fairlogv1.Failure) *fairlogv1.TailResponse {
+	return &fairlogv1.TailResponse{
+		Tenant: p.name, TenantId: p.tenantID, LogEpoch: p.logEpoch, NextOffset: p.offset, Records: records, Failure: failure,
+	}
 }
 
 func (s *Server) serveTail(call grpc.ServerStream) error {
@@ -128,7 +135,10 @@ func (t *tailStream) startAfterMetadataUpdate(positions []*fairlogv1.TailPositio
 }
 
 func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID uint64, failure *fairlogv1.Failure) {
-	position := &tailPosition{name: requested.Tenant, tenantID: tenantID, offset: requested.Offset, failure: failure, readBytes: smallResponseBytes}
+	position := &tailPosition{
+		name: requested.Tenant, tenantID: tenantID, logEpoch: requested.LogEpoch, offset: requested.Offset,
+		failure: failure, readBytes: smallResponseBytes,
+	}
 	if failure != nil {
 		t.markReady(position)
 	} else {
@@ -194,20 +204,21 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		position.readBytes = smallResponseBytes
 	}
 	request := &fairlogv1.ReadRequest{
-		Tenant: position.name, TenantId: position.tenantID, Offset: position.offset, MaxBytes: min(position.readBytes, t.maxBytes),
+		Tenant: position.name, TenantId: position.tenantID, LogEpoch: position.logEpoch, Offset: position.offset,
+		MaxBytes: min(position.readBytes, t.maxBytes),
 	}
 	result, failure := t.server.readPage(t.ctx, request, true)
 	if failure != nil {
 		return t.handleFailure(position, failure)
 	}
-	position.offset, position.isRemote = result.NextOffset, result.isForwarded
+	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
 	isBehind := result.NextOffset < result.EndOffset
 	if len(result.Records) == 0 {
 		result.release()
 		time.AfterFunc(emptyReadDelay, func() { t.watchPosition(position) })
 		return nil
 	}
-	if err := sendPage(t.call, result, &fairlogv1.TailResponse{Tenant: position.name, Records: result.Records, NextOffset: position.offset}); err != nil {
+	if err := sendPage(t.call, result, position.newResponse(result.Records, nil)); err != nil {
 		return err
 	}
 	if isBehind {
@@ -231,7 +242,7 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 
 func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Failure) error {
 	t.activeCount--
-	return t.call.SendMsg(&fairlogv1.TailResponse{Tenant: position.name, NextOffset: position.offset, Failure: failure})
+	return t.call.SendMsg(position.newResponse(nil, failure))
 }
 
 // watchPosition queues position once a read at its offset would return records or fail.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
@@ -15,7 +16,7 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 	}
 	request.TenantId = tenant.Id
 	startOffset, failure := callEngine(ctx, s, func(done func(uint64, *fairlogv1.Failure)) {
-		s.engine.Trim(tenant.Id, request.Offset, done)
+		s.engine.Trim(nodeapi.TrimRequest{TenantID: tenant.Id, LogEpoch: request.LogEpoch, Offset: request.Offset}, done)
 	})
 	if shouldForward(ctx, failure) {
 		response, forwardedFailure := forwardRequest(ctx, s, (*clientcore.Client).ForwardTrim, request)

@@ -144,6 +144,7 @@ func convertEnvelope(request *fairlogv1.AppendRequest, converted *nodeapi.Append
 	}
 	converted.RequestID = request.RequestId
 	converted.HasExpectedOffset, converted.ExpectedOffset = request.ExpectedOffset != nil, request.GetExpectedOffset()
+	converted.LogEpoch = request.LogEpoch
 	converted.FenceToken = request.FenceToken
 	converted.Timeout = time.Duration(request.TimeoutMs) * time.Millisecond
 	return headerBytes, nil

@@ -101,7 +101,7 @@ func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, d
 func (s *simulation) sendTrim(r route, t *tenant, offset uint64, done func(*fairlogv1.Failure)) {
 	t.requestedStart = max(t.requestedStart, offset)
 	s.callEngine(r, call{name: "trim"}, func(p *process, finish func(*fairlogv1.Failure)) {
-		p.engine.Trim(t.id, offset, func(startOffset uint64, failure *fairlogv1.Failure) {
+		p.engine.Trim(nodeapi.TrimRequest{TenantID: t.id, Offset: offset}, func(startOffset uint64, failure *fairlogv1.Failure) {
 			s.checkTrimResult(t, offset, startOffset, failure)
 			finish(failure)
 		})
