@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/serving/daemon"
 	"github.com/hollowmere/fairlog/internal/serving/server"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -47,9 +48,17 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 				return err
 			}
 			config.Logger = logger.With("node_id", config.NodeID)
+			if config.MemoryLimitBytes == 0 {
+				availableBytes, err := memorylimit.FindAvailableBytes()
+				if err != nil {
+					return newUsageError("%w: give --memory-limit", err)
+				}
+				config.MemoryLimitBytes = uint64(max(availableBytes, memorylimit.MinBytes))
+			}
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
+			config.PlanMemory().LimitRuntime()
 			gctuner.Start(minNodeGarbageBytes, maxNodeGarbageBytes)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
@@ -70,6 +79,8 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "directory with ca.crt, node.crt and node.key; enables TLS on every listener")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow non-loopback addresses without TLS")
 	flags.StringVar(&policyName, "admission", "fair", "'fair', or 'none' to measure what admission control gains")
+	flags.Var((*byteCountValue)(&config.MemoryLimitBytes), "memory-limit",
+		"limit of all of the node's memory (default: the cgroup's limit, or else the machine's memory)")
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of gRPC and HTTP connections")
 	flags.IntVar(&config.MaxCalls, "max-calls", server.DefaultMaxCalls, "limit of open streams and running requests")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "limit of a graceful shutdown")

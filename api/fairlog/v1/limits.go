@@ -21,3 +21,6 @@ const (
 func ComputeCost(payloadBytes, recordCount int) int {
 	return payloadBytes + AppendCost + recordCount*RecordCost
 }
+
+// InitialWindowBytes is a tenant's window on an AppendStream until AppendResult.WindowBytes changes it.
+const InitialWindowBytes = 256 << 10

@@ -357,12 +357,16 @@ func (x *AppendBatch) GetAppends() []*AppendRequest {
 
 // AppendResult is stored if record_count is above 0, and otherwise has a failure.
 type AppendResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	FirstOffset   uint64                 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
-	RecordCount   uint32                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	Duplicate     bool                   `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RequestId   uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstOffset uint64                 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	RecordCount uint32                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	Duplicate   bool                   `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Failure     *Failure               `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// On AppendStream, with a stored append: the cost of this tenant's appends that the stream should
+	// keep unanswered from now on. One append is always permitted. 0 means 262,144, the initial window.
+	// Appends beyond the window only wait longer, or are refused with THROTTLED.
+	WindowBytes   uint32 `protobuf:"varint,10,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +434,13 @@ func (x *AppendResult) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *AppendResult) GetWindowBytes() uint32 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
 }
 
 type AppendResultBatch struct {
@@ -1424,14 +1435,16 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1c\n" +
 	"\tduplicate\x18\x03 \x01(\bR\tduplicate\"B\n" +
 	"\vAppendBatch\x123\n" +
-	"\aappends\x18\x01 \x03(\v2\x19.fairlog.v1.AppendRequestR\aappends\"\xc0\x01\n" +
+	"\aappends\x18\x01 \x03(\v2\x19.fairlog.v1.AppendRequestR\aappends\"\xe3\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\rR\vrecordCount\x12\x1c\n" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12-\n" +
-	"\afailure\x18\x05 \x01(\v2\x13.fairlog.v1.FailureR\afailure\"G\n" +
+	"\afailure\x18\x05 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12!\n" +
+	"\fwindow_bytes\x18\n" +
+	" \x01(\rR\vwindowBytes\"G\n" +
 	"\x11AppendResultBatch\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.fairlog.v1.AppendResultR\aresults\"\x9b\x01\n" +
 	"\fUploadHeader\x121\n" +

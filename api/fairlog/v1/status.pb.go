@@ -47,6 +47,7 @@ type NodeReport struct {
 	InShareP99Ms  float64        `protobuf:"fixed64,14,opt,name=in_share_p99_ms,json=inShareP99Ms,proto3" json:"in_share_p99_ms,omitempty"`
 	ElectionCount uint64         `protobuf:"varint,15,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	Process       *ProcessReport `protobuf:"bytes,16,opt,name=process,proto3" json:"process,omitempty"`
+	Pools         []*PoolReport  `protobuf:"bytes,90,rep,name=pools,proto3" json:"pools,omitempty"`
 	// What keeps replicas of the node from taking part in their groups. /readyz prints the messages.
 	Problems []*Problem `protobuf:"bytes,60,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The version of the node's program.
@@ -209,6 +210,13 @@ func (x *NodeReport) GetProcess() *ProcessReport {
 	return nil
 }
 
+func (x *NodeReport) GetPools() []*PoolReport {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
 func (x *NodeReport) GetProblems() []*Problem {
 	if x != nil {
 		return x.Problems
@@ -272,6 +280,77 @@ func (x *NodeReport) GetClockSkewSeconds() float64 {
 	return 0
 }
 
+// PoolReport describes a resource that a node's clients share.
+type PoolReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "connections". docs/security.md lists the pools.
+	Name     string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Used     uint64 `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	Capacity uint64 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// Requests that the pool has refused since the node started.
+	RefusalCount  uint64 `protobuf:"varint,4,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolReport) Reset() {
+	*x = PoolReport{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolReport) ProtoMessage() {}
+
+func (x *PoolReport) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
+func (*PoolReport) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PoolReport) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PoolReport) GetUsed() uint64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *PoolReport) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *PoolReport) GetRefusalCount() uint64 {
+	if x != nil {
+		return x.RefusalCount
+	}
+	return 0
+}
+
 // TenantCounts counts the tenants that a node leads, by the flags of TenantUsage.
 type TenantCounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -285,7 +364,7 @@ type TenantCounts struct {
 
 func (x *TenantCounts) Reset() {
 	*x = TenantCounts{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +376,7 @@ func (x *TenantCounts) String() string {
 func (*TenantCounts) ProtoMessage() {}
 
 func (x *TenantCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +389,7 @@ func (x *TenantCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantCounts.ProtoReflect.Descriptor instead.
 func (*TenantCounts) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TenantCounts) GetTotal() uint32 {
@@ -356,7 +435,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +447,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +460,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -431,7 +510,7 @@ type ExpiringToken struct {
 
 func (x *ExpiringToken) Reset() {
 	*x = ExpiringToken{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +522,7 @@ func (x *ExpiringToken) String() string {
 func (*ExpiringToken) ProtoMessage() {}
 
 func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +535,7 @@ func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringToken.ProtoReflect.Descriptor instead.
 func (*ExpiringToken) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExpiringToken) GetTokenId() string {
@@ -506,7 +585,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +597,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +610,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiskReport) GetSlow() bool {
@@ -650,7 +729,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +741,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +754,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProcessReport) GetCpuSeconds() float64 {
@@ -754,7 +833,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +845,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +858,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaReport) GetGroupId() uint32 {
@@ -852,7 +931,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +943,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +956,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProgressReport) GetNodeId() uint32 {
@@ -929,7 +1008,7 @@ type WindowReport struct {
 
 func (x *WindowReport) Reset() {
 	*x = WindowReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1020,7 @@ func (x *WindowReport) String() string {
 func (*WindowReport) ProtoMessage() {}
 
 func (x *WindowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1033,7 @@ func (x *WindowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowReport.ProtoReflect.Descriptor instead.
 func (*WindowReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WindowReport) GetNodeId() uint32 {
@@ -1026,7 +1105,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1117,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1130,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -1154,7 +1233,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1245,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1258,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1239,7 +1318,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1330,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1343,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1317,7 +1396,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1408,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1421,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 type GetStatusResponse struct {
@@ -1361,7 +1440,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1452,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1465,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
@@ -1437,7 +1516,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1528,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1541,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Problem) GetKind() string {
@@ -1494,7 +1573,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1585,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1598,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
@@ -1527,7 +1606,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\n" +
+	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbd\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
@@ -1549,7 +1628,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fin_share_p50_ms\x18\r \x01(\x01R\finShareP50Ms\x12%\n" +
 	"\x0fin_share_p99_ms\x18\x0e \x01(\x01R\finShareP99Ms\x12%\n" +
 	"\x0eelection_count\x18\x0f \x01(\x04R\relectionCount\x123\n" +
-	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x12/\n" +
+	"\aprocess\x18\x10 \x01(\v2\x19.fairlog.v1.ProcessReportR\aprocess\x12,\n" +
+	"\x05pools\x18Z \x03(\v2\x16.fairlog.v1.PoolReportR\x05pools\x12/\n" +
 	"\bproblems\x18< \x03(\v2\x13.fairlog.v1.ProblemR\bproblems\x12\x14\n" +
 	"\x05build\x18\x1e \x01(\tR\x05build\x12,\n" +
 	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x12=\n" +
@@ -1561,7 +1641,13 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x12clock_skew_seconds\x182 \x01(\x01R\x10clockSkewSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"u\n" +
+	"\n" +
+	"PoolReport\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x04R\x04used\x12\x1a\n" +
+	"\bcapacity\x18\x03 \x01(\x04R\bcapacity\x12#\n" +
+	"\rrefusal_count\x18\x04 \x01(\x04R\frefusalCount\"\x86\x01\n" +
 	"\fTenantCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12#\n" +
 	"\rmissed_target\x18\x02 \x01(\rR\fmissedTarget\x12\x1d\n" +
@@ -1697,54 +1783,56 @@ func file_api_fairlog_v1_status_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_status_proto_rawDescData
 }
 
-var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_fairlog_v1_status_proto_goTypes = []any{
 	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
-	(*TenantCounts)(nil),          // 1: fairlog.v1.TenantCounts
-	(*LatencyHistogram)(nil),      // 2: fairlog.v1.LatencyHistogram
-	(*ExpiringToken)(nil),         // 3: fairlog.v1.ExpiringToken
-	(*DiskReport)(nil),            // 4: fairlog.v1.DiskReport
-	(*ProcessReport)(nil),         // 5: fairlog.v1.ProcessReport
-	(*ReplicaReport)(nil),         // 6: fairlog.v1.ReplicaReport
-	(*ProgressReport)(nil),        // 7: fairlog.v1.ProgressReport
-	(*WindowReport)(nil),          // 8: fairlog.v1.WindowReport
-	(*TenantUsage)(nil),           // 9: fairlog.v1.TenantUsage
-	(*NodeStatus)(nil),            // 10: fairlog.v1.NodeStatus
-	(*GroupStatus)(nil),           // 11: fairlog.v1.GroupStatus
-	(*GetStatusRequest)(nil),      // 12: fairlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 13: fairlog.v1.GetStatusResponse
-	(*Problem)(nil),               // 14: fairlog.v1.Problem
-	(*GetNodeReportRequest)(nil),  // 15: fairlog.v1.GetNodeReportRequest
-	nil,                           // 16: fairlog.v1.NodeReport.RefusalCountsEntry
-	nil,                           // 17: fairlog.v1.TenantUsage.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*PoolReport)(nil),            // 1: fairlog.v1.PoolReport
+	(*TenantCounts)(nil),          // 2: fairlog.v1.TenantCounts
+	(*LatencyHistogram)(nil),      // 3: fairlog.v1.LatencyHistogram
+	(*ExpiringToken)(nil),         // 4: fairlog.v1.ExpiringToken
+	(*DiskReport)(nil),            // 5: fairlog.v1.DiskReport
+	(*ProcessReport)(nil),         // 6: fairlog.v1.ProcessReport
+	(*ReplicaReport)(nil),         // 7: fairlog.v1.ReplicaReport
+	(*ProgressReport)(nil),        // 8: fairlog.v1.ProgressReport
+	(*WindowReport)(nil),          // 9: fairlog.v1.WindowReport
+	(*TenantUsage)(nil),           // 10: fairlog.v1.TenantUsage
+	(*NodeStatus)(nil),            // 11: fairlog.v1.NodeStatus
+	(*GroupStatus)(nil),           // 12: fairlog.v1.GroupStatus
+	(*GetStatusRequest)(nil),      // 13: fairlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 14: fairlog.v1.GetStatusResponse
+	(*Problem)(nil),               // 15: fairlog.v1.Problem
+	(*GetNodeReportRequest)(nil),  // 16: fairlog.v1.GetNodeReportRequest
+	nil,                           // 17: fairlog.v1.NodeReport.RefusalCountsEntry
+	nil,                           // 18: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
 }
 var file_api_fairlog_v1_status_proto_depIdxs = []int32{
-	4,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
-	6,  // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
-	8,  // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
-	9,  // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
-	16, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
-	5,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
-	14, // 6: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
-	1,  // 7: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
-	2,  // 8: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	2,  // 9: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	18, // 10: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	3,  // 11: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	18, // 12: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	7,  // 13: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	17, // 14: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 15: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	10, // 16: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	11, // 17: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	11, // 18: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	14, // 19: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
+	7,  // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
+	9,  // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
+	10, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
+	17, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
+	6,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
+	1,  // 6: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
+	15, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
+	2,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
+	3,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	3,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	19, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	4,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
+	19, // 13: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	8,  // 14: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	18, // 15: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 16: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	11, // 17: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	12, // 18: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	12, // 19: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	15, // 20: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_status_proto_init() }
@@ -1758,7 +1846,7 @@ func file_api_fairlog_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_status_proto_rawDesc), len(file_api_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,7 +56,8 @@ func (s *Set) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpuca
 }
 
 func (s *Set) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
-	op := &operation{set: s, request: request, key: prepared.key, arrivedAt: now, deadline: now + maxQueueTime}
+	arrivedAt := now - request.InboxTime
+	op := &operation{set: s, request: request, key: prepared.key, arrivedAt: arrivedAt, deadline: arrivedAt + maxQueueTime}
 	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
 	if request.Records == nil {
 		op.upload, op.deadline = &upload{}, now+maxUploadQueueTime
@@ -87,6 +88,7 @@ func (op *operation) reportResult(result nodeapi.AppendResult) {
 	if result.Failure != nil || result.Duplicate {
 		op.markIneffective()
 	}
+	result.QueueTime = op.queueTime
 	request.Sink.CompleteAppend(request, result)
 }
 
@@ -107,6 +109,8 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "the key is stored at offset %d with different records", value.FirstOffset)
 		failure.FirstOffset, failure.RecordCount = value.FirstOffset, value.RecordCount
 		op.refuse(failure)
+	case request.Refusal != nil:
+		op.refuse(request.Refusal)
 	case op.tenant.isKeyExpired(request.FirstSentTime):
 		op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_KEY_EXPIRED,
 			"first_sent_time is older than the keys that are still held, so an earlier attempt may have been stored"))
@@ -174,7 +178,8 @@ func (op *operation) addToBatch() bool {
 // checkConditions makes the checks that must be atomic with the proposal, and refuses op if one fails.
 func (op *operation) checkConditions() bool {
 	t, request := op.tenant, op.request
-	if now := t.set.loop.Now(); now >= op.deadline {
+	now := t.set.loop.Now()
+	if now >= op.deadline {
 		op.refuseAsExpired(now)
 		return false
 	}
@@ -182,6 +187,7 @@ func (op *operation) checkConditions() bool {
 		op.refuseConfirmed(failure)
 		return false
 	}
+	op.queueTime = now - op.arrivedAt
 	if request.HasExpectedOffset && request.ExpectedOffset != t.endOffset {
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_MISMATCH, "expected_offset is %d, but the end offset is %d", request.ExpectedOffset, t.endOffset)
 		failure.EndOffset = t.endOffset

@@ -62,6 +62,7 @@ type operation struct {
 	answered  bool
 
 	arrivedAt, deadline time.Duration
+	queueTime           time.Duration // From arrivedAt to the proposal.
 	firstOffset         uint64
 
 	link       pendingLink

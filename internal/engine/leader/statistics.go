@@ -43,6 +43,11 @@ func (op *operation) countRefusal(failure *fairlogv1.Failure) {
 	}
 }
 
+// CountThrottled implements nodeapi.Engine.
+func (s *Set) CountThrottled(tenantID, appendCount uint64) {
+	s.statistics.recorder.CountTenantRefusals(tenantID, fairlogv1.Reason_THROTTLED, appendCount)
+}
+
 func (t *tenant) recordStored(op *operation, now time.Duration) {
 	cost, latency := op.item.Cost, now-op.arrivedAt
 	if op.upload != nil {

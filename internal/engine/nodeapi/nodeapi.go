@@ -25,6 +25,8 @@ type Engine interface {
 	AddChunk(request *Append, chunk []byte)
 	// CancelAppend refuses a bulk append that has not been published, and otherwise has no effect.
 	CancelAppend(request *Append)
+	// CountThrottled adds appends that the caller has itself refused with THROTTLED to a tenant's usage.
+	CountThrottled(tenantID, appendCount uint64)
 
 	// QueryKey serves LookupKey and ResolveKey.
 	QueryKey(query KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure))
@@ -86,6 +88,11 @@ type Append struct {
 	AfterRequestID uint64
 	Pipeline       *Pipeline // Required with AfterRequestID.
 
+	// InboxTime is how long the append has already waited for the event loop. It counts toward Timeout.
+	InboxTime time.Duration
+	// Refusal, if set, is the result unless Key is stored. Such a point append needs no records in Records.
+	Refusal *fairlogv1.Failure
+
 	Sink AppendSink
 }
 
@@ -107,7 +114,7 @@ type AppendSink interface {
 	// GrantBytes permits a bulk append's body up to the cumulative size grantedBytes, which is a
 	// multiple of MaxChunkBytes or the whole body.
 	GrantBytes(request *Append, grantedBytes uint32)
-	// CompleteAppend reports the outcome.
+	// CompleteAppend reports the outcome. The bytes of Key, AfterKey and Records are reused after it.
 	CompleteAppend(request *Append, result AppendResult)
 }
 
@@ -116,7 +123,10 @@ type AppendResult struct {
 	FirstOffset uint64
 	RecordCount uint32
 	Duplicate   bool
-	Failure     *fairlogv1.Failure
+	// QueueTime is the time from a point append's arrival to its proposal, including InboxTime.
+	// The client's window follows from it.
+	QueueTime time.Duration
+	Failure   *fairlogv1.Failure
 }
 
 // KeyQuery asks for the state of an idempotency key.

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -26,6 +28,8 @@ type Config struct {
 	TLSDirectory string
 	Insecure     bool
 
+	MemoryLimitBytes uint64
+
 	Admission       admission.Policy
 	MaxConnections  int
 	MaxCalls        int
@@ -38,6 +42,9 @@ type Config struct {
 
 	Logger *slog.Logger
 }
+
+// PlanMemory divides MemoryLimitBytes among the node's components.
+func (c *Config) PlanMemory() memorylimit.Plan { return memorylimit.NewPlan(int(c.MemoryLimitBytes)) }
 
 // Validate names the first flag whose value is missing, invalid or unsafe.
 func (c *Config) Validate() error {
@@ -52,6 +59,8 @@ func (c *Config) Validate() error {
 		return errors.New("--insecure and --tls-dir exclude each other")
 	case c.MaxConnections < 1 || c.MaxCalls < 1:
 		return fmt.Errorf("--max-connections is %d and --max-calls is %d: expected at least 1", c.MaxConnections, c.MaxCalls)
+	case c.MemoryLimitBytes < memorylimit.MinBytes || c.MemoryLimitBytes > math.MaxInt:
+		return fmt.Errorf("--memory-limit is %d bytes: expected %d MiB to 8 EiB", c.MemoryLimitBytes, memorylimit.MinBytes>>20)
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout is %v: expected a positive duration", c.ShutdownTimeout)
 	case c.ScrubPeriod != 0 && c.ScrubPeriod < time.Second:

@@ -26,14 +26,15 @@ type mockCluster struct {
 // mockEngine is an in-memory nodeapi.Engine. Its metadata changes only when it proposes or syncs.
 type mockEngine struct {
 	*mockCluster
-	nodeID       uint32
-	metadata     *metadata.State
-	appliedCount int
-	uploads      map[*nodeapi.Append][]byte
-	syncFailure  *fairlogv1.Failure
-	chunkSizes   []int
-	isSlow       bool
-	keyFailure   *fairlogv1.Failure // Answers every key query, if set.
+	nodeID         uint32
+	metadata       *metadata.State
+	appliedCount   int
+	uploads        map[*nodeapi.Append][]byte
+	syncFailure    *fairlogv1.Failure
+	chunkSizes     []int
+	throttledCount int
+	isSlow         bool
+	keyFailure     *fairlogv1.Failure // Answers every key query, if set.
 }
 
 func (e *mockEngine) checkLeader() *fairlogv1.Failure {
@@ -82,6 +83,9 @@ func (e *mockEngine) submitAppend(request *nodeapi.Append) {
 		failAppend(request, fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "different records"))
 	case stored != nil:
 		request.Sink.CompleteAppend(request, nodeapi.AppendResult{FirstOffset: stored.FirstOffset, RecordCount: stored.RecordCount, Duplicate: true})
+	case request.Refusal != nil:
+		e.throttledCount++
+		failAppend(request, request.Refusal)
 	case request.Records != nil:
 		e.storeAppend(request, record.EncodeBody(nil, request.Records))
 	default:
@@ -134,6 +138,8 @@ func (e *mockEngine) CancelAppend(request *nodeapi.Append) {
 		failAppend(request, fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "canceled"))
 	}
 }
+
+func (e *mockEngine) CountThrottled(_, appendCount uint64) { e.throttledCount += int(appendCount) }
 
 func (e *mockEngine) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
 	switch stored := e.findKey(query.TenantID, query.Key); {

@@ -1,0 +1,63 @@
+// Package memorylimit divides a node's memory among the components that hold much of it.
+package memorylimit
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// MinBytes is the lowest limit with which a node serves the largest append and reads it back.
+	MinBytes = 256 << 20
+
+	// Queues and caches stop growing at a limit of maxQueueScaleBytes, because longer queues only add delay.
+	// Connections and calls stop at maxClientScaleBytes.
+	maxQueueScaleBytes  = 2 << 30
+	maxClientScaleBytes = 8 << 30
+)
+
+// Plan has the most memory that each component may hold, in bytes. The parts add up to 13/16 of
+// TotalBytes. The rest is for garbage, the metadata and the program itself.
+type Plan struct {
+	TotalBytes int
+
+	ConnectionBytes  int // Buffers and goroutines of client connections.
+	CallBytes        int // Goroutines and small messages of open streams and running requests.
+	RequestBytes     int // Requests from their arrival until their result, and responses until they are sent.
+	ReplicationBytes int // Entries that are not yet durable in the WAL, and frames queued for peers.
+	CacheBytes       int // The WAL's cache, the offset index, read-ahead and compaction.
+	KeyIndexBytes    int // Takes all that the other parts leave.
+}
+
+// NewPlan divides totalBytes, which must be at least MinBytes.
+func NewPlan(totalBytes int) Plan {
+	queueScale, clientScale := min(totalBytes, maxQueueScaleBytes), min(totalBytes, maxClientScaleBytes)
+	plan := Plan{
+		TotalBytes:       totalBytes,
+		ConnectionBytes:  clientScale / 8,
+		CallBytes:        clientScale / 8,
+		RequestBytes:     queueScale / 16 * 5,
+		ReplicationBytes: queueScale / 16,
+		CacheBytes:       queueScale / 8,
+	}
+	plan.KeyIndexBytes = totalBytes/16*13 -
+		plan.ConnectionBytes - plan.CallBytes - plan.RequestBytes - plan.ReplicationBytes - plan.CacheBytes
+	return plan
+}
+
+// FindAvailableBytes returns the memory limit of the process's cgroup, or else the machine's memory.
+func FindAvailableBytes() (int, error) {
+	availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return 0, fmt.Errorf("find the available memory: %w", err)
+	}
+	return int(availableBytes), nil
+}
+
+// LimitRuntime makes the garbage collector keep the process under TotalBytes. An eighth is left for
+// what the runtime does not count, and for allocations during a collection. A lower GOMEMLIMIT stays.
+func (p Plan) LimitRuntime() {
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(p.TotalBytes/8*7)))
+}
