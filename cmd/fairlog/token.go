@@ -82,8 +82,10 @@ func printToken(command *cobra.Command, response *fairlogv1.CreateTokenResponse)
 
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke TOKEN_ID", Short: "Revoke a token by the ID that 'token create' printed", Args: cobra.ExactArgs(1)}
+	force := command.Flags().Bool("force", false, "accept an ID without this cluster's checksum, as from format version 1")
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
-		response, err := connection.Cluster().RevokeToken(command.Context(), &fairlogv1.RevokeTokenRequest{TokenId: arguments[0]})
+		request := &fairlogv1.RevokeTokenRequest{TokenId: arguments[0], Force: *force}
+		response, err := connection.Cluster().RevokeToken(command.Context(), request)
 		if err != nil {
 			return err
 		}

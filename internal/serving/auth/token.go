@@ -6,8 +6,6 @@
 package auth
 
 import (
-	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strconv"
@@ -26,7 +24,6 @@ const (
 	MaxLifetime = 100 * 365 * 24 * time.Hour
 
 	maxTokenBytes = 1024
-	tokenIDBytes  = 16
 	issuer        = "fairlog/v1"
 )
 
@@ -86,9 +83,7 @@ func MintNodeToken(key clusterkey.Key, nodeID uint32) (string, error) {
 
 // signClaims sets the TokenID and ExpireTime of claims, and returns the token.
 func signClaims(key clusterkey.Key, claims *Claims, lifetime time.Duration) (string, error) {
-	var tokenID [tokenIDBytes]byte
-	_, _ = rand.Read(tokenID[:])
-	claims.TokenID = hex.EncodeToString(tokenID[:])
+	claims.TokenID = newTokenID(key)
 	claims.ExpireTime = time.Now().Add(lifetime).Truncate(time.Second)
 	subject := "all"
 	if claims.NodeID != 0 {
@@ -102,14 +97,6 @@ func signClaims(key clusterkey.Key, claims *Claims, lifetime time.Duration) (str
 		},
 		Scopes: claims.Scopes.GetNames(),
 	}).SignedString(key.GetTokenSecret())
-}
-
-// ValidateTokenID checks that tokenID has the form of Claims.TokenID.
-func ValidateTokenID(tokenID string) error {
-	if decoded, err := hex.DecodeString(tokenID); err != nil || len(decoded) != tokenIDBytes || tokenID != strings.ToLower(tokenID) {
-		return fmt.Errorf("token_id is %.40q: expected %d lowercase hexadecimal digits", tokenID, 2*tokenIDBytes)
-	}
-	return nil
 }
 
 // Verifier checks tokens. It is safe for concurrent use.

@@ -43,5 +43,10 @@ func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.Revo
 	if err := auth.ValidateTokenID(request.TokenId); err != nil {
 		return answerEmpty(newInvalidArgument("%v", err))
 	}
+	if !request.Force && !auth.IsIssuedTokenID(s.options.Key, request.TokenId) {
+		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS,
+			"nothing was revoked: token_id %s is mistyped or from another cluster; "+
+				"if a node of format version 1 created the token, repeat with force", request.TokenId))
+	}
 	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}}))
 }
