@@ -22,6 +22,7 @@ type appendFlags struct {
 	file      string
 	importID  string
 	newImport bool
+	rawLines  bool
 
 	key            string
 	binary         bool
@@ -38,7 +39,8 @@ func newAppendCommand() *cobra.Command {
 		Use:   "append TENANT",
 		Short: "Append one record for each line of stdin or of a file",
 		Long: `Append one record for each line of stdin or of a file. Line endings, empty lines and a
-UTF-8 byte order mark are removed; every other byte is kept.
+UTF-8 byte order mark are removed; every other byte is kept. Compressed input, UTF-16, and a
+line with a NUL or a lone CR are refused, unless --raw-lines is set.
 
 An interrupted import resumes with no duplicate and no gap. For --file, repeat the command.
 Each run on stdin is a new import, unless --import-id names an earlier one.
@@ -56,12 +58,14 @@ atomic append of at most 16 MiB and 65,536 records.`,
 	flags.StringVarP(&options.file, "file", "f", "-", "input file; - for stdin")
 	flags.StringVar(&options.importID, "import-id", "", "name of the import, to resume it (default: from a file's path and content; random for stdin)")
 	flags.BoolVar(&options.newImport, "new-import", false, "append the file again, even if it was imported before")
+	flags.BoolVar(&options.rawLines, "raw-lines", false, "split the input at each LF even if it is not text")
 	flags.StringVar(&options.key, "key", "", "idempotency key of the append")
 	flags.BoolVar(&options.binary, "binary", false, "store the whole input, unchanged, as one record")
 	flags.StringArrayVar(&options.headers, "header", nil, "NAME=VALUE header of the append; repeatable")
 	flags.Var((*decimalValue)(&options.expectedOffset), "expected-offset", "append only if the log ends at this offset")
 	flags.Var((*decimalValue)(&options.fenceToken), "fence-token", "token that 'fairlog resolve' returned for --key")
 	command.MarkFlagsMutuallyExclusive("import-id", "new-import")
+	command.MarkFlagsMutuallyExclusive("binary", "raw-lines")
 	for _, name := range atomicAppendFlagNames {
 		command.MarkFlagsMutuallyExclusive("import-id", name)
 		command.MarkFlagsMutuallyExclusive("new-import", name)
@@ -76,10 +80,15 @@ atomic append of at most 16 MiB and 65,536 records.`,
 			defer func() { _ = file.Close() }()
 			input = file
 		}
+		appendInput := importLines
 		if slices.ContainsFunc(atomicAppendFlagNames, flags.Changed) {
-			return appendAtomically(command, connection, arguments[0], input, options)
+			appendInput = appendAtomically
 		}
-		return importLines(command, connection, arguments[0], input, options)
+		err := appendInput(command, connection, arguments[0], input, options)
+		if errors.Is(err, importer.ErrNotText) {
+			return fmt.Errorf("%w\nTo keep these bytes, use --raw-lines (a record for each line) or --binary (one record)", err)
+		}
+		return err
 	})
 	return command
 }
@@ -100,11 +109,12 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 		}
 		request.Headers[name] = value
 	}
-	readRecords := importer.ReadLines
 	if options.binary {
-		readRecords = importer.ReadBinary
+		request.Records, err = importer.ReadBinary(command.Context(), input)
+	} else {
+		request.Records, err = importer.ReadLines(command.Context(), input, importer.LineOptions{Raw: options.rawLines})
 	}
-	if request.Records, err = readRecords(command.Context(), input); err != nil {
+	if err != nil {
 		return err
 	}
 

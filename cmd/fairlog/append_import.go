@@ -32,6 +32,7 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 		return err
 	}
 	options := importer.Options{Tenant: tenant, ID: flags.importID, Stream: !information.Mode().IsRegular()}
+	options.Raw = flags.rawLines
 	interactive := term.IsTerminal(int(input.Fd()))
 	totalBytes := int64(0)
 	if !options.Stream {
@@ -44,6 +45,7 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 		}
 		options.RequireFinalNewline = options.Stream
 	case input != os.Stdin && !options.Stream && !flags.newImport:
+		options.EarliestStartTime = information.ModTime() // The ID depends on the content.
 		stopProgress := startProgress(func() string {
 			position, _ := input.Seek(0, io.SeekCurrent)
 			return "computing the import ID: " + formatInputPosition(position, totalBytes)
@@ -113,6 +115,8 @@ func explainImportError(command *cobra.Command, err error, importID string, prog
 	switch {
 	case errors.Is(err, importer.ErrInputDiffers):
 		return fmt.Errorf("import %q: %w; nothing was appended, and another input needs another --import-id", importID, err)
+	case errors.Is(err, importer.ErrProgressExpired):
+		return fmt.Errorf("import %q: %w; nothing was appended. To append the whole input, use --new-import", importID, err)
 	case errors.Is(err, importer.ErrSuperseded), progress.GetRecordCount() == 0 && !unknown:
 		return err
 	case command.Context().Err() != nil:

@@ -47,8 +47,9 @@ type Options struct {
 	ID string
 	// Stream is set for an input whose reads can block indefinitely, such as a pipe.
 	Stream bool
-	// RequireFinalNewline makes an unterminated last line an error, since a failed producer may have truncated it.
-	RequireFinalNewline bool
+	LineOptions
+	// EarliestStartTime, if set, is a time before which no run of the import can have started.
+	EarliestStartTime time.Time
 	// OnLongInput, if set, is called before the first append of a run, unless that append holds the rest of the input.
 	OnLongInput func()
 }
@@ -73,6 +74,8 @@ type Importer struct {
 	options Options
 	reader  *lineReader
 
+	tenantID    uint64    // From the first answer, so that the import never continues in a recreated tenant.
+	markerTime  time.Time // Of the last renewMarker.
 	runNumber   int
 	recordIndex uint64 // Number of records before the next append.
 
@@ -82,7 +85,7 @@ type Importer struct {
 
 // New returns an Importer that appends through connection.
 func New(connection *client.Client, options Options) *Importer {
-	return &Importer{client: connection, options: options}
+	return &Importer{client: connection, options: options, markerTime: time.Now()}
 }
 
 // GetProgress returns the current progress.
@@ -100,14 +103,14 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m.reader = startLineReader(ctx, input, m.options.RequireFinalNewline)
+	m.reader = startLineReader(ctx, input, m.options.LineOptions)
 	err := m.acquireRun(ctx)
 	if err == nil {
 		err = m.appendRemainder(ctx)
 	}
 	switch {
 	case err == io.EOF: //nolint:errorlint // Only the reader's own io.EOF is success, not a network error that wraps one.
-		return nil
+		return m.renewMarker(ctx)
 	case errors.Is(err, client.ErrKeyFenced):
 		return ErrSuperseded
 	}
@@ -116,6 +119,27 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 
 func (m *Importer) formatNextKey() string {
 	return fmt.Sprintf("import/%s/%d/%d", m.options.ID, m.runNumber, m.recordIndex)
+}
+
+func (m *Importer) newAppend(key string, records [][]byte) client.AppendRequest {
+	return client.AppendRequest{Tenant: m.options.Tenant, TenantID: m.tenantID, Key: key, Records: records}
+}
+
+func (m *Importer) newKeyRequest(key string) client.KeyRequest {
+	return client.KeyRequest{Tenant: m.options.Tenant, TenantID: m.tenantID, Key: key}
+}
+
+// lookUpNextKey looks up the key of the next append.
+func (m *Importer) lookUpNextKey(ctx context.Context) (client.KeyResult, error) {
+	query := m.newKeyRequest(m.formatNextKey())
+	if m.recordIndex == 0 {
+		query.FirstSentTime = time.Unix(1, 0) // A missing key is then KeyExpired if the tenant has forgotten any.
+	}
+	key, err := m.client.LookupKey(ctx, query)
+	if m.tenantID = key.TenantID; key.State == client.KeyExpired {
+		key.State, err = client.KeyNotFound, m.checkUnstarted(ctx, m.newKeyRequest(query.Key))
+	}
+	return key, err
 }
 
 func (m *Importer) readNewBatch(ctx context.Context) ([][]byte, error) {
@@ -143,7 +167,7 @@ func (m *Importer) recordProgress(result client.AppendResult, skipped bool, inpu
 
 // appendNext stores records under the next key, waits for the result and advances recordIndex.
 func (m *Importer) appendNext(ctx context.Context, records [][]byte) (client.AppendResult, error) {
-	result, err := m.client.Append(ctx, client.AppendRequest{Tenant: m.options.Tenant, Key: m.formatNextKey(), Records: records})
+	result, err := m.client.Append(ctx, m.newAppend(m.formatNextKey(), records))
 	if err == nil {
 		m.recordIndex += uint64(len(records))
 	}
@@ -154,12 +178,11 @@ func (m *Importer) appendNext(ctx context.Context, records [][]byte) (client.App
 func (m *Importer) acquireRun(ctx context.Context) error {
 	runStartIndex := uint64(0)
 	for {
-		query := client.KeyRequest{Tenant: m.options.Tenant, Key: m.formatNextKey()}
-		key, err := m.client.LookupKey(ctx, query)
+		key, err := m.lookUpNextKey(ctx)
 		if err == nil && key.State == client.KeyNotFound && m.recordIndex != runStartIndex {
 			// The run's owner may still have this append in flight. With no input left, no fence is needed.
 			if err = m.reader.waitForRecord(ctx, nil); err == nil {
-				key, err = m.client.ResolveKey(ctx, query)
+				key, err = m.client.ResolveKey(ctx, m.newKeyRequest(m.formatNextKey()))
 			}
 		}
 		if err != nil {
@@ -177,7 +200,7 @@ func (m *Importer) acquireRun(ctx context.Context) error {
 				return err
 			}
 		default:
-			return fmt.Errorf("key %q has the state %s, so the import's progress is not known", query.Key, key.State)
+			return fmt.Errorf("key %q has the state %s, so the import's progress is not known", m.formatNextKey(), key.State)
 		}
 	}
 }
@@ -232,6 +255,9 @@ func (m *Importer) appendRemainder(ctx context.Context) error {
 	writer := m.client.NewWriter(m.options.Tenant, client.WriterOptions{MaxPendingAppends: pendingAppendCount})
 	for {
 		records, readErr := m.readNewBatch(readContext)
+		if readErr == nil && time.Since(m.markerTime) >= markerInterval {
+			readErr = m.renewMarker(ctx)
+		}
 		if readErr != nil {
 			// Cancellation of ctx ends each pending append, so this wait is bounded.
 			if err := writer.Close(context.WithoutCancel(ctx)); err != nil {
@@ -240,7 +266,7 @@ func (m *Importer) appendRemainder(ctx context.Context) error {
 			return readErr
 		}
 		inputBytes := m.reader.current.inputBytes
-		writer.AppendAsync(ctx, client.AppendRequest{Tenant: m.options.Tenant, Key: m.formatNextKey(), Records: records},
+		writer.AppendAsync(ctx, m.newAppend(m.formatNextKey(), records),
 			func(result client.AppendResult, err error) {
 				if err != nil {
 					stopReading()

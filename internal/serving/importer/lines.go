@@ -21,6 +21,14 @@ const (
 	maxLineBytes = len(byteOrderMark) + fairlogv1.MaxPayloadBytes + len("\r\n")
 )
 
+// LineOptions configures how an input is split into lines.
+type LineOptions struct {
+	// RequireFinalNewline makes an unterminated last line an error, since a failed producer may have truncated it.
+	RequireFinalNewline bool
+	// Raw accepts the input that would otherwise fail with ErrNotText.
+	Raw bool
+}
+
 // block holds the records of consecutive lines.
 type block struct {
 	records    [][]byte
@@ -38,16 +46,16 @@ type lineReader struct {
 }
 
 // startLineReader reads input until its end, or until ctx is canceled and the pending read returns.
-func startLineReader(ctx context.Context, input io.Reader, requireFinalNewline bool) *lineReader {
+func startLineReader(ctx context.Context, input io.Reader, options LineOptions) *lineReader {
 	reader := &lineReader{blocks: make(chan block, queuedBlockCount)}
 	go func() {
-		reader.readErr = reader.readBlocks(ctx, input, requireFinalNewline)
+		reader.readErr = reader.readBlocks(ctx, input, options)
 		close(reader.blocks)
 	}()
 	return reader
 }
 
-func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, requireFinalNewline bool) error {
+func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, options LineOptions) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, readBufferBytes), maxLineBytes)
 	scanner.Split(splitAfterLastNewline)
@@ -61,12 +69,12 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, requireFin
 		}
 		data := scanner.Bytes()
 		if inputBytes == 0 {
-			if bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff")) {
-				return errors.New("the input starts with a UTF-16 byte order mark; convert it to UTF-8")
+			if err := checkSignature(data); err != nil && !options.Raw {
+				return err
 			}
 			data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 		}
-		if requireFinalNewline && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
+		if options.RequireFinalNewline && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
 			return fmt.Errorf("line %d was not appended: it has no newline, so the pipe may have been truncated; if it is complete, add the newline", lineCount+1)
 		}
 		inputBytes += int64(len(scanner.Bytes()))
@@ -78,6 +86,11 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, requireFin
 			if len(line) > fairlogv1.MaxPayloadBytes {
 				lengthErr = newLengthError(lineCount)
 				break
+			}
+			if !options.Raw {
+				if err := checkText(line, lineCount); err != nil {
+					return err // The block's earlier lines are as doubtful.
+				}
 			}
 			if len(line) > 0 {
 				records = append(records, line)
@@ -181,10 +194,10 @@ func (r *lineReader) pushBack(records [][]byte) {
 }
 
 // ReadLines returns all the records of input, which must fit into one append.
-func ReadLines(ctx context.Context, input io.Reader) ([][]byte, error) {
+func ReadLines(ctx context.Context, input io.Reader, options LineOptions) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader := startLineReader(ctx, input, false)
+	reader := startLineReader(ctx, input, options)
 	records, err := reader.readBatch(ctx, batchLimits{recordCount: fairlogv1.MaxRecordCount, payloadBytes: fairlogv1.MaxPayloadBytes})
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("the input has no record")

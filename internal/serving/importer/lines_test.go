@@ -12,8 +12,8 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
-func readAllRecords(t *testing.T, input io.Reader) (records []string, err error) {
-	reader := startLineReader(t.Context(), input, false)
+func readAllRecords(t *testing.T, input io.Reader, options LineOptions) (records []string, err error) {
+	reader := startLineReader(t.Context(), input, options)
 	for {
 		batch, err := reader.readBatch(t.Context(), batchLimits{recordCount: 3, payloadBytes: 10})
 		if err != nil {
@@ -34,7 +34,7 @@ func TestLineReaderRemovesOnlyFraming(t *testing.T) {
 		"a\n" + byteOrderMark + "b\n":       {"a", byteOrderMark + "b"},
 		" a\t\n \nb\rc\r\r\n\x00\xff\xfe\n": {" a\t", " ", "b\rc\r", "\x00\xff\xfe"},
 	} {
-		actual, err := readAllRecords(t, iotest.OneByteReader(strings.NewReader(input)))
+		actual, err := readAllRecords(t, iotest.OneByteReader(strings.NewReader(input)), LineOptions{Raw: true})
 		if !errors.Is(err, io.EOF) || !slices.Equal(actual, expected) {
 			t.Errorf("records of %q = %q, %v, expected %q", input, actual, err, expected)
 		}
@@ -54,7 +54,7 @@ func TestLineReaderReportsInvalidInputAfterValidRecords(t *testing.T) {
 		{strings.NewReader("\xff\xfea\x00\n\x00"), 0, "UTF-16"},
 		{io.MultiReader(strings.NewReader("a\nincomplete"), iotest.ErrReader(io.ErrClosedPipe)), 1, "read line 2"},
 	} {
-		records, err := readAllRecords(t, test.input)
+		records, err := readAllRecords(t, test.input, LineOptions{})
 		if len(records) != test.expectedCount || !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("record count = %d, error = %v, expected %d and %q", len(records), err, test.expectedCount, test.expectedError)
 		}
@@ -63,11 +63,11 @@ func TestLineReaderReportsInvalidInputAfterValidRecords(t *testing.T) {
 
 func TestReadersOfOneAppendEnforceItsLimits(t *testing.T) {
 	lines := strings.Repeat("a\n", fairlogv1.MaxRecordCount)
-	if records, err := ReadLines(t.Context(), strings.NewReader(lines)); err != nil || len(records) != fairlogv1.MaxRecordCount {
+	if records, err := ReadLines(t.Context(), strings.NewReader(lines), LineOptions{}); err != nil || len(records) != fairlogv1.MaxRecordCount {
 		t.Errorf("ReadLines at the limit = %d records, %v, expected %d", len(records), err, fairlogv1.MaxRecordCount)
 	}
 	for _, input := range []string{lines + "a", "\n"} {
-		if _, err := ReadLines(t.Context(), strings.NewReader(input)); err == nil {
+		if _, err := ReadLines(t.Context(), strings.NewReader(input), LineOptions{}); err == nil {
 			t.Errorf("ReadLines of %d bytes succeeded, expected an error", len(input))
 		}
 	}
@@ -79,9 +79,6 @@ func TestReadersOfOneAppendEnforceItsLimits(t *testing.T) {
 func FuzzLineReaderMatchesReference(f *testing.F) {
 	f.Add(byteOrderMark + "a\r\n\nlonger than a batch\r")
 	f.Fuzz(func(t *testing.T, input string) {
-		if strings.HasPrefix(input, "\xff\xfe") || strings.HasPrefix(input, "\xfe\xff") {
-			t.Skip("UTF-16 input is refused")
-		}
 		var expected []string
 		for line := range strings.SplitSeq(strings.TrimPrefix(input, byteOrderMark), "\n") {
 			if line = strings.TrimSuffix(line, "\r"); line != "" {
@@ -89,7 +86,7 @@ func FuzzLineReaderMatchesReference(f *testing.F) {
 			}
 		}
 		for _, reader := range []io.Reader{strings.NewReader(input), iotest.OneByteReader(strings.NewReader(input))} {
-			if actual, err := readAllRecords(t, reader); !errors.Is(err, io.EOF) || !slices.Equal(actual, expected) {
+			if actual, err := readAllRecords(t, reader, LineOptions{Raw: true}); !errors.Is(err, io.EOF) || !slices.Equal(actual, expected) {
 				t.Fatalf("records = %q, %v, expected %q", actual, err, expected)
 			}
 		}

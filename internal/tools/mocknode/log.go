@@ -2,6 +2,7 @@ package mocknode
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -149,7 +150,22 @@ func (n *Node) Trim(_ context.Context, request *fairlogv1.TrimRequest) (*fairlog
 
 // LookupKey implements fairlogv1.LogServiceServer.
 func (n *Node) LookupKey(_ context.Context, request *fairlogv1.KeyRequest) (*fairlogv1.KeyResponse, error) {
-	return n.queryKey(request.IdempotencyKey, false), nil
+	response := n.queryKey(request.IdempotencyKey, false)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	isOld := request.FirstSentTime != nil && request.FirstSentTime.AsTime().Before(n.keyHorizon)
+	if isOld && response.State == fairlogv1.KeyResponse_NOT_FOUND {
+		response.State = fairlogv1.KeyResponse_EXPIRED
+	}
+	return response, nil
+}
+
+// ExpireKey forgets key. LookupKey then reports EXPIRED for a missing key that was first sent before horizon.
+func (n *Node) ExpireKey(key string, horizon time.Time) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.keys, key)
+	n.keyHorizon = horizon
 }
 
 // ResolveKey implements fairlogv1.LogServiceServer.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -43,6 +44,7 @@ type Node struct {
 	startOffset uint64
 	keys        map[string]keyEntry
 	appended    chan struct{} // Closed and replaced by each append.
+	keyHorizon  time.Time
 }
 
 // Start serves on a free loopback port until the test ends.
