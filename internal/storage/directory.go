@@ -21,8 +21,6 @@ const (
 	bootsName             = "boots"
 	checkpointName        = "checkpoint"
 	metadataPrefix        = "metadata-"
-	reserveName           = "reserve"
-	restartReserveName    = "restart-reserve"
 	markerName            = "quarantine-reason"
 	quarantinedName       = "quarantined"
 	walName               = "wal"
@@ -90,7 +88,7 @@ func (d dataDirectory) acquireLock() (lock io.Closer, names []string, err error)
 		return nil, nil, err
 	}
 	// The sync covers renames by a killed process, on which this one is about to rely.
-	if err = d.fs.SyncDirectory(d.path); err == nil {
+	if err = d.retryWithoutReserves(func() error { return d.fs.SyncDirectory(d.path) }); err == nil {
 		names, err = d.fs.List(d.path)
 	}
 	if err != nil {
@@ -105,7 +103,7 @@ func (d dataDirectory) checkForeignFiles(names []string) error {
 		return nil
 	}
 	for _, name := range names {
-		isOwn := isContentName(name) || slices.Contains([]string{lockName, reserveName, restartReserveName, markerName, quarantinedName}, name)
+		isOwn := isContentName(name) || isReserveName(name) || slices.Contains([]string{lockName, markerName, quarantinedName}, name)
 		if name != mountPointName && (!isOwn || !slices.Contains(names, lockName)) {
 			return fmt.Errorf("data directory %q holds the foreign file %q: use an empty directory or one that fairlog created", d.path, name)
 		}

@@ -42,7 +42,11 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := openContent(options, names)
+	var store *Store
+	err = directory.retryWithoutReserves(func() (err error) {
+		store, err = openContent(options, names)
+		return err
+	})
 	if errors.Is(err, vfs.ErrCorrupt) {
 		store, err = quarantineAndOpen(options, slices.Contains(names, markerName), err)
 	}
@@ -179,5 +183,5 @@ func (s *Store) recordBoot() error {
 		boots = boots[1:]
 	}
 	s.history.boots = boots
-	return s.directory.retryWithoutReserves(func() error { return s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody()) })
+	return s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody())
 }

@@ -31,7 +31,7 @@ func Quarantine(filesystem vfs.FS, directory, reason string) error {
 // moveContentAside moves the content, and then the marker, to quarantined/N. N is the lowest
 // number without a marker, so a later call completes an interrupted one.
 func (d dataDirectory) moveContentAside() (destination string, err error) {
-	if err := d.fs.Remove(d.getPath(reserveName)); err != nil {
+	if err := d.fs.Remove(d.getPath(reserveNames[generalReserve])); err != nil {
 		return "", err
 	}
 	for number := 1; ; number++ {

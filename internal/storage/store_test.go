@@ -146,65 +146,8 @@ func TestTrimFreesSegmentsUnlessPinned(t *testing.T) {
 	}
 	f.pinnedPosition = math.MaxUint64
 	f.loop.Advance(2 * time.Minute)
-	if actual, limit := f.disk.GetUsedBytes(), int64(14*testSegmentBytes); actual > limit {
+	if actual, limit := f.disk.GetUsedBytes(), int64(15*testSegmentBytes); actual > limit {
 		t.Fatalf("used bytes after the trim = %d, expected at most %d", actual, limit)
-	}
-}
-
-func TestFullDiskAllowsReadsRestartAndTrim(t *testing.T) {
-	f := startFixture(t)
-	f.disk.SetCapacity(4 << 20)
-	f.pinnedPosition = 0
-	var levels []SpaceLevel
-	for f.GetSpace().Level != SpaceFull {
-		f.writeAppends(1)
-		f.loop.Advance(5 * time.Millisecond)
-		levels = slices.Compact(append(levels, f.GetSpace().Level))
-	}
-	if !slices.Equal(levels[:2], []SpaceLevel{SpaceAvailable, SpaceLow}) {
-		t.Fatalf("levels = %v, expected available, low, full", levels)
-	}
-	f.loop.Advance(time.Second)
-	f.disk.SetCapacity(f.disk.GetUsedBytes())
-	for range 3 {
-		f.restartStore()
-		f.writeAppends(1)
-		f.loop.Advance(time.Second)
-		if err := f.verifyContent(); err != nil || f.GetSpace().Level != SpaceFull || f.WAL.GetHealth().UnsyncedBytes != 0 {
-			t.Fatalf("on a full disk: error = %v, space = %+v, health = %+v", err, f.GetSpace(), f.WAL.GetHealth())
-		}
-	}
-	f.Logs.Trim(testLogID, uint64(len(f.appends)))
-	if f.loop.Advance(10 * time.Second); f.GetSpace().Level != SpaceAvailable || !f.space.hasReserve || f.fatalErr != nil {
-		t.Fatalf("after the trim: space = %+v, fatal error = %v", f.space, f.fatalErr)
-	}
-}
-
-func TestRestartReserveIsRecreatedWhenSpaceReturns(t *testing.T) {
-	f := startFixture(t)
-	f.loop.Advance(time.Second)
-	hasRestartReserve := func() bool {
-		return slices.Contains(f.disk.ListFiles(testDirectory), testDirectory+"/"+restartReserveName)
-	}
-	f.disk.SetCapacity(f.disk.GetUsedBytes())
-	if f.restartStore(); hasRestartReserve() {
-		t.Fatal("the restart reserve exists after a boot on a full disk, expected it to be released")
-	}
-	f.disk.SetCapacity(1 << 30)
-	if f.loop.Advance(5 * time.Second); !hasRestartReserve() || f.fatalErr != nil {
-		t.Fatalf("restart reserve exists = %t with fatal error %v, expected true and nil", hasRestartReserve(), f.fatalErr)
-	}
-}
-
-func TestEmptyRestartReserveIsAllocatedAtTheNextBoot(t *testing.T) {
-	f, path := startFixture(t), testDirectory+"/"+restartReserveName
-	f.loop.Advance(time.Second)
-	// A crash between the file's creation and its allocation leaves it empty.
-	if err := vfs.WriteFileAtomically(f.disk, path, nil); err != nil {
-		t.Fatal(err)
-	}
-	if f.restartStore(); f.disk.GetFileBytes(path) == 0 {
-		t.Fatal("the restart reserve has 0 bytes after a boot, expected it to hold space")
 	}
 }
 

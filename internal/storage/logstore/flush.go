@@ -24,6 +24,14 @@ func (s *Store) HasChanges() bool {
 	return s.changeCount != s.committedChangeCount || s.hasReleasedSegments
 }
 
+// CanFreeSpace reports whether the durable manifest lacks a change that may free disk space.
+func (s *Store) CanFreeSpace() bool { return s.freeingChangeCount > s.committedChangeCount }
+
+func (s *Store) recordFreeingChange() {
+	s.changeCount++
+	s.freeingChangeCount = s.changeCount
+}
+
 // flushTask writes the unflushed entries of a snapshot of the store, and encodes its manifest.
 type flushTask struct {
 	counters  counters

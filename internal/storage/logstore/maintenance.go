@@ -100,7 +100,7 @@ func (s *Store) finishMaintenance(sources, replaced []*table, output *table, err
 	}
 	if index >= 0 {
 		s.replaceTables(&s.tables.current, slices.Insert(excludeTables(s.tables.current, replaced), index, output))
-		s.changeCount++
+		s.recordFreeingChange()
 	}
 	s.loop.Post(s.planMaintenance)
 }

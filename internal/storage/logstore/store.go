@@ -81,6 +81,8 @@ type Store struct {
 	changeCount, flushedChangeCount, committedChangeCount uint64
 	// hasReleasedSegments is set when a read or task releases segments that the last checkpoint had to keep.
 	hasReleasedSegments bool
+	// freeingChangeCount is changeCount after the last Trim, Drop, merge or compaction.
+	freeingChangeCount uint64
 
 	reads       readScheduler
 	boundaries  boundaryQueue
@@ -243,7 +245,7 @@ func (s *Store) Trim(logID, offset uint64) {
 	if offset > log.end.Offset {
 		log.end.Offset, log.memory = offset, blockList{}
 	}
-	s.changeCount++
+	s.recordFreeingChange()
 }
 
 // Drop forgets the log and its retention. The same ID can be filled again.
@@ -256,7 +258,7 @@ func (s *Store) Drop(logID uint64) {
 	delete(s.logsByID, logID)
 	index := slices.Index(s.logs, log)
 	s.logs = slices.Delete(s.logs, index, index+1)
-	s.changeCount++
+	s.recordFreeingChange()
 }
 
 // SetRetention tells compaction when the caller will trim the log, so that it does not rewrite data

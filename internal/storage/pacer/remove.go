@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -12,6 +13,8 @@ const (
 	// On a filesystem with online discard, freeing blocks stalls every write for about 0.5 ms per MiB.
 	removalStepBytes     = 2 << 20
 	removalStepCostBytes = 512 << 10
+	// removalRetryDelay follows ENOSPC: a copy-on-write filesystem needs space to remove a file.
+	removalRetryDelay = time.Second
 )
 
 // removal frees the blocks of a file. Its methods run in jobs.
@@ -27,9 +30,12 @@ func (p *Pacer) RemoveFile(filesystem vfs.FS, path string, done func(error)) {
 	r := &removal{}
 	var finishStep func()
 	finishStep = func() {
-		if r.file == nil {
+		switch {
+		case vfs.IsNoSpace(r.err):
+			p.loop.After(removalRetryDelay, func() { p.RemoveFile(filesystem, path, done) })
+		case r.file == nil:
 			done(r.err)
-		} else {
+		default:
 			p.Go(Maintenance, removalStepCostBytes, r.shrinkFile, finishStep)
 		}
 	}

@@ -45,6 +45,7 @@ type Memory struct {
 	lastInode     uint64
 	capacityBytes int64
 	usedBytes     int64 // Sum of the sizes of the linked files.
+	isCopyOnWrite bool
 }
 
 // link is a directory entry. The zero value stands for no entry.
@@ -87,6 +88,19 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.capacityBytes = capacityBytes
+}
+
+// SetCopyOnWrite makes m behave like btrfs or ZFS. An overwrite then needs as much free space as its
+// size, and a create, rename or sync needs one block. A file sync that fails drops the unsynced writes.
+func (m *Memory) SetCopyOnWrite(isCopyOnWrite bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isCopyOnWrite = isCopyOnWrite
+}
+
+// lacksSpaceToCopy reports whether a change of sizeBytes that does not grow a file gets ENOSPC.
+func (m *Memory) lacksSpaceToCopy(sizeBytes int) bool {
+	return m.isCopyOnWrite && m.usedBytes+int64(AlignUp(sizeBytes)) > m.capacityBytes
 }
 
 // GetUsedBytes returns the sum of all file sizes.
@@ -163,6 +177,8 @@ func (m *Memory) Open(path string, flags OpenFlags) (file File, err error) {
 		switch {
 		case node == nil && (flags&Create == 0 || entry.parent == nil):
 			return fs.ErrNotExist
+		case node == nil && m.lacksSpaceToCopy(BlockBytes):
+			return syscall.ENOSPC
 		case node == nil:
 			node = m.newInode(false)
 			m.changeLink(linkChange{node: node, to: entry})
@@ -185,6 +201,8 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 			return fs.ErrNotExist
 		case replaced != nil && replaced.entries != nil:
 			return fs.ErrExist
+		case m.lacksSpaceToCopy(BlockBytes):
+			return syscall.ENOSPC
 		case replaced != node:
 			m.changeLink(linkChange{node: node, replaced: replaced, from: from, to: to})
 		}
@@ -239,6 +257,10 @@ func (m *Memory) SyncDirectory(path string) error {
 		_, node := m.resolvePath(path)
 		if node == nil {
 			return fs.ErrNotExist
+		}
+		isChanged := func(change linkChange) bool { return change.from.parent == node || change.to.parent == node }
+		if m.lacksSpaceToCopy(BlockBytes) && slices.ContainsFunc(m.unsyncedLinks, isChanged) {
+			return syscall.ENOSPC
 		}
 		m.syncLinks(node)
 		return nil

@@ -88,6 +88,7 @@ func (m *Memory) cloneTree(keepsInodes bool) *Memory {
 	defer m.mutex.Unlock()
 	clone := NewMemory(rand.New(rand.NewPCG(m.random.Uint64(), m.random.Uint64())))
 	clone.lastInode, clone.capacityBytes, clone.usedBytes = m.lastInode, m.capacityBytes, m.usedBytes
+	clone.isCopyOnWrite = m.isCopyOnWrite
 	var copyEntries func(source, destination *inode)
 	copyEntries = func(source, destination *inode) {
 		for _, name := range slices.Sorted(maps.Keys(source.entries)) {

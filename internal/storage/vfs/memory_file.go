@@ -54,12 +54,13 @@ func (n *inode) resizeFile(sizeBytes int64) {
 }
 
 type memoryFile struct {
-	memory     *Memory
-	node       *inode
-	path       string
-	generation uint64
-	isDirect   bool
-	isClosed   bool
+	memory        *Memory
+	node          *inode
+	path          string
+	generation    uint64
+	isDirect      bool
+	isClosed      bool
+	hasFailedSync bool
 }
 
 // runOperation checks the handle and the alignment of data and offset, and then runs body.
@@ -112,6 +113,9 @@ func (f *memoryFile) ReadAt(data []byte, offset int64) (count int, err error) {
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.runOperation(OperationWrite, data, offset, func() error {
+		if f.memory.lacksSpaceToCopy(len(data)) {
+			return syscall.ENOSPC
+		}
 		if err := f.growFile(offset + int64(len(data))); err != nil {
 			return err
 		}
@@ -135,6 +139,15 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 
 func (f *memoryFile) Sync() error {
 	return f.runOperation(OperationSync, nil, 0, func() error {
+		if len(f.node.durablePages) > 0 && f.memory.lacksSpaceToCopy(BlockBytes) {
+			for index, durable := range f.node.durablePages {
+				f.node.pages[index] = durable
+			}
+			f.node.durablePages, f.hasFailedSync = nil, true
+		}
+		if f.hasFailedSync {
+			return syscall.ENOSPC
+		}
 		f.node.durablePages, f.node.durableSizeBytes = nil, f.node.sizeBytes
 		return nil
 	})

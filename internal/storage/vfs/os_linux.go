@@ -15,11 +15,23 @@ func (f osFile) Allocate(sizeBytes int64) error {
 	if sizeBytes == 0 {
 		return nil
 	}
-	err := f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+	err := f.callWithDescriptor("fallocate", func(descriptor int) error {
+		disableCopyOnWrite(descriptor)
+		return unix.Fallocate(descriptor, 0, 0, sizeBytes)
+	})
 	if errors.Is(err, unix.EOPNOTSUPP) { // Copy-on-write filesystems such as ZFS cannot reserve space.
 		return f.Truncate(sizeBytes)
 	}
 	return err
+}
+
+// disableCopyOnWrite makes btrfs overwrite an empty file's future blocks in place, so that its allocation
+// holds for every pass of a recycled WAL segment. Other filesystems reject the attribute, which is ignored.
+func disableCopyOnWrite(descriptor int) {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL.
+	if flags, err := unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS); err == nil {
+		_ = unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
+	}
 }
 
 // sleepThread blocks the calling thread. Unlike time.Sleep, it is accurate below one millisecond.

@@ -52,7 +52,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Sync makes the completed writes and the size durable, with fdatasync.
+	// Sync makes the completed writes and the size durable, with fdatasync. After an error the
+	// unsynced writes may be lost, and must be repeated through a new File.
 	Sync() error
 	// Allocate reserves space and extends the file to sizeBytes.
 	Allocate(sizeBytes int64) error

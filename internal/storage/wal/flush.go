@@ -55,7 +55,7 @@ func (w *WAL) notifyWaiters() {
 // job, because a sync covers only completed writes.
 func (w *WAL) startJobs() {
 	switch {
-	case w.isStopped || w.isWritingAhead || w.requestedPosition <= w.durablePosition:
+	case w.isStopped || w.isWritingAhead || w.rewrite.isNeeded || w.requestedPosition <= w.durablePosition:
 	case len(w.flushes) == 0:
 		w.startFlush()
 	case len(w.flushes) < maxFlushCount:
@@ -105,6 +105,7 @@ func (w *WAL) takeFrames(maxBytes uint64) (frames []frame, totalBytes uint64) {
 		w.segments.findWritable(number).isDirty = true
 		frames, totalBytes = append(frames, next), totalBytes+next.end-next.position
 		w.submittedPosition = next.end
+		w.rewrite.frames = append(w.rewrite.frames, next)
 	}
 }
 
@@ -157,13 +158,16 @@ func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
 			err = fmt.Errorf("fsync WAL segment %d up to position %d: %w", segment.number, targetPosition, err)
 		}
 	}, func() {
-		if err != nil {
-			w.stopWithError(err)
-		}
-		for owner.jobCount--; len(w.flushes) > 0 && w.flushes[0].jobCount == 0 && !w.isStopped; {
-			w.finishFlush()
-		}
+		owner.jobCount--
+		w.recordJobResult(err)
+		w.finishEndedFlushes()
 	})
+}
+
+func (w *WAL) finishEndedFlushes() {
+	for len(w.flushes) > 0 && w.flushes[0].jobCount == 0 && !w.isStopped && !w.rewrite.isNeeded {
+		w.finishFlush()
+	}
 }
 
 // finishFlush ends the oldest flush.
@@ -171,6 +175,7 @@ func (w *WAL) finishFlush() {
 	position := w.flushes[0].position
 	w.options.Pacer.RecordWrite(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
+	w.rewrite.discardFrames(position)
 	w.recordFlushEnd()
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)
@@ -198,9 +203,7 @@ func (w *WAL) startWriteAhead() {
 		}
 	}, func() {
 		w.isWritingAhead = false
-		if err != nil {
-			w.stopWithError(err)
-		}
+		w.recordJobResult(err)
 		w.startJobs()
 	})
 }

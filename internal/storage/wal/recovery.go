@@ -19,7 +19,7 @@ func ValidateSegmentBytes(segmentBytes uint64) error {
 	return nil
 }
 
-// Open finds and syncs the end of the last epoch, and begins a new epoch in the next segment. It
+// Open finds and syncs the end of the last epoch, and begins a new epoch at the next block. It
 // blocks, and starts no job. The caller must store GetEpochs durably before the first Flush.
 // Damage gives an error that wraps vfs.ErrCorrupt.
 func Open(options Options) (*WAL, error) {
@@ -33,10 +33,14 @@ func Open(options Options) (*WAL, error) {
 	}
 	epochs, start := slices.Clone(options.Epochs), layout.getStart(firstSegmentNumber)
 	if len(epochs) > 0 {
-		if start, err = layout.recoverEpoch(&epochs[len(epochs)-1], numbers, options.SyncedPosition); err != nil {
+		last := &epochs[len(epochs)-1]
+		if err := layout.recoverEpoch(last, numbers, options.SyncedPosition); err != nil {
 			return nil, err
 		}
-		if err := layout.checkSegmentsExist(numbers, max(options.RetainPosition, epochs[0].StartPosition), start); err != nil {
+		start = vfs.AlignUp(last.EndPosition)
+		// A segment is written only once its successor exists.
+		first, successor := max(options.RetainPosition, epochs[0].StartPosition), layout.getNextStart(start-1)
+		if err := layout.checkSegmentsExist(numbers, first, successor); err != nil {
 			return nil, err
 		}
 	} else if len(numbers) == 0 {
@@ -136,10 +140,9 @@ func (l layout) openPreparedSegments(numbers []uint64, firstNumber uint64) (writ
 	return writable, l.fs.SyncDirectory(l.directory)
 }
 
-// recoverEpoch sets epoch.EndPosition, makes everything before it durable, and returns the start
-// of the next epoch. It reads only the segments that may hold unsynced frames; Replay verifies the
-// earlier ones.
-func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint64) (nextStart uint64, err error) {
+// recoverEpoch sets epoch.EndPosition and makes everything before it durable. It reads only the
+// segments that may hold unsynced frames; Replay verifies the earlier ones.
+func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint64) error {
 	window := &window{blockReader: blockReader{layout: l}}
 	defer window.closeFile()
 	syncedPosition = max(syncedPosition, epoch.StartPosition)
@@ -148,19 +151,19 @@ func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint
 	firstIndex, _ := slices.BinarySearch(numbers, l.getNumber(syncedPosition))
 	for _, number := range numbers[firstIndex:] {
 		if err := window.readBlocks(l.getStart(number), block); err != nil {
-			return 0, err
+			return err
 		}
 		if header, isValid := decodeFrameHeader(block, epoch.Salt, l.getStart(number)); isValid {
 			syncedPosition, lastWrittenNumber = max(syncedPosition, header.syncedPosition), number
 		}
 	}
-	frames, err := newScanner(window, epoch.Salt, syncedPosition)
+	frames, err := newScanner(window, *epoch, syncedPosition)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	for isFound := true; isFound; {
 		if isFound, err = frames.readNextFrame(); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	// The search includes a segment whose first header is the damaged one.
@@ -171,19 +174,19 @@ func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint
 		}
 		data, err := window.readBytes(position, frameHeaderBytes)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		if header, isValid := decodeFrameHeader(data, epoch.Salt, position); isValid {
 			syncedPosition = max(syncedPosition, header.syncedPosition)
 		}
 	}
 	if frames.end < syncedPosition {
-		return 0, l.newDamageError(frames.end, syncedPosition)
+		return l.newDamageError(frames.end, syncedPosition)
 	}
 	if epoch.EndPosition = frames.end; epoch.EndPosition == epoch.StartPosition {
-		return epoch.StartPosition, nil
+		return nil
 	}
-	return l.getNextStart(epoch.EndPosition), l.syncSegments(l.getNumber(syncedPosition), l.getNumber(epoch.EndPosition))
+	return l.syncSegments(l.getNumber(syncedPosition), l.getNumber(epoch.EndPosition))
 }
 
 // syncSegments makes durable what a killed process wrote and did not sync.

@@ -20,9 +20,11 @@ type scanner struct {
 }
 
 // newScanner starts at the last frame header below position in the segment of position, or else at
-// the start of that segment. Earlier frames are not verified, so damage to them does not fail a restart.
-func newScanner(window *window, salt, position uint64) (scanner, error) {
-	frames := scanner{window: window, salt: salt, end: window.layout.getStart(window.layout.getNumber(position))}
+// the epoch's first position in that segment. Earlier frames are not verified, so damage to them does
+// not fail a restart.
+func newScanner(window *window, epoch Epoch, position uint64) (scanner, error) {
+	salt, segmentStart := epoch.Salt, window.layout.getStart(window.layout.getNumber(position))
+	frames := scanner{window: window, salt: salt, end: max(segmentStart, epoch.StartPosition)}
 	for candidate := frames.end; candidate < position; candidate += vfs.BlockBytes {
 		data, err := window.readBytes(candidate, frameHeaderBytes)
 		if err != nil {
@@ -38,21 +40,22 @@ func newScanner(window *window, salt, position uint64) (scanner, error) {
 // readNextFrame advances to the next frame, or returns false at the end of the chain.
 func (s *scanner) readNextFrame() (bool, error) {
 	position, nextSegment := vfs.AlignUp(s.end), s.window.layout.getNextStart(s.end)
-	isFound, err := s.readFrame(position)
-	if isFound || err != nil || position == nextSegment || s.data == nil {
+	isFound, err := s.readFrame(position, s.data != nil)
+	if isFound || err != nil || s.window.layout.getOffset(position) == 0 { // Any frame fits at the start of a segment.
 		return isFound, err
 	}
-	return s.readFrame(nextSegment)
+	return s.readFrame(nextSegment, true)
 }
 
-func (s *scanner) readFrame(position uint64) (bool, error) {
+// readFrame advances to the frame at position. If isSuccessor, that frame must name s.end as its previous end.
+func (s *scanner) readFrame(position uint64, isSuccessor bool) (bool, error) {
 	data, err := s.window.readBytes(position, frameHeaderBytes)
 	if err != nil {
 		return false, err
 	}
 	header, isValid := decodeFrameHeader(data, s.salt, position)
 	end := position + uint64(header.sizeBytes)
-	if !isValid || s.data != nil && header.previousEnd != s.end || end >= s.window.layout.getNextStart(position) {
+	if !isValid || isSuccessor && header.previousEnd != s.end || end >= s.window.layout.getNextStart(position) {
 		return false, nil
 	}
 	if data, err = s.window.readBytes(position, uint64(header.sizeBytes)); err != nil {
@@ -73,7 +76,7 @@ func (w *WAL) Replay(position uint64, visit func(payload []byte, location Locati
 		if epoch.EndPosition <= max(position, epoch.StartPosition) {
 			continue
 		}
-		frames, err := newScanner(window, epoch.Salt, max(epoch.StartPosition, position))
+		frames, err := newScanner(window, epoch, max(epoch.StartPosition, position))
 		if err != nil {
 			return err
 		}

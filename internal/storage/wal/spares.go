@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -16,8 +17,8 @@ const (
 	rolloverWindow   = 2 * time.Second
 	busyWindow       = 10 * time.Second
 
-	maxAllocationJobs    = 4
-	allocationRetryDelay = 200 * time.Millisecond
+	maxAllocationJobs = 4
+	noSpaceRetryDelay = 200 * time.Millisecond
 
 	maxSpareCount = 32
 	// spareLifetime is how long the pool of an idle WAL keeps spares. A busy one keeps them: on a
@@ -30,18 +31,21 @@ const (
 // sparePool holds files of the segment size, freed or newly allocated. Preparing a spare renames
 // it to a future segment number and syncs the directory, so a rollover needs no I/O.
 type sparePool struct {
-	paths           []string
+	paths []string
+	// unsyncedCount is the number of spares that have the next segment numbers, but no durable name yet.
+	unsyncedCount   int
 	lastSpareNumber uint64
 	rolloverExpiry  [maxPreparedCount - minPreparedCount]time.Duration
 	rolloverCount   int
 	busyUntil       time.Duration
 
 	allocatingCount int
-	renamingCount   int
+	renamingCount   int // Includes unsyncedCount, which is 0 during the job.
 	isRemoving      bool
 	nextRemoval     time.Duration // Earliest time for a busy WAL.
 	isBackingOff    bool          // Waiting to retry after ENOSPC.
 	isSpaceLow      bool
+	isSpaceFull     bool
 
 	hasExpiryTimer bool
 	unusedCount    int // Minimum of len(paths) since the expiry timer was set.
@@ -80,6 +84,10 @@ func (w *WAL) SetSpaceLow(isLow bool) {
 	w.removeExcessSpares()
 }
 
+// SetSpaceFull makes the WAL allocate a segment only if it cannot write without one, which leaves the
+// last free space to checkpoints.
+func (w *WAL) SetSpaceFull(isFull bool) { w.spares.isSpaceFull = isFull }
+
 // prepareSegments starts the jobs that bring the number of prepared segments to its target.
 func (w *WAL) prepareSegments() {
 	spares := &w.spares
@@ -87,12 +95,17 @@ func (w *WAL) prepareSegments() {
 		return
 	}
 	nextNumber := w.segments.writable[len(w.segments.writable)-1].number + 1
-	preparedCount := int(nextNumber-w.layout.getNumber(w.submittedPosition)) - 1 + spares.renamingCount
+	preparedCount := int(nextNumber-w.layout.getNumber(w.submittedPosition)) - 1 + spares.renamingCount + spares.unsyncedCount
 	missingCount := spares.getPreparedTarget(w.loop.Now()) - preparedCount
-	for len(spares.paths)+spares.allocatingCount < missingCount && spares.allocatingCount < maxAllocationJobs {
+	neededCount := missingCount
+	if spares.isSpaceFull {
+		neededCount = int(w.layout.getNumber(w.endPosition)-w.layout.getNumber(w.submittedPosition)) + 1 - preparedCount
+		neededCount = min(neededCount, missingCount)
+	}
+	for len(spares.paths)+spares.allocatingCount < neededCount && spares.allocatingCount < maxAllocationJobs {
 		w.allocateSpare()
 	}
-	if count := min(missingCount, len(spares.paths)); count > 0 && spares.renamingCount == 0 {
+	if count := min(max(missingCount, 0), len(spares.paths)); count+spares.unsyncedCount > 0 && spares.renamingCount == 0 {
 		w.renameSpares(spares.takeSpares(count), nextNumber)
 	}
 }
@@ -111,37 +124,43 @@ func (w *WAL) allocateSpare() {
 	})
 }
 
+// renameSpares makes the spares of unsyncedCount, and then paths, the segments from firstNumber on.
 func (w *WAL) renameSpares(paths []string, firstNumber uint64) {
-	w.spares.renamingCount = len(paths)
+	spares, namedCount := &w.spares, w.spares.unsyncedCount
+	spares.renamingCount, spares.unsyncedCount = namedCount+len(paths), 0
 	var prepared []*segmentFile
 	var renameErr, err error
 	w.loop.Go(func() {
-		for index, path := range paths {
-			number := firstNumber + uint64(index)
-			if renameErr = w.layout.fs.Rename(path, w.layout.getPath(number, segmentSuffix)); renameErr != nil {
+		for ; len(paths) > 0; paths, namedCount = paths[1:], namedCount+1 {
+			segmentPath := w.layout.getPath(firstNumber+uint64(namedCount), segmentSuffix)
+			if renameErr = w.layout.fs.Rename(paths[0], segmentPath); renameErr != nil {
 				break
 			}
-			var segment *segmentFile
-			if segment, err = w.layout.openSegment(number); err != nil {
-				return
-			}
-			prepared = append(prepared, segment)
 		}
-		err = w.layout.fs.SyncDirectory(w.layout.directory)
+		prepared, err = w.layout.openNamedSegments(firstNumber, namedCount)
 	}, func() {
-		if err != nil {
-			w.stopWithError(fmt.Errorf("prepare WAL segment %d: %w", firstNumber, err))
-		}
-		if w.isStopped {
+		if err != nil || w.isStopped {
 			_ = closeSegments(prepared) // Nothing was written to them.
-			return
+			prepared = nil
 		}
-		w.spares.renamingCount = 0
-		w.spares.paths = append(w.spares.paths, paths[len(prepared):]...)
+		spares.renamingCount, spares.unsyncedCount = 0, namedCount-len(prepared)
+		spares.paths = append(spares.paths, paths...)
 		w.segments.writable = append(w.segments.writable, prepared...)
-		w.finishPreparation(renameErr)
+		w.finishPreparation(cmp.Or(err, renameErr))
 		w.startJobs()
 	})
+}
+
+// openNamedSegments makes the names of count segments durable, and opens them. It runs in a job.
+func (l layout) openNamedSegments(firstNumber uint64, count int) (opened []*segmentFile, err error) {
+	for index := range uint64(count) {
+		segment, err := l.openSegment(firstNumber + index)
+		if err != nil {
+			return opened, err
+		}
+		opened = append(opened, segment)
+	}
+	return opened, l.fs.SyncDirectory(l.directory)
 }
 
 func (w *WAL) finishPreparation(err error) {
@@ -153,13 +172,11 @@ func (w *WAL) finishPreparation(err error) {
 		w.stopWithError(fmt.Errorf("prepare WAL segment: %w", err))
 	case !w.spares.isBackingOff:
 		w.spares.isBackingOff = true
-		w.loop.After(allocationRetryDelay, func() {
+		w.loop.After(noSpaceRetryDelay, func() {
 			w.spares.isBackingOff = false
 			w.prepareSegments()
 		})
-		if w.options.OnNoSpace != nil {
-			w.options.OnNoSpace(w.health.isWaiting && len(w.flushes) == 0)
-		}
+		w.reportNoSpace(w.requestedPosition > w.durablePosition && len(w.flushes) == 0)
 	}
 }
 

@@ -70,7 +70,7 @@ func (l Location) Slice(offset, length int) Location {
 // End returns the position after the last byte of l.
 func (l Location) End() uint64 { return l.Position + uint64(l.Length) }
 
-// Epoch is the part of the log that was written between two calls of Open. It starts a segment.
+// Epoch is the part of the log that was written between two calls of Open. It starts on a block boundary.
 type Epoch struct {
 	Salt                       uint64
 	StartPosition, EndPosition uint64
@@ -95,11 +95,11 @@ type Options struct {
 	RetainPosition uint64
 	// SyncedPosition is a position that is known to have been durable.
 	SyncedPosition uint64
-	// OnFatal is called once, after a failed write or sync or when ReadRecords finds a segment missing
-	// or truncated. The durable position never advances afterwards.
+	// OnFatal is called once, after a write or sync fails with an error other than ENOSPC, or when
+	// ReadRecords finds a segment missing or truncated. The durable position never advances afterwards.
 	OnFatal func(error)
-	// OnNoSpace is called when there is no space for a segment. isStalled says that writes are
-	// waiting for one. The WAL retries by itself.
+	// OnNoSpace is called when there is no space for a segment, a write or a sync. isStalled says that
+	// a flush is waiting for it. The WAL retries by itself.
 	OnNoSpace func(isStalled bool)
 }
 
@@ -123,6 +123,7 @@ type WAL struct {
 
 	flushes        []*flush // Running, oldest first.
 	isWritingAhead bool
+	rewrite        rewriteState
 	health         healthState
 	waiters        []durableWaiter // Ascending by position.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -67,7 +68,9 @@ func (d *disk) losePower() {
 
 // hasReserve reports whether the data directory holds space for a restart. A crash can leave a reserve file empty.
 func (d *disk) hasReserve() bool {
-	return d.memory.GetFileBytes(dataDirectory+"/reserve")+d.memory.GetFileBytes(dataDirectory+"/restart-reserve") > 0
+	return slices.ContainsFunc([]string{"reserve", "trim-reserve", "restart-reserve"}, func(name string) bool {
+		return d.memory.GetFileBytes(dataDirectory+"/"+name) > 0
+	})
 }
 
 // sleep suspends the current job, if there is one, and reports whether its process is still alive.

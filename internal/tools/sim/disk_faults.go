@@ -40,6 +40,7 @@ func (s *simulation) stallDisk(m *machine) {
 
 // fillDisk simulates a program that takes the free space once, or also all that the node frees later.
 func (s *simulation) fillDisk(m *machine) {
+	m.disk.memory.SetCopyOnWrite(s.drawChance(0.5))
 	freeBytes, isGreedy := drawElement[int64](s.random, 0, 100<<10, 1<<20, 3<<20), s.drawChance(0.5)
 	var refill func()
 	refill = func() {
