@@ -78,6 +78,7 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 	flags.StringVar(&options.Local.Directory, "data-dir", "", "directory under which the nodes' data is created and then deleted (default: the temporary directory)")
 	flags.StringVar(&options.Local.Binary, "server-binary", "", "fairlog executable of the nodes (default: this one)")
 	flags.StringVar(&options.Local.LogDirectory, "log-dir", "", "directory in which the nodes' logs are kept")
+	flags.IntVar(&options.Local.NodeCoreCount, "node-cores", 0, "pin each node to this many cores of its own, with taskset")
 	addNodeFlags(command, &options.Local)
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "directory for CPU profiles of the nodes and the generator")
 	flags.DurationVar(&options.SendInterval, "send-interval", bench.DefaultSendInterval, "minimum time between an open-loop sender's wake-ups")
@@ -101,7 +102,7 @@ func loadExternalConfig(command *cobra.Command) (*client.Config, error) {
 	if len(globalFlags.endpoints) == 0 && globalFlags.clusterFile == "" {
 		return nil, newUsageError("--endpoints or --cluster-file is empty")
 	}
-	for _, name := range []string{"data-dir", "server-binary", "log-dir", "node-wrapper", "node-argument", "admission", "tls"} {
+	for _, name := range []string{"data-dir", "server-binary", "log-dir", "node-wrapper", "node-argument", "node-cores", "admission", "tls"} {
 		if flags.Changed(name) {
 			return nil, newUsageError("--%s applies only to a cluster that bench starts, not with --endpoints or --cluster-file", name)
 		}

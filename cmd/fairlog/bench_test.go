@@ -19,6 +19,8 @@ populations:
   - {name: payments, tenants: 5, rate: 100, record_bytes: 200, keys: ordered, clients: 1, in_share: true, retry: {timeout: 1s, attempts: 3}}
   - {name: imports, tenants: 1, class: bulk, rate: 2, record_bytes: 8192, records_per_append: 16, clients: 1}
   - {name: readers, same_tenants_as: payments, class: read, rate: 20, read: {from: last_ack}, clients: 1}
+  - {name: projector, same_tenants_as: payments, class: tail, clients: 1}
+  - {name: capped, tenants: 2, rate: 20, record_bytes: 200, reserved_rate: 10KB/s, limit_rate: 1MB/s, tokens: per_tenant, clients: 3}
 `
 
 func loadBenchReport(r *commandRunner, name string) *report.Report {
@@ -82,7 +84,7 @@ func TestBenchMergesShardsOfARunningCluster(t *testing.T) {
 	for index := range 2 {
 		generators.Go(func() {
 			runner.checkCommand(fmt.Sprintf("bench shared.yaml --cluster-file cluster --shard-index %d --shard-count 2 --start-at %d --json %[1]d.json",
-				index, startTime), "", 0, "PASSED")
+				index, startTime), "", 0, "NOT SCORED")
 		})
 	}
 	generators.Wait()

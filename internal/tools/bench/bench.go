@@ -18,7 +18,7 @@ import (
 )
 
 // DefaultSendInterval is the usual Options.SendInterval.
-const DefaultSendInterval = time.Millisecond
+const DefaultSendInterval = 100 * time.Microsecond
 
 // Options configures Run.
 type Options struct {
@@ -131,7 +131,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.cluster.waitUntilReady(ctx); err != nil {
 		return err
 	}
-	if err := r.connect(func(tenantNames []string) (logClient, error) { return r.cluster.newWarmClient(ctx, tenantNames) }); err != nil {
+	if err := r.connect(ctx, r.cluster.newWarmClient); err != nil {
 		return err
 	}
 	r.monitor.sampleNodes(ctx, sampleTimeout)
@@ -153,6 +153,7 @@ func (r *run) prepare(ctx context.Context) error {
 func (r *run) offerLoad(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.generateLoad(ctx) })
+	tasks.Go(func() { r.samplePayloads(ctx, r.cluster.client) })
 	tasks.Go(func() { r.injectFaults(ctx) })
 	tasks.Go(func() { r.monitor.run(ctx) })
 	tasks.Go(func() { r.printProgress(ctx) })

@@ -150,8 +150,17 @@ func (c *cluster) getStatus(ctx context.Context) (*fairlogv1.GetStatusResponse, 
 }
 
 // newWarmClient returns a client that has the routes of those tenants and connections to their leaders.
-func (c *cluster) newWarmClient(ctx context.Context, tenantNames []string) (logClient, error) {
-	warmClient, err := client.New(ctx, c.config)
+func (c *cluster) newWarmClient(ctx context.Context, tenantNames []string, hasTenantToken bool) (logClient, error) {
+	config := c.config
+	if hasTenantToken {
+		request := &fairlogv1.CreateTokenRequest{Tenant: tenantNames[0], Scopes: []string{"append", "read"}}
+		response, err := c.client.Cluster().CreateToken(ctx, request)
+		if err != nil {
+			return nil, fmt.Errorf("create a token for tenant %s: %w", request.Tenant, err)
+		}
+		config.Token, config.GetToken = response.GetToken(), nil
+	}
+	warmClient, err := client.New(ctx, config)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
-	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
 )
 
 // The callbacks of an open loop only read the clock and queue the result. One goroutine per population
@@ -48,7 +47,7 @@ func (g *generator) startCollectors() (stop func()) {
 		for index := range p.members {
 			hasReader = hasReader || p.members[index].hasLastAckReader
 		}
-		if p.hasCollector = p.Concurrency == 0 && p.Class != workload.ClassRead && !hasReader; p.hasCollector {
+		if p.hasCollector = p.Concurrency == 0 && p.IsWriter() && !hasReader; p.hasCollector {
 			senders := slices.DeleteFunc(slices.Clone(g.senders), func(s *sender) bool { return s.population != p })
 			collectors.Go(func() { runCollector(senders, stopped) })
 		}
@@ -119,6 +118,7 @@ func (c completion) recordAppend() {
 			m.name, o.key, len(o.records), c.recordCount, c.firstOffset)
 	case c.err == nil:
 		o.entry.setOutcome(outcomeAcknowledged, c.firstOffset)
+		o.sender.generator.recordAcknowledgment(m.index, c.firstOffset)
 		if m.hasLastAckReader {
 			m.updateLastAck(acknowledgedAppend{key: o.key, offset: c.firstOffset, recordCount: c.recordCount})
 		}

@@ -19,6 +19,7 @@ type fakeLog struct {
 	// answer can replace the answer to append number callNumber, from 1, before anything is stored.
 	answer     func(callNumber int, request client.AppendRequest) (result client.AppendResult, isReplaced bool, err error)
 	beforeRead func()
+	editBatch  func(*client.TailBatch) // Runs without the mutex.
 
 	mutex        sync.Mutex
 	callCount    int
@@ -98,6 +99,29 @@ func (f *fakeLog) Read(_ context.Context, request client.ReadRequest) (client.Re
 	return page, nil
 }
 
+// Tail delivers one page of each tenant every 10 ms.
+func (f *fakeLog) Tail(ctx context.Context, request client.TailRequest, handle func(client.TailBatch) error) error {
+	for ; ctx.Err() == nil && len(request.Offsets) > 0; time.Sleep(10 * time.Millisecond) {
+		for name, offset := range request.Offsets {
+			page, err := f.Read(ctx, client.ReadRequest{Tenant: name, Offset: offset})
+			batch := client.TailBatch{Tenant: name, Records: page.Records, NextOffset: page.NextOffset, Err: err}
+			if request.Offsets[name] = page.NextOffset; err != nil {
+				delete(request.Offsets, name)
+			}
+			if f.editBatch != nil && len(batch.Records) > 0 {
+				f.editBatch(&batch)
+			}
+			if len(batch.Records) == 0 && err == nil {
+				continue
+			}
+			if err := handle(batch); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
 func (f *fakeLog) ResolveKey(_ context.Context, request client.KeyRequest) (client.KeyResult, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -120,7 +144,7 @@ func newTestGenerator(t testing.TB, source string, shardIndex, shardCount int, c
 	for _, tenant := range g.tenants {
 		g.setGroup(tenant, 1+tenant.index%4)
 	}
-	if err := g.connect(func([]string) (logClient, error) { return c, nil }); err != nil {
+	if err := g.connect(t.Context(), func(context.Context, []string, bool) (logClient, error) { return c, nil }); err != nil {
 		t.Fatal(err)
 	}
 	g.clock.start = time.Now()

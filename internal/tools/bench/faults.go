@@ -221,5 +221,24 @@ func (r *run) injectFault(ctx context.Context, fault *workload.Fault, injectors 
 	result.FromSeconds = setActive(true, "starts")
 	r.clock.sleepUntil(ctx, fault.At+fault.Duration)
 	result.ToSeconds = setActive(false, "ends")
+	if fault.IsRestart() && fault.At+fault.Duration < r.workload.Duration {
+		result.Refill = r.measureRefill(ctx, nodes)
+	}
 	return result
+}
+
+// measureRefill returns the time until the nodes, which have just been started, vote in all their groups. It is
+// infinite if the load ends first.
+func (r *run) measureRefill(ctx context.Context, nodes []*node) report.Milliseconds {
+	ctx, cancel := r.clock.withDeadline(ctx, r.workload.Duration)
+	defer cancel()
+	restartTime := r.clock.getElapsed()
+	for _, n := range nodes {
+		for !r.monitor.sampleNode(ctx, n, sampleTimeout).GetReady() {
+			if !r.clock.sleepUntil(ctx, r.clock.getElapsed()+pollInterval) {
+				return report.InfiniteMilliseconds
+			}
+		}
+	}
+	return report.ToMilliseconds(r.clock.getElapsed() - restartTime)
 }

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -16,17 +16,14 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
 )
 
-const (
-	// maxSenderRate is the open-loop rate above which a client gets another sender.
-	maxSenderRate = 250_000
-	// maxDrainDuration bounds the wait for operations in flight after the load ends. Those that remain are canceled.
-	maxDrainDuration = 2 * time.Minute
-)
+// maxDrainDuration bounds the wait for operations in flight after the load ends. Those that remain are canceled.
+const maxDrainDuration = 2 * time.Minute
 
 // logClient is the part of the SDK that the load and the verification use.
 type logClient interface {
 	AppendAsync(ctx context.Context, request client.AppendRequest, done func(client.AppendResult, error))
 	Read(ctx context.Context, request client.ReadRequest) (client.ReadResult, error)
+	Tail(ctx context.Context, request client.TailRequest, handle func(client.TailBatch) error) error
 	ResolveKey(ctx context.Context, request client.KeyRequest) (client.KeyResult, error)
 	Close() error
 }
@@ -45,6 +42,9 @@ type generator struct {
 	activities   map[uint32]*groupActivity // By group ID.
 	measurement  *report.Measurement
 	failures     failureList
+	// acknowledgedOffsets has, by tenant index, 1 plus the first offset of the highest acknowledged append, or 0.
+	// It is apart from the tenants, whose cache lines the senders read.
+	acknowledgedOffsets []atomic.Uint64
 }
 
 var unsafeNameCharacters = regexp.MustCompile(`[^A-Za-z0-9_-]+`)
@@ -79,6 +79,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 			tenantsByOwner[spec.Name] = append(tenantsByOwner[spec.Name], t)
 		}
 	}
+	g.acknowledgedOffsets = make([]atomic.Uint64, len(g.tenants))
 	for index, spec := range w.Populations {
 		tenants := tenantsByOwner[cmp.Or(spec.SameTenantsAs, spec.Name)]
 		if options.ShardIndex < spec.Tenants {
@@ -90,7 +91,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 
 func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, measurement *report.PopulationMeasurement) {
 	p := &population{Population: spec, workload: g.workload, measurement: measurement}
-	if spec.Class != workload.ClassRead {
+	if spec.IsWriter() {
 		p.records = newRecordSource(g.pool, *spec.RecordBytes, spec.RecordsPerAppend)
 	}
 	var totalShare, cumulativeRate float64
@@ -103,10 +104,12 @@ func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, 
 		if size := spec.RecordBytes; size != nil {
 			t.largeRecordBytes = max(t.largeRecordBytes, uint64(min(float64(size.Median)*math.Exp(4*size.Sigma), fairlogv1.MaxPayloadBytes)))
 		}
-		p.members = append(p.members, member{tenant: t, latencies: new(report.Histogram)})
-		cumulativeRate += spec.Rate * spec.GetTenantShare(index) / totalShare
+		rate := spec.Rate * spec.GetTenantShare(index) / totalShare
+		p.members = append(p.members, member{tenant: t, rate: rate, latencies: new(report.Histogram)})
+		cumulativeRate += rate
 		p.cumulativeRates = append(p.cumulativeRates, cumulativeRate)
 	}
+	p.buildGuideTable()
 	g.populations = append(g.populations, p)
 }
 
@@ -116,30 +119,6 @@ func (g *generator) setGroup(t *tenant, groupID uint32) {
 		g.activities[groupID] = newGroupActivity(groupID, g.workload.Duration+maxDrainDuration)
 	}
 	t.groupID, t.activity = groupID, g.activities[groupID]
-}
-
-// connect creates each population's clients and senders. newClient returns a client that is ready for those tenants.
-func (g *generator) connect(newClient func(tenantNames []string) (logClient, error)) error {
-	random := rand.New(rand.NewPCG(uint64(g.workload.Seed), uint64(g.measurement.ShardIndex)))
-	for _, p := range g.populations {
-		tenantNames := make([]string, len(p.members))
-		for index := range p.members {
-			tenantNames[index] = p.members[index].name
-		}
-		firstClient := len(g.clients)
-		for range p.Clients {
-			c, err := newClient(tenantNames)
-			if err != nil {
-				return fmt.Errorf("connect a client of population %q: %w", p.Name, err)
-			}
-			g.clients = append(g.clients, c)
-		}
-		senderCount := p.Clients * max(1, int(math.Ceil(p.getRate()/float64(p.Clients)/maxSenderRate)))
-		for index := range senderCount {
-			g.senders = append(g.senders, newSender(g, p, g.clients[firstClient+index%p.Clients], index, senderCount, random))
-		}
-	}
-	return nil
 }
 
 // generateLoad offers the load from the clock's start, and returns when every operation has its outcome.
@@ -154,6 +133,11 @@ func (g *generator) generateLoad(ctx context.Context) {
 	var senders sync.WaitGroup
 	for _, s := range g.senders {
 		senders.Go(func() { s.run(readContext) })
+	}
+	for _, p := range g.populations {
+		if p.Class == workload.ClassTail {
+			senders.Go(func() { g.runTails(readContext, p) })
+		}
 	}
 	senders.Wait()
 	g.closeClients()

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -68,7 +69,8 @@ expect: {p99: 20ms, max_outage: 1s, skip: [{from: 5s, to: 7s}]}
 	checkNear(t, "p50 of second 5", p.Timeline[5].P50, 1500, 0.05)
 	checkNear(t, "outage", r.MaxOutage.Duration, 2000, 0.01)
 	checkNear(t, "send lag p99", r.GeneratorLagP99, 1900, 0.03)
-	if len(r.Checks) != 2 || !r.Checks[0].Passed || r.Checks[1].Passed {
+	// The first check fails because runWorkload compares no payload.
+	if checks := r.Checks[1:]; len(checks) != 2 || !checks[0].Passed || checks[1].Passed {
 		t.Errorf("checks = %+v, expected skip to apply to p99 and not to max_outage", r.Checks)
 	}
 }
@@ -186,17 +188,47 @@ func (instantLog) AppendAsync(_ context.Context, _ client.AppendRequest, done fu
 	done(client.AppendResult{RecordCount: 1}, nil)
 }
 
-// BenchmarkMillionAppendsPerSecond measures the generator without the SDK.
-func BenchmarkMillionAppendsPerSecond(b *testing.B) {
-	for b.Loop() {
-		g := newTestGenerator(b, `
-duration: 5s
-populations: [{name: a, tenants: 2700, rate: 1000000, skew: {zipf: 0.6}, record_bytes: {median: 1000, sigma: 0.2}, in_share: true}]
-`, 0, 1, instantLog{})
-		startCPUSeconds := getOwnCPUSeconds()
-		g.generateLoad(b.Context())
-		b.ReportMetric((getOwnCPUSeconds()-startCPUSeconds)/5, "cores")
-		g.finishMeasurement()
-		b.ReportMetric(float64(g.measurement.GeneratorLag.GetPercentile(99)), "lag-p99-ms")
+// BenchmarkOpenLoop measures the generator without the SDK.
+func BenchmarkOpenLoop(b *testing.B) {
+	const source = `
+duration: 3s
+populations: [{name: a, tenants: 2700, rate: %d, skew: {zipf: 0.6}, record_bytes: {median: 1000, sigma: 0.2}, in_share: true}]
+`
+	for _, rate := range []int{300_000, 1_500_000} {
+		for _, interval := range []time.Duration{DefaultSendInterval, 250 * time.Microsecond, time.Millisecond} {
+			b.Run(fmt.Sprintf("rate=%d/interval=%v", rate, interval), func(b *testing.B) {
+				for b.Loop() {
+					g := newTestGenerator(b, fmt.Sprintf(source, rate), 0, 1, instantLog{})
+					g.sendInterval = interval
+					startCPUSeconds := getOwnCPUSeconds()
+					g.generateLoad(b.Context())
+					b.ReportMetric((getOwnCPUSeconds()-startCPUSeconds)/g.workload.Duration.Seconds(), "cores")
+					g.finishMeasurement()
+					b.ReportMetric(float64(g.measurement.GeneratorLag.GetPercentile(50)), "lag-p50-ms")
+					b.ReportMetric(float64(g.measurement.GeneratorLag.GetPercentile(99)), "lag-p99-ms")
+				}
+			})
+		}
 	}
+}
+
+func TestRampRaisesTheRateLinearly(t *testing.T) {
+	p := runWorkload(t, `
+duration: 6s
+populations: [{name: a, tenants: 1, rate: 16000, ramp: 4s, record_bytes: 1, active: [{from: 1s, to: 6s}]}]
+`, func(_ time.Duration, acknowledge func(), _ func(error)) { acknowledge() }).Populations["a"]
+	for second, expected := range []uint64{0, 2000, 6000, 10000, 14000, 16000} {
+		checkNear(t, "appends of a second", p.Timeline[second].Scheduled, expected, 0.06)
+	}
+}
+
+func TestBacklogThatDrainsAfterAnActiveWindowIsNotGoodput(t *testing.T) {
+	p := runWorkload(t, `
+duration: 4s
+populations: [{name: a, tenants: 1, clients: 1, rate: 300, record_bytes: 1, active: [{from: 0s, to: 1s}]}]
+`, func(_ time.Duration, acknowledge func(), _ func(error)) {
+		time.Sleep(10 * time.Millisecond)
+		acknowledge()
+	}).Populations["a"]
+	checkNear(t, "goodput", p.GoodputPerSecond, 100, 0.05)
 }

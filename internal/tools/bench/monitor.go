@@ -17,6 +17,7 @@ const sampleTimeout = 900 * time.Millisecond
 // nodeUsage accumulates a node's process counters across its restarts, from its first sample.
 type nodeUsage struct {
 	figures         report.Node
+	disk            report.DiskUsage
 	last            *fairlogv1.ProcessReport
 	lastReceiveTime time.Time
 	earlierFsyncP99 report.Milliseconds // The highest of the processes before the last.
@@ -39,13 +40,22 @@ func (u *nodeUsage) addSample(process *fairlogv1.ProcessReport, sendTime time.Ti
 	if process.GetDiskWriteBytes() < last.GetDiskWriteBytes() { // A node that re-executes itself keeps its CPU time only.
 		last = nil
 	}
-	u.figures.DiskWriteBytes += process.GetDiskWriteBytes() - last.GetDiskWriteBytes()
+	u.disk.AddDifference(getDiskUsage(last), getDiskUsage(process))
+	u.figures.DiskWriteBytes = u.disk.WriteBytes
 	u.figures.PeakRSSBytes = max(u.figures.PeakRSSBytes, process.GetPeakRssBytes())
 	if last == nil {
 		u.earlierFsyncP99 = u.figures.UninjectedFsyncP99
 	}
 	u.figures.UninjectedFsyncP99 = max(u.earlierFsyncP99, report.Milliseconds(process.GetUninjectedFsyncP99Ms()))
 	u.last, u.lastReceiveTime = process, time.Now()
+}
+
+func getDiskUsage(process *fairlogv1.ProcessReport) report.DiskUsage {
+	return report.DiskUsage{
+		WriteBytes: process.GetDiskWriteBytes(), WriteOperationCount: process.GetDiskWriteOperationCount(),
+		ReadBytes: process.GetDiskReadBytes(), ReadOperationCount: process.GetDiskReadOperationCount(),
+		FlushCount: process.GetDiskFlushCount(),
+	}
 }
 
 // monitor samples the nodes and the generator's own CPU time.
@@ -116,21 +126,44 @@ func (m *monitor) run(ctx context.Context) {
 			m.extendTimeline(second-1, m.sampleNodes(ctx, sampleTimeout))
 		}
 	})
-	// The counters are subtracted at the start of the scored window and added at its end.
-	for _, boundary := range []struct {
-		instant time.Duration
-		sign    int
-	}{{r.workload.Warmup, -1}, {r.workload.Duration, 1}} {
-		r.clock.sleepUntil(ctx, boundary.instant)
-		r.measurement.GeneratorCPUSeconds += float64(boundary.sign) * getOwnCPUSeconds()
-		m.sampleNodes(ctx, sampleTimeout)
-		m.mutex.Lock()
-		for _, usage := range m.usages {
-			usage.figures.ScoredCPUSeconds += float64(boundary.sign) * usage.figures.CPUSeconds
-			usage.figures.ScoredDiskWriteBytes += uint64(boundary.sign) * usage.figures.DiskWriteBytes
-		}
-		m.mutex.Unlock()
+	first := m.readCountersAt(ctx, r.workload.Warmup)
+	last := m.readCountersAt(ctx, r.workload.Duration)
+	r.measurement.GeneratorCPUSeconds = last.generatorCPUSeconds - first.generatorCPUSeconds
+	if first.device != nil && last.device != nil {
+		r.measurement.DeviceUsage = new(report.DiskUsage)
+		r.measurement.DeviceUsage.AddDifference(*first.device, *last.device)
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for n, usage := range m.usages {
+		usage.figures.ScoredCPUSeconds = last.nodes[n].figures.CPUSeconds - first.nodes[n].figures.CPUSeconds
+		usage.figures.ScoredDiskWriteBytes = last.nodes[n].disk.WriteBytes - first.nodes[n].disk.WriteBytes
+		r.measurement.IssuedDiskUsage.AddDifference(first.nodes[n].disk, last.nodes[n].disk)
+	}
+}
+
+// counters is one reading of the cumulative figures.
+type counters struct {
+	generatorCPUSeconds float64
+	device              *report.DiskUsage // nil unless the nodes are local and their data is on a block device.
+	nodes               map[*node]nodeUsage
+}
+
+func (m *monitor) readCountersAt(ctx context.Context, instant time.Duration) counters {
+	m.benchRun.clock.sleepUntil(ctx, instant)
+	result := counters{generatorCPUSeconds: getOwnCPUSeconds(), nodes: map[*node]nodeUsage{}}
+	if local := m.benchRun.cluster.local; local != nil {
+		if usage, err := readDeviceUsage(local.GetDirectory()); err == nil {
+			result.device = &usage
+		}
+	}
+	m.sampleNodes(ctx, sampleTimeout)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for n, usage := range m.usages {
+		result.nodes[n] = *usage
+	}
+	return result
 }
 
 func (m *monitor) extendTimeline(second int, reports []*fairlogv1.NodeReport) {
@@ -148,10 +181,11 @@ func (m *monitor) extendTimeline(second int, reports []*fairlogv1.NodeReport) {
 		}
 		figures := &m.usages[n].figures
 		sample := report.NodeSecond{
-			Second:        second,
-			RSSBytes:      reports[index].GetProcess().GetPeakRssBytes(),
-			DiskUsedBytes: reports[index].GetDisk().GetUsedBytes(),
-			CPUSeconds:    figures.CPUSeconds,
+			Second:          second,
+			RSSBytes:        reports[index].GetProcess().GetPeakRssBytes(),
+			DiskUsedBytes:   reports[index].GetDisk().GetUsedBytes(),
+			CPUSeconds:      figures.CPUSeconds,
+			IssuedDiskUsage: m.usages[n].disk,
 		}
 		if rssBytes, err := readRSSBytes(pids[n.id]); err == nil {
 			sample.RSSBytes = rssBytes

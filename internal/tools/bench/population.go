@@ -27,8 +27,9 @@ type tenant struct {
 	// hasLastAckReader says that a population reads from last_ack, so that writers maintain lastAck.
 	hasLastAckReader bool
 
-	mutex   sync.Mutex
-	lastAck acknowledgedAppend
+	mutex          sync.Mutex
+	lastAck        acknowledgedAppend
+	observedRanges []*observedRange
 }
 
 // acknowledgedAppend identifies a stored append. Its zero value is none.
@@ -55,6 +56,7 @@ func (t *tenant) getLastAck() acknowledgedAppend {
 // member is a tenant's state within one population.
 type member struct {
 	*tenant
+	rate       float64 // Of an open loop.
 	latencies  *report.Histogram
 	readOffset atomic.Uint64 // The next page of a population that reads from start.
 }
@@ -65,9 +67,12 @@ type population struct {
 	workload *workload.Workload
 	records  *recordSource // nil for a read population.
 	members  []member
+	tails    []*tail
 	// cumulativeRates has, for each member, the sum of the open-loop rates up to and including its own.
 	cumulativeRates []float64
-	measurement     *report.PopulationMeasurement
+	// guideTable has, for each of its equal parts of the total rate, the first member in that part.
+	guideTable  []uint32
+	measurement *report.PopulationMeasurement
 	// hasCollector says that completions are queued for runCollector, not recorded by their callbacks.
 	hasCollector bool
 
@@ -80,12 +85,37 @@ type population struct {
 // getRate returns this generator's part of the open-loop rate.
 func (p *population) getRate() float64 { return p.cumulativeRates[len(p.cumulativeRates)-1] }
 
+func (p *population) buildGuideTable() {
+	p.guideTable = make([]uint32, len(p.members))
+	for part := range p.guideTable {
+		index, _ := slices.BinarySearch(p.cumulativeRates, float64(part)/float64(len(p.guideTable))*p.getRate())
+		p.guideTable[part] = uint32(index)
+	}
+}
+
+// drawMember draws a member in proportion to its rate, in constant expected time.
 func (p *population) drawMember(random *rand.Rand) *member {
 	if p.Skew == nil {
 		return &p.members[random.IntN(len(p.members))]
 	}
-	index, _ := slices.BinarySearch(p.cumulativeRates, random.Float64()*p.getRate())
+	fraction := random.Float64()
+	index := p.guideTable[int(fraction*float64(len(p.guideTable)))]
+	for p.cumulativeRates[index] < fraction*p.getRate() {
+		index++
+	}
 	return &p.members[index]
+}
+
+// isScored reports whether an operation that ends at instant counts as goodput. A backlog that drains after an
+// active window does not, because goodput is divided by the active time.
+func (p *population) isScored(instant time.Duration) bool {
+	return instant >= p.workload.Warmup && p.Active.Contains(instant)
+}
+
+func (p *population) countReadRecords(end time.Duration, recordCount int) {
+	if p.isScored(end) {
+		atomic.AddUint64(&p.measurement.ReadRecordCount, uint64(recordCount))
+	}
 }
 
 func (p *population) recordSuccess(m *member, scheduled, end time.Duration, payloadBytes int) {
@@ -98,7 +128,7 @@ func (p *population) recordSuccess(m *member, scheduled, end time.Duration, payl
 	}
 	goodput := report.Throughput{Count: 1, Bytes: uint64(payloadBytes)}
 	p.measurement.Seconds[end/time.Second].Goodput.Add(goodput)
-	if end >= p.workload.Warmup {
+	if p.isScored(end) {
 		p.measurement.Goodput.Add(goodput)
 	}
 	if recovery := p.workload.Expect.Recovery; recovery != nil && recovery.Population == p.Name {
@@ -139,7 +169,7 @@ func (p *population) recordLatency(m *member, scheduled, end, latency time.Durat
 		p.measurement.Windows[(scheduled-w.Warmup)/report.WindowDuration].Record(latency)
 		m.latencies.Record(latency)
 	}
-	if p.InShare && p.Class != workload.ClassRead {
+	if p.InShare && p.IsWriter() {
 		m.activity.recordWrite(scheduled, end, latency != report.Infinite)
 	}
 }

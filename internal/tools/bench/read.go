@@ -28,11 +28,10 @@ func (s *sender) startRead(ctx context.Context, o *operation) {
 			readPage = s.readLastAck
 		}
 		page, offset, err := readPage(ctx, m)
-		o.payloadBytes = 0
-		for index := range page.Records {
-			o.payloadBytes += len(page.Records[index].Data)
-		}
-		if o.finish(s.generator.clock.getElapsed(), client.GetFailure(err)); err != nil {
+		end := s.generator.clock.getElapsed()
+		o.payloadBytes = countPayloadBytes(page.Records)
+		s.population.countReadRecords(end, len(page.Records))
+		if o.finish(end, client.GetFailure(err)); err != nil {
 			return
 		}
 		if err := checkPage(s.generator.pool, page, offset); err != nil {

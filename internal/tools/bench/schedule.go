@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
 	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
 )
 
@@ -28,6 +29,23 @@ func (c *clock) sleepUntil(ctx context.Context, instant time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// sleepPreciselyUntil is sleepUntil without the runtime's delay of up to 1 ms in an idle process.
+func (c *clock) sleepPreciselyUntil(ctx context.Context, timer *precisetimer.Timer, instant time.Duration) bool {
+	if delay := instant - c.getElapsed(); delay > 0 {
+		timer.Reset(delay)
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// withDeadline returns a context that ends at instant.
+func (c *clock) withDeadline(ctx context.Context, instant time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(ctx, c.start.Add(instant))
 }
 
 // findActiveInstant returns the first instant, from instant on, at which the population sends, or never.
@@ -68,7 +86,12 @@ func (a *arrivals) drawNext() time.Duration {
 	for a.instant != never {
 		candidate := a.instant + time.Duration(min(a.random.ExpFloat64()*a.meanGapNanoseconds, maxGapNanoseconds)+0.5)
 		// The process is memoryless, so after an inactive interval it restarts with a new draw.
-		if a.instant = findActiveInstant(a.population, candidate); a.instant == candidate {
+		if a.instant = findActiveInstant(a.population, candidate); a.instant != candidate {
+			continue
+		}
+		// During the ramp, the process is thinned to the elapsed fraction of it.
+		ramp, elapsed := a.population.Ramp, candidate-a.population.Active[0].From
+		if elapsed >= ramp || a.random.Int64N(int64(ramp)) < int64(elapsed) {
 			break
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
 	"github.com/hollowmere/fairlog/internal/tools/bench/report"
 	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
 )
@@ -29,7 +30,9 @@ type sender struct {
 	generator          *generator
 	population         *population
 	client             logClient
-	index, senderCount int // Among the senders of the population.
+	members            []member // All of the population, or the one whose token client has.
+	rate               float64  // Of an open loop.
+	index, senderCount int      // Among the senders of members.
 	random             *rand.Rand
 	randomSource       rand.PCG // Embedded, because separate allocations would share a cache line between senders.
 	retry              client.RetryPolicy
@@ -101,17 +104,19 @@ func (s *sender) runOpenLoop(ctx context.Context) {
 	if p.Class == workload.ClassRead {
 		s.readSlots = make(chan struct{}, maxOpenLoopReadCount)
 	}
-	process := newArrivals(p.Population, p.getRate()/float64(s.senderCount), s.random)
-	wakeTime, nextMember := -g.sendInterval, p.drawMember(s.random)
+	timer := precisetimer.New()
+	defer timer.Close()
+	process := newArrivals(p.Population, s.rate, s.random)
+	wakeTime, nextMember := -g.sendInterval, s.drawMember()
 	for scheduled := process.drawNext(); scheduled != never; scheduled = process.drawNext() {
 		if scheduled > wakeTime {
-			if !g.clock.sleepUntil(ctx, max(scheduled, wakeTime+g.sendInterval)) {
+			if !g.clock.sleepPreciselyUntil(ctx, timer, max(scheduled, wakeTime+g.sendInterval)) {
 				return
 			}
 			wakeTime = g.clock.getElapsed()
 		}
 		m := nextMember
-		nextMember = p.drawMember(s.random)
+		nextMember = s.drawMember()
 		cpucache.PrefetchValue(nextMember.tenant)
 		now := g.clock.getElapsed()
 		if scheduled >= g.workload.Warmup {
@@ -127,19 +132,26 @@ func (s *sender) runOpenLoop(ctx context.Context) {
 	}
 }
 
+func (s *sender) drawMember() *member {
+	if len(s.members) == 1 {
+		return &s.members[0]
+	}
+	return s.population.drawMember(s.random)
+}
+
 // runClosedLoop keeps this sender's share of each tenant's operations in flight.
 func (s *sender) runClosedLoop(ctx context.Context) {
 	g, p := s.generator, s.population
-	slotCount := len(p.members) * p.Concurrency
+	slotCount := len(s.members) * p.Concurrency
 	s.ready = make(chan *operation, slotCount/s.senderCount+1)
 	for round := range p.Concurrency {
-		for index := range p.members {
+		for index := range s.members {
 			if (index*p.Concurrency+round)%s.senderCount == s.index {
-				s.ready <- s.getOperation(&p.members[index])
+				s.ready <- s.getOperation(&s.members[index])
 			}
 		}
 	}
-	loadContext, cancel := context.WithDeadline(ctx, g.clock.start.Add(g.workload.Duration))
+	loadContext, cancel := g.clock.withDeadline(ctx, g.workload.Duration)
 	defer cancel()
 	for p.MaxAppends == 0 || s.history.entryCount*uint64(s.senderCount*g.measurement.ShardCount) < p.MaxAppends {
 		select {

@@ -56,7 +56,7 @@ func (r *run) createTenants(ctx context.Context) error {
 // choosePinnedGroup rotates over every shardCount-th group. Shards beyond groupCount share groups.
 func choosePinnedGroup(tenantIndex, shardIndex, shardCount, groupCount int) uint32 {
 	firstIndex := shardIndex % groupCount
-	ownCount := (groupCount - firstIndex + shardCount - 1) / shardCount
+	ownCount := getPartSize(groupCount, firstIndex, shardCount)
 	return uint32(1 + firstIndex + tenantIndex%ownCount*shardCount)
 }
 

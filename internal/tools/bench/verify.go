@@ -76,6 +76,7 @@ func (g *generator) verify(ctx context.Context, c logClient) error {
 	if err := runConcurrently(ctx, requestConcurrency, g.tenants, v.checkBounds); err != nil {
 		return err
 	}
+	v.checkObservedRanges()
 	trimmedSample := v.collectRetained()
 	if err := v.readBack(ctx); err != nil {
 		return err

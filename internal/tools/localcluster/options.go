@@ -39,6 +39,8 @@ type Options struct {
 
 	// NodeWrapper is a command line that precedes each node's command. {id} becomes the node ID.
 	NodeWrapper string
+	// NodeCoreCount pins each node to that many cores of its own, with taskset. Default: no pinning.
+	NodeCoreCount int
 	// Admission is the nodes' --admission.
 	Admission string
 	// TLS creates certificates and uses them on every listener. An existing cluster keeps its setting.

@@ -50,6 +50,10 @@ func (e Exit) Error() string {
 }
 
 func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
+	pinningCommand, err := makePinningCommand(int(nodeSpec.ID)-1, c.options.NodeCoreCount)
+	if err != nil {
+		return nil, err
+	}
 	connection, err := NewConnection(nodeSpec.GRPCAddress, c.adminToken, c.clientTLS)
 	if err != nil {
 		return nil, err
@@ -64,7 +68,7 @@ func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
 		PeerAddress:   nodeSpec.PeerAddress,
 		DataDirectory: c.getDataDirectory(nodeSpec.ID),
 		LogFile:       filepath.Join(c.options.LogDirectory, fmt.Sprintf("node-%d.log", nodeSpec.ID)),
-		Command:       c.makeCommandLocked(nodeSpec),
+		Command:       append(pinningCommand, c.makeCommandLocked(nodeSpec)...),
 	}}
 	c.nodes = append(c.nodes, n)
 	return n, nil
@@ -132,7 +136,7 @@ func (c *Cluster) Restart(nodeID uint32) error {
 	command := exec.Command(n.description.Command[0], n.description.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if os.Getenv("GOMAXPROCS") == "" {
+	if os.Getenv("GOMAXPROCS") == "" && c.options.NodeCoreCount == 0 {
 		processorCount := getNodeProcessorCount(hostCoreCount, len(c.nodes))
 		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(processorCount))
 	}

@@ -38,7 +38,7 @@ func getBucket(latency time.Duration) int {
 
 func getUpperBound(bucket int) Milliseconds {
 	if bucket == infiniteBucket {
-		return Milliseconds(math.Inf(1))
+		return InfiniteMilliseconds
 	}
 	shift := max(0, bucket>>subBucketBits-1)
 	return ToMilliseconds(time.Duration(bucket-shift<<subBucketBits+1) << shift * histogramUnit)
@@ -117,6 +117,9 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 // Milliseconds is a latency. Its JSON form is null if it is infinite.
 type Milliseconds float64
 
+// InfiniteMilliseconds is the duration of something that failed or did not end.
+var InfiniteMilliseconds = Milliseconds(math.Inf(1))
+
 // ToMilliseconds converts a duration.
 func ToMilliseconds(duration time.Duration) Milliseconds {
 	return Milliseconds(duration.Microseconds()) / 1000
@@ -142,6 +145,6 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (m *Milliseconds) UnmarshalJSON(data []byte) error {
-	*m = Milliseconds(math.Inf(1)) // Decoding null leaves it unchanged.
+	*m = InfiniteMilliseconds // Decoding null leaves it unchanged.
 	return json.Unmarshal(data, (*float64)(m))
 }

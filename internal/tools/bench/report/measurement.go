@@ -35,10 +35,12 @@ type Measurement struct {
 	Failures            []string                 `json:"failures"`
 
 	// Only shard 0 sets these.
-	Setup         Setup     `json:"setup"`
-	Nodes         []Node    `json:"nodes"`
-	Faults        []Fault   `json:"faults"`
-	StealPercents []float64 `json:"steal_percent"`
+	Setup           Setup      `json:"setup"`
+	Nodes           []Node     `json:"nodes"`
+	Faults          []Fault    `json:"faults"`
+	StealPercents   []float64  `json:"steal_percent"`
+	IssuedDiskUsage DiskUsage  `json:"disk_issued"`
+	DeviceUsage     *DiskUsage `json:"disk_device,omitempty"`
 }
 
 // PopulationMeasurement is the raw result of one population. Latencies are filed by scheduled
@@ -54,6 +56,9 @@ type PopulationMeasurement struct {
 	RecoveryBefore Throughput `json:"recovery_before"`
 	RecoveryAfter  Throughput `json:"recovery_after"`
 	Outcomes       Outcomes   `json:"outcomes"`
+
+	ReadRecordCount uint64         `json:"records_read"`          // In the scored window.
+	CatchUps        []Milliseconds `json:"catch_up_ms,omitempty"` // Of a tail, for each active window.
 }
 
 // SecondMeasurement is one second of a population.
@@ -82,8 +87,13 @@ func (t *Throughput) Load() Throughput {
 // NewMeasurement returns an empty measurement with the dimensions of w.
 func NewMeasurement(w *workload.Workload) *Measurement {
 	m := &Measurement{Version: measurementVersion, WorkloadSource: w.Source, Scale: w.Scale, ShardCount: 1}
-	for range w.Populations {
+	for _, p := range w.Populations {
+		var catchUps []Milliseconds
+		if p.Class == workload.ClassTail {
+			catchUps = make([]Milliseconds, len(p.Active))
+		}
 		m.Populations = append(m.Populations, &PopulationMeasurement{
+			CatchUps: catchUps,
 			Seconds:  make([]SecondMeasurement, (w.Duration-1)/time.Second+1),
 			Windows:  make([]Histogram, (w.Duration-w.Warmup-1)/WindowDuration+1),
 			Outcomes: Outcomes{RefusalsByReason: map[string]uint64{}, UnknownsByReason: map[string]uint64{}},
@@ -105,6 +115,13 @@ func (p *PopulationMeasurement) merge(other *PopulationMeasurement) error {
 	if other == nil || len(other.Seconds) != len(p.Seconds) || len(other.Windows) != len(p.Windows) {
 		return errors.New("a population's measurement does not match the workload's duration")
 	}
+	if len(other.CatchUps) != len(p.CatchUps) {
+		return errors.New("a population's measurement does not match the workload's active windows")
+	}
+	for index, catchUp := range other.CatchUps {
+		p.CatchUps[index] = max(p.CatchUps[index], catchUp)
+	}
+	p.ReadRecordCount += other.ReadRecordCount
 	for index := range other.Seconds {
 		p.Seconds[index].Latency.Merge(&other.Seconds[index].Latency)
 		p.Seconds[index].Goodput.Add(other.Seconds[index].Goodput)
@@ -148,7 +165,7 @@ func Merge(shards []*Report) (*Report, error) {
 	}
 	merged := NewMeasurement(w)
 	merged.StartTime, merged.Setup, merged.Nodes, merged.Faults = first.StartTime, first.Setup, first.Nodes, first.Faults
-	merged.StealPercents = first.StealPercents
+	merged.StealPercents, merged.IssuedDiskUsage = first.StealPercents, first.IssuedDiskUsage
 	for index, shard := range shards {
 		m := shard.Measurement
 		if m.ShardIndex != index || m.ShardCount != len(shards) {

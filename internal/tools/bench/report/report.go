@@ -23,12 +23,19 @@ type Report struct {
 	DurationSeconds float64      `json:"duration_seconds"`
 	WarmupSeconds   float64      `json:"warmup_seconds"`
 	Setup           Setup        `json:"setup"`
+	GeneratorLagP50 Milliseconds `json:"generator_lag_p50_ms"`
 	GeneratorLagP99 Milliseconds `json:"generator_lag_p99_ms"`
-	// These four cover the scored window. A write is an acknowledged append.
+	// These cover the scored window. A write is an acknowledged append.
 	GeneratorCores              float64 `json:"generator_cores"`
 	NodeCores                   float64 `json:"node_cores"`
 	NodeCPUMicrosecondsPerWrite float64 `json:"node_cpu_us_per_write"`
 	DiskBytesPerPayloadByte     float64 `json:"disk_bytes_per_payload_byte"`
+	DiskReadBytesPerPayloadByte float64 `json:"disk_read_bytes_per_payload_byte"`
+	DiskReadsPerThousandRecords float64 `json:"disk_reads_per_1000_records_read"`
+	// IssuedDiskUsage is the sum of what the nodes' disk models counted.
+	IssuedDiskUsage DiskUsage `json:"disk_issued"`
+	// DeviceUsage is what the kernel counted on the block device of a local cluster, for all processes.
+	DeviceUsage *DiskUsage `json:"disk_device,omitempty"`
 
 	MaxOutage       Outage                 `json:"max_outage"`
 	Checks          []Check                `json:"checks"`
@@ -74,11 +81,15 @@ type Population struct {
 	P999           Milliseconds `json:"p999_ms"`
 	WorstTenantP99 Milliseconds `json:"worst_tenant_p99_ms"`
 	WorstWindowP99 Milliseconds `json:"worst_window_p99_ms"`
+	WorstSecondP99 Milliseconds `json:"worst_second_p99_ms"`
 	Outcomes
 	GoodputPerSecond   float64        `json:"goodput_per_second"`
 	GoodputMBPerSecond float64        `json:"goodput_mb_per_second"`
 	WindowP99          []Milliseconds `json:"window_p99_ms"`
 	Timeline           []Second       `json:"timeline"`
+	ReadRecordCount    uint64         `json:"records_read,omitempty"`
+	// CatchUps has, for each active window of a tail, the time until it was within 250 ms of the end.
+	CatchUps []Milliseconds `json:"catch_up_ms,omitempty"`
 }
 
 // Second is one second of a population, the warmup and skip included. Its percentiles are 0 if Scheduled is.
@@ -108,11 +119,12 @@ type Node struct {
 
 // NodeSecond is one sample of a node. A node that does not answer has no sample for that second.
 type NodeSecond struct {
-	Second        int     `json:"second"`
-	RSSBytes      uint64  `json:"rss_bytes"`
-	DiskUsedBytes uint64  `json:"disk_used_bytes"`
-	CPUSeconds    float64 `json:"cpu_seconds"`
-	LeaderCount   int     `json:"leaders"`
+	Second          int       `json:"second"`
+	RSSBytes        uint64    `json:"rss_bytes"`
+	DiskUsedBytes   uint64    `json:"disk_used_bytes"`
+	CPUSeconds      float64   `json:"cpu_seconds"`
+	LeaderCount     int       `json:"leaders"`
+	IssuedDiskUsage DiskUsage `json:"disk_issued"` // Cumulative, as is CPUSeconds.
 }
 
 // Fault is a fault as it was injected.
@@ -121,6 +133,8 @@ type Fault struct {
 	FromSeconds float64  `json:"from_seconds"`
 	ToSeconds   float64  `json:"to_seconds"`
 	NodeIDs     []uint32 `json:"node_ids"`
+	// Refill is the time from the nodes' restart during the load until they voted in all their groups.
+	Refill Milliseconds `json:"refill_ms,omitzero"`
 }
 
 // Outage is an interval in which a group had in-share writes waiting and acknowledged none.
@@ -139,6 +153,7 @@ type Check struct {
 // Verification counts what the verification examined.
 type Verification struct {
 	ReadBackCount      uint64  `json:"appends_read_back"`
+	ObservedCount      uint64  `json:"appends_compared_during_load"` // By tails and samples.
 	TrimmedCount       uint64  `json:"appends_trimmed"`
 	TrimmedKeyCount    uint64  `json:"trimmed_keys_resolved"`
 	RefusedCount       uint64  `json:"refused_appends_absent"`
@@ -149,6 +164,7 @@ type Verification struct {
 
 func (v *Verification) add(other Verification) {
 	v.ReadBackCount += other.ReadBackCount
+	v.ObservedCount += other.ObservedCount
 	v.TrimmedCount += other.TrimmedCount
 	v.TrimmedKeyCount += other.TrimmedKeyCount
 	v.RefusedCount += other.RefusedCount

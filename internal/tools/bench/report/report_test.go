@@ -54,7 +54,8 @@ expect: {`+expect+`}`, 1)
 	a.RecoveryBefore.Count, a.RecoveryAfter.Count = 100, 180
 	a.Outcomes.RefusalsByReason["THROTTLED"] = 20
 	m.MaxOutage = Outage{Duration: 700, GroupID: 3}
-	m.Nodes = []Node{{ID: 1, PeakRSSBytes: 2 << 20, ScoredCPUSeconds: 0.2, ScoredDiskWriteBytes: 140e6}}
+	m.Nodes = []Node{{ID: 1, PeakRSSBytes: 2 << 20, ScoredCPUSeconds: 0.2}}
+	m.IssuedDiskUsage.WriteBytes, m.Verification.ReadBackCount = 140e6, 1
 	m.Faults = []Fault{{Description: markupName, FromSeconds: 3, ToSeconds: 5}}
 	return w, m
 }
@@ -64,6 +65,8 @@ func TestEachExpectKeyPassesAndFails(t *testing.T) {
 	const ratio = `goodput_ratio: {of: a, to: "` + markupName + `", `
 	for _, test := range []struct{ passing, failing string }{
 		{"p99: 5100us", "p99: 5ms"},
+		{"p50: 5100us", "p50: 5ms"},
+		{"worst_second_p99: 2ms, skip: [{from: 3500ms, to: 4s}]", "worst_second_p99: 1h"},
 		{"", "p999: 1h"},
 		{"worst_tenant_p99: 51ms", "worst_tenant_p99: 50ms"},
 		{"worst_window_p99: 31ms", "worst_window_p99: 30ms"},
@@ -188,4 +191,42 @@ func FuzzDecodeReport(f *testing.F) {
 		}
 		_, _ = Merge([]*Report{r, newTestShard(t, 1)}) // It may fail, but must not panic.
 	})
+}
+
+func TestRunFailsIfItsChecksHadNothingToExamine(t *testing.T) {
+	for expected, edit := range map[string]func(*Measurement){
+		"compared no payload":      func(m *Measurement) { m.Verification = Verification{TrimmedCount: 100} },
+		"population a is in_share": func(m *Measurement) { clear(m.Populations[0].Windows) },
+		"scored no operation": func(m *Measurement) {
+			clear(m.Populations[0].Windows)
+			clear(m.Populations[1].Windows)
+		},
+	} {
+		w, m := newTestMeasurement(t, "")
+		edit(m)
+		if r := Build(w, m); r.Passed || !strings.Contains(strings.Join(r.Failures, "\n"), expected) {
+			t.Errorf("failures = %q, expected %q", r.Failures, expected)
+		}
+	}
+}
+
+func TestMaxRefillNeedsARefillWithinTheLimit(t *testing.T) {
+	for refill, expected := range map[Milliseconds]bool{0: false, 1000: true, 1001: false, InfiniteMilliseconds: false} {
+		w, m := newTestMeasurement(t, "")
+		w.Expect.MaxRefill, m.Faults[0].Refill = new(time.Second), refill
+		if actual := Build(w, m).Passed; actual != expected {
+			t.Errorf("passed with a refill of %v ms = %v, expected %v", refill, actual, expected)
+		}
+	}
+}
+
+func TestDiskRatiosComeFromTheBlockDevice(t *testing.T) {
+	w, m := newTestMeasurement(t, "")
+	m.DeviceUsage = &DiskUsage{WriteBytes: 200e6, ReadBytes: 80e6, ReadOperationCount: 30}
+	m.Populations[1].ReadRecordCount = 2000
+	r := Build(w, m)
+	actual := [3]float64{r.DiskBytesPerPayloadByte, r.DiskReadBytesPerPayloadByte, r.DiskReadsPerThousandRecords}
+	if expected := [3]float64{5, 2, 15}; actual != expected {
+		t.Errorf("ratios = %v, expected %v", actual, expected)
+	}
 }

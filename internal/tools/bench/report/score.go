@@ -23,6 +23,7 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		DurationSeconds: w.Duration.Seconds(),
 		WarmupSeconds:   w.Warmup.Seconds(),
 		Setup:           m.Setup,
+		GeneratorLagP50: m.GeneratorLag.GetPercentile(50),
 		GeneratorLagP99: m.GeneratorLag.GetPercentile(99),
 		GeneratorCores:  m.GeneratorCPUSeconds / scoredSeconds,
 		MaxOutage:       m.MaxOutage,
@@ -32,28 +33,34 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		Nodes:           append([]Node{}, m.Nodes...),
 		Faults:          append([]Fault{}, m.Faults...),
 		StealPercents:   m.StealPercents,
+		IssuedDiskUsage: m.IssuedDiskUsage,
+		DeviceUsage:     m.DeviceUsage,
 	}
 	var written Throughput
+	var readRecordCount uint64
 	for index, p := range w.Populations {
 		r.PopulationNames = append(r.PopulationNames, p.Name)
 		r.Populations[p.Name] = buildPopulation(w, p, m.Populations[index])
-		if p.Class != workload.ClassRead {
+		readRecordCount += m.Populations[index].ReadRecordCount
+		if p.IsWriter() {
 			written.Add(m.Populations[index].Goodput)
 		}
 	}
-	var cpuSeconds, diskBytes float64
+	var cpuSeconds float64
 	for _, node := range m.Nodes {
 		cpuSeconds += node.ScoredCPUSeconds
-		diskBytes += float64(node.ScoredDiskWriteBytes)
 	}
 	r.NodeCores = cpuSeconds / scoredSeconds
 	if m.ShardCount > 1 {
 		r.Measurement = m
 	} else {
 		r.NodeCPUMicrosecondsPerWrite = divideOrZero(cpuSeconds*1e6, float64(written.Count))
-		r.DiskBytesPerPayloadByte = divideOrZero(diskBytes, float64(written.Bytes))
+		r.setDiskRatios(written.Bytes, readRecordCount)
+		r.checkCoverage()
 		r.checkLatencies(w)
 		r.checkGoodput(w, m)
+		r.checkCatchUps(w)
+		r.checkRefills(w)
 		r.checkMemory(w)
 	}
 	r.Passed = len(r.Failures) == 0
@@ -73,6 +80,8 @@ func buildPopulation(w *workload.Workload, p *workload.Population, m *Population
 		InShare:            p.InShare,
 		WorstTenantP99:     max(m.WorstTenantP99, m.SmallTenants.GetPercentile(99)),
 		Outcomes:           m.Outcomes,
+		ReadRecordCount:    m.ReadRecordCount,
+		CatchUps:           m.CatchUps,
 		GoodputPerSecond:   divideOrZero(float64(m.Goodput.Count), activeSeconds),
 		GoodputMBPerSecond: divideOrZero(float64(m.Goodput.Bytes)/1e6, activeSeconds),
 	}
@@ -85,6 +94,10 @@ func buildPopulation(w *workload.Workload, p *workload.Population, m *Population
 	result.WorstWindowP99 = slices.Max(result.WindowP99)
 	for index := range m.Seconds {
 		second := &m.Seconds[index]
+		interval := workload.Window{From: time.Duration(index) * time.Second, To: time.Duration(index+1) * time.Second}
+		if interval.From >= w.Warmup && w.Expect.Skip.GetOverlap(interval) == 0 {
+			result.WorstSecondP99 = max(result.WorstSecondP99, second.Latency.GetPercentile(99))
+		}
 		lengthSeconds := min(1, w.Duration.Seconds()-float64(index))
 		result.Timeline = append(result.Timeline, Second{
 			Second:             index,
@@ -107,6 +120,52 @@ func (r *Report) addCheck(passed bool, format string, arguments ...any) {
 	}
 }
 
+// checkCoverage fails a run whose checks had nothing to examine. Only an empty histogram has a percentile of 0.
+func (r *Report) checkCoverage() {
+	hasScoredOperation := false
+	for _, name := range r.PopulationNames {
+		p := r.Populations[name]
+		hasScoredOperation = hasScoredOperation || p.P50 > 0
+		if p.InShare && p.P50 == 0 {
+			r.addCheck(false, "population %s is in_share, but has no operation outside the warmup and skip", name)
+		}
+	}
+	if !hasScoredOperation {
+		r.addCheck(false, "the run scored no operation outside the warmup and skip")
+	}
+	if r.Verification.ReadBackCount+r.Verification.ObservedCount == 0 {
+		r.addCheck(false, "the run compared no payload with what was sent")
+	}
+}
+
+func (r *Report) checkCatchUps(w *workload.Workload) {
+	limit := w.Expect.MaxCatchUp
+	if limit == nil {
+		return
+	}
+	for _, p := range w.Populations {
+		for index, catchUp := range r.Populations[p.Name].CatchUps {
+			r.addCheck(catchUp <= ToMilliseconds(*limit), "max_catch_up of %s (from %v) is %v ms, expected at most %v",
+				p.Name, p.Active[index].From, catchUp, *limit)
+		}
+	}
+}
+
+func (r *Report) checkRefills(w *workload.Workload) {
+	limit := w.Expect.MaxRefill
+	if limit == nil {
+		return
+	}
+	restarts := slices.DeleteFunc(slices.Clone(r.Faults), func(fault Fault) bool { return fault.Refill == 0 })
+	if len(restarts) == 0 {
+		r.addCheck(false, "max_refill is not known: the bench restarted no node during the load")
+	}
+	for _, fault := range restarts {
+		r.addCheck(fault.Refill <= ToMilliseconds(*limit), "max_refill after %s is %v ms, expected at most %v",
+			fault.Description, fault.Refill, *limit)
+	}
+}
+
 func (r *Report) checkLatencies(w *workload.Workload) {
 	checkLimit := func(subject string, actual Milliseconds, limit *time.Duration) {
 		if limit != nil {
@@ -115,9 +174,11 @@ func (r *Report) checkLatencies(w *workload.Workload) {
 	}
 	for _, name := range r.PopulationNames {
 		if p := r.Populations[name]; p.InShare {
+			checkLimit("p50 of "+name, p.P50, w.Expect.P50)
 			checkLimit("p99 of "+name, p.P99, w.Expect.P99)
 			checkLimit("p999 of "+name, p.P999, w.Expect.P999)
 			checkLimit("worst_tenant_p99 of "+name, p.WorstTenantP99, w.Expect.WorstTenantP99)
+			checkLimit("worst_second_p99 of "+name, p.WorstSecondP99, w.Expect.WorstSecondP99)
 			windowStart := w.Warmup + time.Duration(slices.Index(p.WindowP99, p.WorstWindowP99))*WindowDuration
 			checkLimit(fmt.Sprintf("worst_window_p99 of %s (from %v)", name, windowStart), p.WorstWindowP99, w.Expect.WorstWindowP99)
 		}

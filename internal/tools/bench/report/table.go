@@ -40,12 +40,16 @@ func (r *Report) WriteTable(output io.Writer) error {
 	var text bytes.Buffer
 	fmt.Fprintf(&text, "%s\n\n", r.describeSetup())
 	r.writePopulations(&text)
+	r.writeDiskUsage(&text)
 	r.writeNodes(&text)
+	r.writeRecoveryTimes(&text)
 	r.writeStealTime(&text)
 	v := r.Verification
-	fmt.Fprintf(&text, "generator: send lag p99 %.2f ms, %.1f cores\nlongest outage: %v\n", float64(r.GeneratorLagP99), r.GeneratorCores, r.MaxOutage)
-	fmt.Fprintf(&text, "verification (%.1fs): %d appends read back, %d trimmed (%d keys resolved), %d refused, %d unknown (%d stored)\n\n",
-		v.DurationSeconds, v.ReadBackCount, v.TrimmedCount, v.TrimmedKeyCount, v.RefusedCount,
+	fmt.Fprintf(&text, "generator: send lag p50 %.2f ms and p99 %.2f ms, %.1f cores\nlongest outage: %v\n",
+		float64(r.GeneratorLagP50), float64(r.GeneratorLagP99), r.GeneratorCores, r.MaxOutage)
+	fmt.Fprintf(&text, "verification (%.1fs): %d appends read back, %d compared during the load, "+
+		"%d trimmed (%d keys resolved), %d refused, %d unknown (%d stored)\n\n",
+		v.DurationSeconds, v.ReadBackCount, v.ObservedCount, v.TrimmedCount, v.TrimmedKeyCount, v.RefusedCount,
 		v.UnknownStoredCount+v.UnknownAbsentCount, v.UnknownStoredCount)
 	for _, check := range r.Checks {
 		if check.Passed {
@@ -55,10 +59,13 @@ func (r *Report) WriteTable(output io.Writer) error {
 	for _, failure := range r.Failures {
 		fmt.Fprintf(&text, "FAIL  %s\n", failure)
 	}
-	if r.Passed {
-		text.WriteString("PASSED\n")
-	} else {
+	switch {
+	case !r.Passed:
 		text.WriteString("FAILED\n")
+	case r.Measurement != nil:
+		text.WriteString("NOT SCORED: this shard found no wrong answer; `fairlog bench merge` gives the result\n")
+	default:
+		text.WriteString("PASSED\n")
 	}
 	_, err := text.WriteTo(output)
 	return err
@@ -119,9 +126,26 @@ func (r *Report) writeNodes(text *bytes.Buffer) {
 	writeColumns(text, rows)
 	fmt.Fprintf(text, "nodes: %.1f cores, peak RSS %s", r.NodeCores, humanize.IBytes(peakRSSBytes))
 	if r.Measurement == nil {
-		fmt.Fprintf(text, ", %.1f µs of CPU per write, %.2f disk bytes per payload byte", r.NodeCPUMicrosecondsPerWrite, r.DiskBytesPerPayloadByte)
+		fmt.Fprintf(text, ", %.1f µs of CPU per write\ndisk: %.2f bytes written and %.2f read per payload byte",
+			r.NodeCPUMicrosecondsPerWrite, r.DiskBytesPerPayloadByte, r.DiskReadBytesPerPayloadByte)
+	}
+	if r.DiskReadsPerThousandRecords > 0 {
+		fmt.Fprintf(text, ", %.1f reads per 1,000 records read", r.DiskReadsPerThousandRecords)
 	}
 	text.WriteString("\n")
+}
+
+func (r *Report) writeRecoveryTimes(text *bytes.Buffer) {
+	for _, name := range r.PopulationNames {
+		if catchUps := r.Populations[name].CatchUps; len(catchUps) > 0 {
+			fmt.Fprintf(text, "catch-up of %s in each active window: %v ms\n", name, catchUps)
+		}
+	}
+	for _, fault := range r.Faults {
+		if fault.Refill > 0 {
+			fmt.Fprintf(text, "refill after %s: %v ms\n", fault.Description, fault.Refill)
+		}
+	}
 }
 
 // writeStealTime prints the range of the 5 s means, since a change within a run moves latency and elastic throughput.

@@ -21,7 +21,7 @@ const (
 	maxDuration         = 20 * time.Hour // Less than key_retention, so that every key still resolves.
 	maxRate             = 100_000_000
 	maxOutstandingCount = 16 << 20
-	maxClientCount      = 4096
+	maxClientCount      = 1 << 16
 	maxWeight           = 10000
 )
 
@@ -120,6 +120,11 @@ func (w *Workload) resolveSharedTenants(p *Population) error {
 }
 
 func (w *Workload) normalizePopulation(p *Population) error {
+	if p.Tokens = cmp.Or(p.Tokens, TokensShared); p.Tokens == TokensPerTenant {
+		if p.Clients = cmp.Or(p.Clients, p.Tenants); p.Clients < p.Tenants {
+			return fmt.Errorf("clients is %d and tokens is per_tenant, expected at least one for each of %d tenants", p.Clients, p.Tenants)
+		}
+	}
 	p.Weight, p.Clients = cmp.Or(p.Weight, 1), cmp.Or(p.Clients, 4)
 	p.Class, p.Keys = cmp.Or(p.Class, ClassPoint), cmp.Or(p.Keys, KeysRandom)
 	if p.Retention != nil && p.SameTenantsAs != "" {
@@ -140,7 +145,9 @@ func (w *Workload) normalizePopulation(p *Population) error {
 		checkRange("tenants", p.Tenants, 1, MaxTenantCount),
 		checkRange("weight", p.Weight, 1, maxWeight),
 		checkRange("retention.age", p.Retention.Age, 0, math.MaxInt64),
-		checkChoice("class", p.Class, ClassPoint, ClassBulk, ClassRead),
+		checkChoice("class", p.Class, ClassPoint, ClassBulk, ClassRead, ClassTail),
+		checkChoice("tokens", p.Tokens, TokensShared, TokensPerTenant),
+		checkRange("ramp", p.Ramp, 0, w.Duration),
 		checkRange("rate", p.Rate, 0, maxRate),
 		checkRange("concurrency", p.Concurrency, 0, maxOutstandingCount),
 		checkRange("records_per_append", p.RecordsPerAppend, 1, fairlogv1.MaxRecordCount),
@@ -155,7 +162,14 @@ func (w *Workload) normalizePopulation(p *Population) error {
 		return err
 	}
 	p.Active = mergeWindows(p.Active, w.Duration)
-	if (p.Rate > 0) == (p.Concurrency > 0) {
+	if p.Ramp > 0 && p.Rate == 0 {
+		return fmt.Errorf("ramp is %v, but the population has no rate", p.Ramp)
+	}
+	if p.Class == ClassTail {
+		if p.SameTenantsAs == "" || p.Rate > 0 || p.Concurrency > 0 {
+			return errors.New("class is tail, which needs same_tenants_as and has no rate or concurrency")
+		}
+	} else if (p.Rate > 0) == (p.Concurrency > 0) {
 		return fmt.Errorf("rate is %v and concurrency is %d, expected exactly one above 0", p.Rate, p.Concurrency)
 	}
 	if p.MaxAppends > 0 && (p.Concurrency == 0 || p.Class == ClassRead) {
@@ -172,7 +186,7 @@ func (w *Workload) normalizePopulation(p *Population) error {
 			return err
 		}
 	}
-	if p.Class == ClassRead {
+	if !p.IsWriter() {
 		return nil
 	}
 	if p.RecordBytes == nil {
@@ -211,7 +225,7 @@ func (w *Workload) normalizeFault(f *Fault) error {
 	); err != nil {
 		return err
 	}
-	if f.Duration == 0 && f.Kind != FaultKill && f.Kind != FaultWipe {
+	if f.Duration == 0 && !f.IsRestart() {
 		f.Duration = w.Duration
 	}
 	f.Duration = min(f.Duration, w.Duration-f.At)
@@ -237,6 +251,13 @@ func (w *Workload) validateExpect() error {
 	var names []string
 	for _, p := range w.Populations {
 		names = append(names, p.Name)
+	}
+	hasTail := slices.ContainsFunc(w.Populations, func(p *Population) bool { return p.Class == ClassTail && len(p.Active) > 0 })
+	if w.Expect.MaxCatchUp != nil && !hasTail {
+		return errors.New("max_catch_up is set, but no population of class tail is active")
+	}
+	if w.Expect.MaxRefill != nil && !slices.ContainsFunc(w.Faults, (*Fault).IsRestart) {
+		return errors.New("max_refill is set, but no fault is a kill or a wipe")
 	}
 	errs := []error{checkWindows("skip", w.Expect.Skip...)}
 	for _, name := range slices.Sorted(maps.Keys(w.Expect.MinGoodput)) {

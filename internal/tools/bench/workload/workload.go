@@ -13,6 +13,13 @@ const (
 	ClassPoint = "point"
 	ClassBulk  = "bulk"
 	ClassRead  = "read"
+	ClassTail  = "tail"
+)
+
+// Values of Population.Tokens.
+const (
+	TokensShared    = "shared"
+	TokensPerTenant = "per_tenant"
 )
 
 // Values of Population.Keys.
@@ -74,28 +81,33 @@ type Disk struct {
 
 // Population is a set of tenants and the load that they offer.
 type Population struct {
-	Name             string      `yaml:"name"`
-	Tenants          int         `yaml:"tenants"`
-	Weight           int         `yaml:"weight"`
-	ReservedRate     ByteRate    `yaml:"reserved_rate"`
-	LimitRate        ByteRate    `yaml:"limit_rate"`
-	Retention        *Retention  `yaml:"retention"`       // Not nil after Parse.
-	SameTenantsAs    string      `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
-	Class            string      `yaml:"class"`
-	Rate             float64     `yaml:"rate"`
-	Concurrency      int         `yaml:"concurrency"`
-	MaxAppends       uint64      `yaml:"max_appends"` // Ends a closed loop early. 0 is no limit.
-	Skew             *Skew       `yaml:"skew"`
-	Arrival          Arrival     `yaml:"arrival"`
-	RecordBytes      *RecordSize `yaml:"record_bytes"`
-	RecordsPerAppend int         `yaml:"records_per_append"`
-	Keys             string      `yaml:"keys"`
-	Clients          int         `yaml:"clients"`
-	Active           Windows     `yaml:"active"` // After Parse: sorted, disjoint and within the run.
-	Retry            Retry       `yaml:"retry"`
-	Read             Read        `yaml:"read"`
-	InShare          bool        `yaml:"in_share"`
+	Name             string        `yaml:"name"`
+	Tenants          int           `yaml:"tenants"`
+	Weight           int           `yaml:"weight"`
+	ReservedRate     ByteRate      `yaml:"reserved_rate"`
+	LimitRate        ByteRate      `yaml:"limit_rate"`
+	Retention        *Retention    `yaml:"retention"`       // Not nil after Parse.
+	SameTenantsAs    string        `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
+	Class            string        `yaml:"class"`
+	Rate             float64       `yaml:"rate"`
+	Ramp             time.Duration `yaml:"ramp"` // The time in which an open loop rises from 0 to Rate.
+	Concurrency      int           `yaml:"concurrency"`
+	MaxAppends       uint64        `yaml:"max_appends"` // Ends a closed loop early. 0 is no limit.
+	Skew             *Skew         `yaml:"skew"`
+	Arrival          Arrival       `yaml:"arrival"`
+	RecordBytes      *RecordSize   `yaml:"record_bytes"`
+	RecordsPerAppend int           `yaml:"records_per_append"`
+	Keys             string        `yaml:"keys"`
+	Clients          int           `yaml:"clients"`
+	Tokens           string        `yaml:"tokens"`
+	Active           Windows       `yaml:"active"` // After Parse: sorted, disjoint and within the run.
+	Retry            Retry         `yaml:"retry"`
+	Read             Read          `yaml:"read"`
+	InShare          bool          `yaml:"in_share"`
 }
+
+// IsWriter reports whether the population appends.
+func (p *Population) IsWriter() bool { return p.Class == ClassPoint || p.Class == ClassBulk }
 
 // Retention is the retention of a population's tenants. 0 is no limit.
 type Retention struct {
@@ -132,7 +144,7 @@ type Retry struct {
 	HonorRetryAfter *bool         `yaml:"honor_retry_after"` // Not nil after Parse.
 }
 
-// Read configures a population of ClassRead.
+// Read configures a population of ClassRead. MaxBytes also limits the batches of ClassTail.
 type Read struct {
 	From     string    `yaml:"from"`
 	MaxBytes ByteCount `yaml:"max_bytes"`
@@ -150,17 +162,24 @@ type Fault struct {
 
 // NeedsProcessControl reports whether the fault signals the node's process, which must then be local.
 func (f *Fault) NeedsProcessControl() bool {
-	return f.Kind == FaultKill || f.Kind == FaultPause || f.Kind == FaultWipe
+	return f.IsRestart() || f.Kind == FaultPause
 }
+
+// IsRestart reports whether the fault ends with a restart of the node.
+func (f *Fault) IsRestart() bool { return f.Kind == FaultKill || f.Kind == FaultWipe }
 
 // Expect holds the conditions of a passing run. A nil field is not checked.
 type Expect struct {
+	P50            *time.Duration     `yaml:"p50"`
 	P99            *time.Duration     `yaml:"p99"`
 	P999           *time.Duration     `yaml:"p999"`
 	WorstTenantP99 *time.Duration     `yaml:"worst_tenant_p99"`
 	WorstWindowP99 *time.Duration     `yaml:"worst_window_p99"`
+	WorstSecondP99 *time.Duration     `yaml:"worst_second_p99"`
 	Skip           Windows            `yaml:"skip"`
 	MaxOutage      *time.Duration     `yaml:"max_outage"`
+	MaxCatchUp     *time.Duration     `yaml:"max_catch_up"`
+	MaxRefill      *time.Duration     `yaml:"max_refill"`
 	MinGoodput     map[string]Goodput `yaml:"min_goodput"`
 	GoodputRatio   *GoodputRatio      `yaml:"goodput_ratio"`
 	Recovery       *Recovery          `yaml:"recovery"`
