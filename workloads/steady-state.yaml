@@ -1,7 +1,7 @@
 # One node keeps every record for 13 minutes, and a tail reads them all. It needs about 60 GB of a real disk.
 name: steady-state
 seed: 1
-duration: 13m
+duration: 780s
 warmup: 10s
 cluster: {nodes: 1, zones: 1, groups: 16}
 populations:
