@@ -108,7 +108,7 @@ A lower target barely helped, because the windows were already at their floors: 
 
 The last run had ten windows of 11 to 17 ms, and two in which the whole device stalled for 50 to 65 ms. A fixed scale would waste a quarter of a good disk, so each disk derives a headroom
 from how often its flushes stall, and sends it in its status. The kept version decays at 0.01/s and squares the factor for the allowance, to get near the third row.
-[performance.md](../docs/performance.md) has its runs.
+[first-release-figures.md](first-release-figures.md) has its runs.
 
 Headroom first applied to bulk work too. `imports.yaml` passed with it (p99 10.6, 169 MB/s, mean headroom 0.25), but on modelled disks a node's own pauses count as stalls, and one run imported only 242 MB/s with a headroom of 0.13.
 It now applies only while the over-share band has work.

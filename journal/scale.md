@@ -6,7 +6,7 @@ cluster. Until these runs, every figure came from one host, with loopback and on
 
 Result: CPU per write is the same at 12 and 96 nodes when each client writes to few nodes, and 96 nodes stored 3,000,000 writes/s. The latency goals and the target of 85% per node were missed in both series.
 The first, on quieter hosts, reached 1,600,000/s under 20 ms with pinned clients, or 67% per node. The second reached 400,000/s pinned, and 100,000/s or 25% per node with clients that write to every node.
-[docs/sizing.md](../docs/sizing.md) has the summary.
+[first-release-figures.md](first-release-figures.md#scale-out) has the summary.
 
 ## 48 nodes on one host
 1,024 groups, so 64 replicas per node, on tmpfs with `GOMAXPROCS=4`. The 32-core host had a load average of 22 to 42 from other work,
