@@ -785,8 +785,10 @@ func (x *MoveTenantRequest) GetGroupId() uint32 {
 }
 
 type DeleteTenantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If not 0, it must be the ID of the named tenant.
+	TenantId      uint64 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +828,13 @@ func (x *DeleteTenantRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteTenantRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
 }
 
 // CheckDeletionRequest selects the records that any of its limits would delete. A limit of 0 selects none.
@@ -1958,9 +1967,10 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05_hold\"B\n" +
 	"\x11MoveTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\bgroup_id\x18\x02 \x01(\rR\agroupId\")\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"F\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xb4\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\xb4\x01\n" +
 	"\x14CheckDeletionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vtrim_offset\x18\x02 \x01(\x04R\n" +

@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -75,6 +76,8 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 		case commandDropLog:
 			delete(s.Logs, subject)
 			indexes.DropLog(subject)
+		case commandSetElapsed:
+			s.setElapsed(int64(subject))
 		case commandRequireMetadata:
 			s.MetadataVersion = max(s.MetadataVersion, subject)
 		case commandMetadata:
@@ -117,7 +120,8 @@ func (s *State) applyPendingAppends(indexes *Indexes) {
 	for index, logID := range logIDs {
 		log, envelope := s.getLog(logID), &appends[index].envelope
 		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(log.TenantID, envelope.Key)})
-		log.pointRate.Add(time.Duration(envelope.CommitTime), ComputeAppendCost(envelope.BodyBytes, envelope.RecordCount, envelope.Headers))
+		log.pointRate.Add(time.Duration(cmp.Or(s.Elapsed, envelope.CommitTime)),
+			ComputeAppendCost(envelope.BodyBytes, envelope.RecordCount, envelope.Headers))
 	}
 	indexes.Keys.PrefetchPuts(keys)
 	for index, logID := range logIDs {
@@ -156,6 +160,9 @@ func (s *State) advanceTime(log *Log, commitTime int64) {
 		log.FirstTime = commitTime
 	}
 	log.LastTime, s.LastTime = max(log.LastTime, commitTime), max(s.LastTime, commitTime)
+	if s.Elapsed != 0 && commitTime != 0 {
+		log.Timeline.addCommit(log.LastTime, s.Elapsed)
+	}
 }
 
 func (s *State) applyAppend(indexes *Indexes, logID uint64, key keyindex.Key, envelope *record.Append, pieces []wal.Location) {
@@ -189,6 +196,12 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 	case commandSetHorizon:
 		log.KeyHorizon = max(log.KeyHorizon, int64(reader.ReadUvarint()))
 		indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+	case commandDateHorizon:
+		if horizon, date := int64(reader.ReadUvarint()), int64(reader.ReadUvarint()); horizon == log.KeyHorizon {
+			log.KeyHorizonDate = date
+		}
+	case commandSetAges:
+		log.decodeAges(reader, s.Elapsed)
 	case commandSeal:
 		log.Phase = Sealed
 	case commandImportKeys:

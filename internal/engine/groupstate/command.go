@@ -22,6 +22,11 @@ const (
 	commandImportKeys      = 12 // log ID: sized page of keys
 	commandActivate        = 13 // log ID: first and last commit time, key horizon
 	commandMetadata        = 14 // 0: sized metadatapb.Command
+
+	// From format version 2 on.
+	commandSetElapsed  = 15 // elapsed clock
+	commandDateHorizon = 16 // log ID: key horizon, its date
+	commandSetAges     = 17 // log ID: date of the key horizon, timeline
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.
@@ -70,6 +75,21 @@ func (b Batch) Trim(logID uint64, start logstore.Boundary) Batch {
 // SetHorizon allows keys older than commitTime to be forgotten.
 func (b Batch) SetHorizon(logID uint64, commitTime int64) Batch {
 	return b.addFields(commandSetHorizon, logID, uint64(commitTime))
+}
+
+// DateHorizon sets Log.KeyHorizonDate, if commitTime is the log's key horizon.
+func (b Batch) DateHorizon(logID uint64, commitTime, date int64) Batch {
+	return b.addFields(commandDateHorizon, logID, uint64(commitTime), uint64(date))
+}
+
+// SetElapsed states the group's elapsed clock for the commands that follow.
+func (b Batch) SetElapsed(elapsed int64) Batch {
+	return b.addFields(commandSetElapsed, uint64(elapsed))
+}
+
+// SetAges applies another group's result of Log.EncodeAges.
+func (b Batch) SetAges(logID uint64, ages []byte) Batch {
+	return append(b.addFields(commandSetAges, logID), ages...)
 }
 
 // Seal ends a log in this group, for the last step of a move.

@@ -40,12 +40,16 @@ type Log struct {
 	FirstTime  int64 // Commit time of the first append or fence; 0 before it.
 	LastTime   int64 // Commit time of the last append or fence.
 	KeyHorizon int64 // Keys older than this may be forgotten.
+	// KeyHorizonDate is the time of KeyHorizon by the clocks at its expiry: their time minus its age. 0 if unknown.
+	KeyHorizonDate int64
+	Timeline       Timeline
 
-	// pointRate has commit times as its clock. It is not encoded, so replicas can differ in it.
+	// pointRate has the group's elapsed clock, or else commit times, as its clock.
+	// It is not encoded, so replicas can differ in it.
 	pointRate admission.Rate
 }
 
-// Encode appends the log's description to buffer.
+// Encode appends the log's description, without KeyHorizonDate and Timeline, to buffer.
 func (l *Log) Encode(buffer []byte) []byte {
 	return codec.AppendUvarints(buffer, l.TenantID, uint64(l.Phase), l.Start.Offset, l.Start.Byte,
 		uint64(l.Start.PreviousCommitTime), l.EndOffset, l.EndByte, uint64(l.FirstTime), uint64(l.LastTime), uint64(l.KeyHorizon))
@@ -60,6 +64,15 @@ func DecodeLog(reader *codec.Reader) *Log {
 	}
 }
 
+// EncodeAges appends KeyHorizonDate and Timeline to buffer, relative to the value elapsed of the group's clock.
+func (l *Log) EncodeAges(buffer []byte, elapsed int64) []byte {
+	return l.Timeline.encode(codec.AppendUvarints(buffer, uint64(l.KeyHorizonDate)), elapsed)
+}
+
+func (l *Log) decodeAges(reader *codec.Reader, elapsed int64) {
+	l.KeyHorizonDate, l.Timeline = int64(reader.ReadUvarint()), decodeTimeline(reader, elapsed)
+}
+
 func readBoundary(reader *codec.Reader) logstore.Boundary {
 	return logstore.Boundary{Offset: reader.ReadUvarint(), Byte: reader.ReadUvarint(), PreviousCommitTime: int64(reader.ReadUvarint())}
 }
@@ -71,6 +84,13 @@ type State struct {
 	// MetadataVersion is the oldest metadata that a leader may act on. In the metadata group it is
 	// also the index of the last command.
 	MetadataVersion uint64
+	// Elapsed is the clock that ages are measured with. Leaders advance it by their monotonic clocks, so it never
+	// runs faster than real time, and stands still while all replicas are down. It is 0 in format version 1.
+	Elapsed int64
+
+	// Not encoded. See TrackElapsed.
+	trackedElapsed int64
+	trackedAt      time.Duration
 
 	stagedTerm uint64
 	staged     map[uint64][]Chunk // Of the unpublished uploads of stagedTerm.
@@ -145,7 +165,8 @@ func (s *State) LimitToStaged(position uint64) uint64 {
 // Encode returns the state for a checkpoint or snapshot.
 func (s *State) Encode() []byte {
 	buffer := codec.AppendUvarints(nil, uint64(s.LastTime), s.MetadataVersion, s.stagedTerm, uint64(len(s.Logs)))
-	for _, logID := range s.ListLogIDs() {
+	logIDs := s.ListLogIDs()
+	for _, logID := range logIDs {
 		buffer = s.Logs[logID].Encode(codec.AppendUvarints(buffer, logID))
 	}
 	buffer = codec.AppendUvarints(buffer, uint64(len(s.staged)))
@@ -154,6 +175,13 @@ func (s *State) Encode() []byte {
 		for _, chunk := range s.staged[uploadID] {
 			buffer = chunk.Encode(buffer)
 		}
+	}
+	if s.Elapsed == 0 {
+		return buffer // Format version 1 ends here.
+	}
+	buffer = codec.AppendUvarints(buffer, uint64(s.Elapsed))
+	for _, logID := range logIDs {
+		buffer = s.Logs[logID].EncodeAges(buffer, s.Elapsed)
 	}
 	return buffer
 }
@@ -171,6 +199,12 @@ func Decode(data []byte) (*State, error) {
 		uploadID := reader.ReadUvarint()
 		for range reader.ReadCount() {
 			s.staged[uploadID] = append(s.staged[uploadID], DecodeChunk(&reader))
+		}
+	}
+	if reader.Len() > 0 {
+		s.Elapsed = int64(reader.ReadUvarint())
+		for _, logID := range s.ListLogIDs() {
+			s.Logs[logID].decodeAges(&reader, s.Elapsed)
 		}
 	}
 	if err := reader.Err(); err != nil {

@@ -207,7 +207,7 @@ func (op *operation) assignOffsets() record.Append {
 	t.ensureLog()
 	op.firstOffset = t.endOffset
 	envelope := record.Append{
-		CommitTime: t.term.assignCommitTime(), Digest: request.Digest, FirstOffset: op.firstOffset, FirstByte: t.endByte,
+		CommitTime: t.assignCommitTime(), Digest: request.Digest, FirstOffset: op.firstOffset, FirstByte: t.endByte,
 		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
 	}
 	t.advanceEnd(&envelope)

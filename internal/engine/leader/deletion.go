@@ -16,7 +16,7 @@ func (s *Set) CheckDeletion(
 				return
 			}
 			ageNs := int64(request.RetentionAge.AsDuration())
-			limit := computeRetentionLimit(t.getApplied(), s.loop.UnixNano(), ageNs, request.RetentionBytes)
+			limit := t.computeRetentionLimit(ageNs, request.RetentionBytes)
 			limit.Offset = request.TrimOffset
 			s.logs.FindBoundary(t.logID, limit, func(start logstore.Boundary, err error) {
 				log := t.getApplied()

@@ -40,27 +40,14 @@ func (p *proposal) abandon(failure *fairlogv1.Failure) {
 // entryBuilder is a Term's next entry, and the counters that its entries draw from.
 type entryBuilder struct {
 	proposal
-	batch      groupstate.Batch
-	commitTime int64 // 0 until a command needs it.
+	batch groupstate.Batch
 
-	lastCommitTime int64
-	lastUploadID   uint64
+	lastUploadID uint64
 }
 
 func (b *entryBuilder) allocateUploadID() uint64 {
 	b.lastUploadID++
 	return b.lastUploadID
-}
-
-// assignCommitTime returns the commit time of the next entry, which is above that of every earlier one.
-func (term *Term) assignCommitTime() int64 {
-	next := &term.next
-	// A log that was activated since the entry began can be ahead of this group's clock.
-	if next.commitTime <= term.state.LastTime {
-		next.commitTime = max(term.set.loop.UnixNano(), next.lastCommitTime+1, term.state.LastTime+1)
-		next.lastCommitTime = next.commitTime
-	}
-	return next.commitTime
 }
 
 // AddCommands adds commands to the next entry. It calls done, unless that is nil, once they have been applied.
@@ -82,7 +69,7 @@ func (term *Term) ProposeEntry() bool {
 	term.credits.RecordProposal(next.proposedAt, next.index)
 	term.proposals = append(term.proposals, next.proposal)
 	next.proposal = proposal{operations: make([]*operation, 0, len(next.operations))}
-	next.batch, next.commitTime = next.batch[:0], 0
+	next.batch, term.clock.isCurrent = next.batch[:0], false
 	return true
 }
 

@@ -125,12 +125,17 @@ func (i Import) StoreAppends(appends []record.Append, done func(ok bool)) {
 	i.enqueueSteps(done, steps...)
 }
 
-// Activate ends the import from the sealed log source.
-func (i Import) Activate(source *groupstate.Log, done func(ok bool)) {
-	t := i.target
-	i.enqueueSteps(done, newImportStep(0, func(batch groupstate.Batch) groupstate.Batch {
-		t.phase = groupstate.Active
-		return batch.Trim(t.logID, source.Start).Activate(t.logID, source)
+// Activate ends the import from the sealed log source. ages is its leader's result of EncodeAges.
+func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)) {
+	t, term := i.target, i.target.term
+	i.enqueueSteps(done, newImportStep(0, func(groupstate.Batch) groupstate.Batch {
+		term.takeReading()
+		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: term.clock.elapsed}
+		batch := term.next.batch.Trim(t.logID, source.Start).Activate(t.logID, source)
+		if len(ages) == 0 || term.clock.origin == 0 {
+			return batch // The ages then count from the import.
+		}
+		return batch.SetAges(t.logID, ages)
 	}))
 }
 

@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"time"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -13,8 +11,6 @@ const (
 	// fenceRate and fenceBurst limit the fences that one tenant writes, whatever its share.
 	fenceRate  = 2000
 	fenceBurst = 4000
-	// clockSkewMargin is how far a client's clock may be ahead without a forgotten key being taken for an unsent one.
-	clockSkewMargin = time.Hour
 )
 
 // resolution is the part of an operation that is particular to ResolveKey.
@@ -57,12 +53,6 @@ func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found
 	})
 }
 
-// isKeyExpired reports whether a key that was first sent at firstSentTime may have been forgotten.
-func (t *tenant) isKeyExpired(firstSentTime int64) bool {
-	horizon := t.getApplied().KeyHorizon
-	return firstSentTime != 0 && horizon > 0 && firstSentTime < horizon+int64(clockSkewMargin)
-}
-
 func (t *tenant) describeKey(value keyindex.Value, found bool, firstSentTime int64) *fairlogv1.KeyResponse {
 	switch {
 	case found && value.RecordCount > 0:
@@ -100,8 +90,8 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 		return
 	}
 	t.ensureLog()
-	commitTime := term.assignCommitTime()
-	term.next.commitTime = 0 // A transfer can hold the batch. An append that joins it later must not get this older time.
+	commitTime := t.assignCommitTime()
+	term.clock.isCurrent = false // A transfer can hold the batch. An append that joins it later must not get this older time.
 	op.resolve.fenceToken = uint64(commitTime)
 	term.next.batch = term.next.batch.Fence(t.logID, op.resolve.query.Key, commitTime)
 	op.markProposed()

@@ -3,18 +3,15 @@ package leader
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
-
-// horizonStep is the least advance of a key horizon that is worth an entry.
-const horizonStep = 10 * time.Minute
 
 // Trim implements nodeapi.Engine.
 func (s *Set) Trim(request nodeapi.TrimRequest, done func(startOffset uint64, failure *fairlogv1.Failure)) {
@@ -68,23 +65,44 @@ func (t *tenant) confirmSettings(settings *metadatapb.Tenant, done func(*fairlog
 
 // MaintainLogs drops the logs that the metadata no longer names, and applies each tenant's retention.
 // A log of at least largeLogBytes is among the first to be refused when space is low.
-func (term *Term) MaintainLogs(wallTime int64, largeLogBytes uint64) {
-	s, state := term.set, term.state
+func (term *Term) MaintainLogs(largeLogBytes uint64) {
+	term.dropUnlistedLogs()
+	if term.spaceLevel != storage.SpaceFull {
+		term.recordIdleTime()
+	}
+	for _, logID := range term.state.ListLogIDs() {
+		log, record := term.state.Logs[logID], term.set.metadata.GetTenantByLog(logID)
+		if record == nil || log.Phase != groupstate.Active {
+			continue
+		}
+		if t := term.getTenant(record, logID); t.closed == nil {
+			t.isLargest = log.EndByte-log.Start.Byte >= largeLogBytes
+			t.expireKeys(log)
+			t.applyRetention(log)
+		}
+	}
+}
+
+// CommitMetadata calls done with nil once no leader of the group can act on metadata older than this node's.
+func (term *Term) CommitMetadata(done func(*fairlogv1.Failure)) {
+	if failure := term.CheckCommitting(); failure != nil {
+		done(failure)
+		return
+	}
+	term.dropUnlistedLogs()
+	term.AddCommands(groupstate.Batch{}.RequireMetadata(term.set.metadata.GetVersion()), done)
+}
+
+func (term *Term) dropUnlistedLogs() {
+	s := term.set
 	for _, t := range slices.Clone(term.tenants) {
-		if !t.exists && s.metadata.GetTenantByLog(t.logID) == nil {
+		if s.metadata.GetTenantByLog(t.logID) == nil && term.state.Logs[t.logID] == nil {
 			term.dropLog(t.logID, t.record.Id)
 		}
 	}
-	for _, logID := range state.ListLogIDs() {
-		log, record := state.Logs[logID], s.metadata.GetTenantByLog(logID)
-		switch {
-		case record == nil && logID < s.metadata.GetNextID():
-			term.dropLog(logID, log.TenantID)
-		case record != nil && log.Phase == groupstate.Active:
-			if t := term.getTenant(record, logID); t.closed == nil {
-				t.isLargest = log.EndByte-log.Start.Byte >= largeLogBytes
-				t.applyRetention(log, wallTime)
-			}
+	for _, logID := range term.state.ListLogIDs() {
+		if s.metadata.GetTenantByLog(logID) == nil && logID < s.metadata.GetNextID() {
+			term.dropLog(logID, term.state.Logs[logID].TenantID)
 		}
 	}
 }
@@ -104,35 +122,20 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 	}
 }
 
-func (t *tenant) applyRetention(log *groupstate.Log, wallTime int64) {
-	// A key outlives both its records and key_retention.
-	maxHorizon := log.Start.PreviousCommitTime
-	if log.Start.Offset == log.EndOffset {
-		// No higher: an unapplied append, or one from a leader whose clock is behind, can have this commit time.
-		maxHorizon = log.LastTime + 1
-	}
-	horizon := min(wallTime-t.record.KeyRetentionNs-int64(clockSkewMargin), maxHorizon)
-	expiresAllKeys := horizon > log.LastTime && horizon > log.KeyHorizon
-	if (expiresAllKeys || horizon >= log.KeyHorizon+int64(horizonStep)) && (log.KeyHorizon > 0 || horizon > log.FirstTime) {
-		t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {
-			if failure == nil {
-				t.term.next.batch = t.term.next.batch.SetHorizon(t.logID, horizon)
-			}
-		})
-	}
-
+func (t *tenant) applyRetention(log *groupstate.Log) {
 	ageNs, sizeBytes := metadata.GetRetention(t.record)
-	limit := computeRetentionLimit(log, wallTime, ageNs, sizeBytes)
+	limit := t.computeRetentionLimit(ageNs, sizeBytes)
 	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !t.trimming {
 		t.trimming = true
 		t.trimTo(limit, t.record, func(*fairlogv1.Failure) { t.trimming = false })
 	}
 }
 
-// computeRetentionLimit selects the appends of log that are older than ageNs or beyond sizeBytes. 0 is no limit.
-func computeRetentionLimit(log *groupstate.Log, wallTime, ageNs int64, sizeBytes uint64) (limit logstore.BoundaryLimit) {
+// computeRetentionLimit selects the appends that are older than ageNs or beyond sizeBytes. 0 is no limit.
+func (t *tenant) computeRetentionLimit(ageNs int64, sizeBytes uint64) (limit logstore.BoundaryLimit) {
+	log := t.getApplied()
 	if ageNs > 0 {
-		limit.CommitTime = max(0, wallTime-ageNs)
+		limit.CommitTime = t.findCommitTimeOfAge(ageNs)
 	}
 	if sizeBytes > 0 && log.EndByte-log.Start.Byte > sizeBytes {
 		limit.Byte = log.EndByte - sizeBytes

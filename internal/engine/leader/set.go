@@ -13,6 +13,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -45,6 +46,7 @@ type Config struct {
 	NodeID    uint32
 	Host      Host
 	Loop      eventloop.Loop
+	Clock     *clock.Clock
 	Metadata  *metadata.State
 	Scheduler *admission.Scheduler
 	Logs      *logstore.Store
@@ -58,6 +60,7 @@ type Set struct {
 	nodeID    uint32
 	host      Host
 	loop      eventloop.Loop
+	clock     *clock.Clock
 	metadata  *metadata.State
 	scheduler *admission.Scheduler
 	logs      *logstore.Store
@@ -80,7 +83,7 @@ type Set struct {
 // NewSet returns a Set without Terms.
 func NewSet(config Config) *Set {
 	return &Set{
-		nodeID: config.NodeID, host: config.Host, loop: config.Loop, metadata: config.Metadata,
+		nodeID: config.NodeID, host: config.Host, loop: config.Loop, clock: config.Clock, metadata: config.Metadata,
 		scheduler: config.Scheduler, logs: config.Logs, keys: config.Keys, hasher: config.Hasher, random: config.Random,
 		routes:  routeTable{tenants: map[uint64]*tenant{}, deferred: map[uint32][]deferredRequest{}},
 		uploads: uploadSet{byRequest: map[*nodeapi.Append]*operation{}},
@@ -108,7 +111,7 @@ func (s *Set) findTerm(groupID uint32) *Term {
 // RunRound does the work that a batch of events has queued. It admits what the credits allow, proposes it as one
 // entry per group, and answers the requests whose barrier has passed.
 func (s *Set) RunRound(now time.Duration) {
-	s.statistics.recorder.Tick(s.loop.UnixNano(), s.metadata.GetLatencyTarget())
+	s.statistics.recorder.Tick(s.clock.UnixNano(), s.metadata.GetLatencyTarget())
 	s.checkResumed()
 	s.proposeAdmitted(now)
 	for _, term := range s.terms {

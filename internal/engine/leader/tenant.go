@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -29,6 +30,7 @@ type tenant struct {
 	phase     groupstate.Phase
 	endOffset uint64
 	endByte   uint64
+	clock     logClock
 
 	pendingBytes       int // The cost of the operations that are not yet proposed.
 	pendingUploadCount int
@@ -50,7 +52,8 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 		t.usage.meter = term.set.statistics.recorder.NewMeter(record.Id)
 		if log := term.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
-			t.share.InheritRate(term.set.loop.Now(), log.GetPointRate(term.state.LastTime))
+			t.resumeClock(log)
+			t.share.InheritRate(term.set.loop.Now(), log.GetPointRate(cmp.Or(term.state.Elapsed, term.state.LastTime)))
 		}
 		term.tenants, term.tenantsByLog[logID] = append(term.tenants, t), t
 	} else {

@@ -50,6 +50,7 @@ type Term struct {
 	locks   map[keyindex.Hash]*operation
 	pending pendingSet
 
+	clock     termClock
 	next      entryBuilder
 	proposals []proposal // Unapplied, in index order.
 	// Both are in the order of their rounds, indexes and deadlines.
@@ -66,6 +67,7 @@ func (s *Set) StartTerm(groupID uint32, log Log, group Group, state *groupstate.
 		set: s, groupID: groupID, log: log, group: group, state: state,
 		tenantsByLog: map[uint64]*tenant{}, locks: map[keyindex.Hash]*operation{},
 	}
+	term.startClock()
 	term.credits = s.scheduler.AddGroup(term, log.GetLastIndex())
 	index, _ := s.searchTerms(groupID)
 	s.terms = slices.Insert(s.terms, index, term)

@@ -44,7 +44,8 @@ type State struct {
 	tenantsByID     map[uint64]*metadatapb.Tenant
 	tenantsByName   map[string]*metadatapb.Tenant
 	tenantsByLog    map[uint64]*metadatapb.Tenant
-	movingTenants   []*metadatapb.Tenant // Sorted by ID. Copied on write.
+	movingTenants   []*metadatapb.Tenant    // Sorted by ID. Copied on write.
+	tombstones      []*metadatapb.Tombstone // Copied on write.
 	revokedTokenIDs *btree.BTreeG[string]
 	shares          shareTable
 }
@@ -69,7 +70,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.tenantsByName = make(map[string]*metadatapb.Tenant, len(cluster.Tenants))
 	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.movingTenants, s.shares = nil, shareTable{}
-	s.nodes = cluster.Nodes
+	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
 	s.setGroups(cluster.Groups)
 	for _, tenant := range cluster.Tenants {
 		s.insertTenant(tenant)
@@ -89,7 +90,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 	cluster := &metadatapb.Cluster{
 		Version: s.version.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(),
-		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups),
+		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
@@ -118,7 +119,10 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_UpdateTenant:
 		return s.updateTenant(operation.UpdateTenant)
 	case *metadatapb.Command_DeleteTenant:
-		return s.deleteTenant(operation.DeleteTenant.Name)
+		return s.deleteTenant(operation.DeleteTenant)
+	case *metadatapb.Command_CompleteDeletions:
+		s.completeDeletions(operation.CompleteDeletions.TenantIds)
+		return nil
 	case *metadatapb.Command_MoveTenant:
 		return s.moveTenant(operation.MoveTenant)
 	case *metadatapb.Command_CompleteMove:

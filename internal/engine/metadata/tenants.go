@@ -114,6 +114,9 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 	if s.tenantsByName[request.Name] != nil {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_ALREADY_EXISTS, "tenant %q already exists", request.Name)
 	}
+	if failure := s.checkNameUnreserved(request.Name); failure != nil {
+		return failure
+	}
 	groupID := request.GroupId
 	if groupID == 0 {
 		if groupID = s.shares.chooseGroup(request.ReservedRate, s.pointCapacity); groupID == 0 {
@@ -170,10 +173,16 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 	return nil
 }
 
-func (s *State) deleteTenant(name string) *fairlogv1.Failure {
-	tenant, failure := s.findTenant(name)
+func (s *State) deleteTenant(request *fairlogv1.DeleteTenantRequest) *fairlogv1.Failure {
+	tenant, failure := s.findTenant(request.Name)
+	isOtherTenant := failure == nil && request.TenantId != 0 && request.TenantId != tenant.Id
+	if isOtherTenant && s.HasFormatVersion(FormatVersion2) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND,
+			"tenant %q has tenant_id %d, not %d", tenant.Name, tenant.Id, request.TenantId)
+	}
 	if failure = cmp.Or(failure, CheckHold(tenant)); failure == nil {
 		s.removeTenant(tenant)
+		s.addTombstone(tenant)
 	}
 	return failure
 }

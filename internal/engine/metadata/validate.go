@@ -51,6 +51,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateUpdateTenant(operation.UpdateTenant)
 	case *metadatapb.Command_DeleteTenant:
 		return validateName("tenant name", operation.DeleteTenant.GetName())
+	case *metadatapb.Command_CompleteDeletions:
+		return validateNonzero("tenant count", uint64(len(operation.CompleteDeletions.GetTenantIds())))
 	case *metadatapb.Command_MoveTenant:
 		return cmp.Or(validateName("tenant name", operation.MoveTenant.GetName()),
 			validateRange("group_id", operation.MoveTenant.GetGroupId(), 1, MaxGroupCount))

@@ -49,6 +49,8 @@ type Cache struct {
 	syncing      bool
 	syncWaiters  []func(*fairlogv1.Failure) // For the round after the running one.
 	laterWaiters []func(*fairlogv1.Failure) // See SyncMetadataLater.
+
+	confirmingGroups map[uint32]bool // See ConfirmDeletions.
 }
 
 // offer is a version that another node has.
@@ -59,7 +61,7 @@ type offer struct {
 
 // NewCache returns the Cache of node nodeID.
 func NewCache(nodeID uint32, loop eventloop.Loop, state *metadata.State, caller Caller) *Cache {
-	return &Cache{nodeID: nodeID, loop: loop, state: state, caller: caller}
+	return &Cache{nodeID: nodeID, loop: loop, state: state, caller: caller, confirmingGroups: map[uint32]bool{}}
 }
 
 type versionWaiter struct {
@@ -191,7 +193,15 @@ func (c *Cache) callMetadataLeader(request *peerpb.Request, timeout time.Duratio
 
 // ProposeMetadata implements nodeapi.Engine.
 func (c *Cache) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
-	c.callMetadataLeader(&peerpb.Request{Method: peerpb.Request_CHANGE_METADATA, Data: codec.MustMarshal(command)}, metadataChangeTimeout, done)
+	request := &peerpb.Request{Method: peerpb.Request_CHANGE_METADATA, Data: codec.MustMarshal(command)}
+	deadline := c.loop.Now() + metadataChangeTimeout
+	c.callMetadataLeader(request, metadataChangeTimeout, func(failure *fairlogv1.Failure) {
+		if deletion := command.GetDeleteTenant(); deletion != nil && failure == nil {
+			c.waitForDeletion(deletion.Name, deadline, done)
+		} else {
+			done(failure)
+		}
+	})
 }
 
 // SyncMetadata implements nodeapi.Engine.

@@ -140,12 +140,12 @@ func (m *move) runRound() {
 				m.retryRound()
 				return
 			}
-			m.finishRound(source, loop.Now()-startedAt)
+			m.finishRound(source, response.Timeline, loop.Now()-startedAt)
 		})
 	})
 }
 
-func (m *move) finishRound(source *groupstate.Log, elapsed time.Duration) {
+func (m *move) finishRound(source *groupstate.Log, ages []byte, elapsed time.Duration) {
 	m.copiedTime = source.LastTime
 	if source.Phase != groupstate.Sealed {
 		m.roundCount++
@@ -153,7 +153,7 @@ func (m *move) finishRound(source *groupstate.Log, elapsed time.Duration) {
 		m.runRound()
 		return
 	}
-	m.target.Activate(source, func(ok bool) {
+	m.target.Activate(source, ages, func(ok bool) {
 		if ok {
 			m.runRound()
 		} else {

@@ -112,6 +112,7 @@ func (g *group) tick(now time.Duration) {
 	g.observeRole()
 	g.hasCaughtUp = g.hasCaughtUp || g.replica.HasAppliedCurrentTerm() && g.replica.GetAppliedIndex() >= g.leaderCommit
 	n.ExpireDeferred(g.id, now)
+	g.state.TrackElapsed(now)
 	if n.isTickDue(ticksPerSecond, g.id) {
 		g.publishRetention()
 		g.handOffBeforeFirstCommit()

@@ -83,11 +83,12 @@ func (l *leadership) tick(now time.Duration) {
 	l.ExpireRequests(now)
 	l.tickTransfer(now)
 	l.reconcileMembers()
+	n.metadataCache.ConfirmDeletions(l.group.id, l.Term)
 	if n.isTickDue(2, l.group.id) {
 		l.moves.StartListed()
 	}
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {
-		l.MaintainLogs(l.getAgreedTime(), n.findLargeLogBytes())
+		l.MaintainLogs(n.findLargeLogBytes())
 		l.group.abandonLongReplays()
 	}
 }

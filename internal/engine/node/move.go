@@ -28,7 +28,7 @@ func (l *leadership) servePrepareMove(request *peerpb.Request, respond responder
 			respond(nil, failure)
 			return
 		}
-		response := &peerpb.Response{Log: log.Encode(nil), ReplicaId: g.replica.GetID()}
+		response := &peerpb.Response{Log: log.Encode(nil), Timeline: l.EncodeAges(log), ReplicaId: g.replica.GetID()}
 		n.store.RequestCheckpoint(func() { respond(response, nil) })
 	})
 }

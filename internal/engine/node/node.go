@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -73,6 +74,7 @@ type Node struct {
 	groupsByID map[uint32]*group
 
 	scheduler *admission.Scheduler
+	clock     *clock.Clock
 
 	peers     []*peer // Sorted by ID; includes self.
 	peersByID map[uint32]*peer
@@ -112,8 +114,9 @@ func New(config Config) (*Node, error) {
 	n.indexes = groupstate.Indexes{
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.metadataCache.ApplyCommand,
 	}
+	n.clock = clock.New(n.loop)
 	n.leaders = leader.NewSet(leader.Config{
-		NodeID: n.id, Host: n, Loop: n.loop, Metadata: n.metadata, Scheduler: n.scheduler,
+		NodeID: n.id, Host: n, Loop: n.loop, Clock: n.clock, Metadata: n.metadata, Scheduler: n.scheduler,
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: n.indexes.Hasher, Random: n.random,
 	})
 	n.setObserver(config.Observer)
@@ -178,6 +181,7 @@ func (n *Node) runTick() {
 	n.loop.After(tickPeriod, n.runTick)
 	now := n.loop.Now()
 	n.tickCount++
+	n.tickClock()
 	n.tickCalls(now)
 	n.metadataCache.Tick(now)
 	n.tickMembership(now)

@@ -16,21 +16,6 @@ func (g *group) publishRetention() {
 	}
 }
 
-// getAgreedTime returns this node's wall clock, but no later than that of some follower, so that one
-// clock that jumps ahead does not expire records and keys.
-func (l *leadership) getAgreedTime() int64 {
-	n := l.node
-	followers := l.group.replica.GetFollowers()
-	if len(followers) == 0 {
-		return n.loop.UnixNano()
-	}
-	var latest int64
-	for _, follower := range followers {
-		latest = max(latest, n.getPeer(metadata.GetNodeID(follower.ID)).status.UnixNano)
-	}
-	return min(n.loop.UnixNano(), latest)
-}
-
 // findLargeLogBytes returns the size from which a log is among the largest on this node's disk: 1.5 times the mean, or the maximum.
 func (n *Node) findLargeLogBytes() uint64 {
 	var totalBytes, maxBytes, logCount uint64

@@ -38,11 +38,13 @@ func (n *Node) sendStatus(p *peer, needsReply bool) {
 	if p.witnessDiskID != 0 {
 		status.Mark = n.mark.Encode(nil)
 	}
+	status.ClusterUnixNano = n.clock.GetAnnouncedTime()
 	p.statusSentAt = n.loop.Now()
 	n.sendEnvelope(p.id, transport.Control, &peerpb.Envelope{Status: status})
 }
 
 func (n *Node) handleStatus(p *peer, status *peerpb.Status) {
+	n.clock.ObservePeer(p.id, status.UnixNano, status.ClusterUnixNano)
 	now := n.loop.Now()
 	n.balance.hasNewStablePeer = n.balance.hasNewStablePeer || p.sharesGroup && status.Stable && !p.status.Stable
 	p.setStatus(now, status)

@@ -208,6 +208,10 @@ func (s clusterService) MoveTenant(ctx context.Context, request *fairlogv1.MoveT
 }
 
 func (s clusterService) DeleteTenant(ctx context.Context, request *fairlogv1.DeleteTenantRequest) (*fairlogv1.Empty, error) {
+	// With the ID, a proposal that is delayed cannot delete a later tenant of the same name.
+	if request.TenantId == 0 && requireAdmin(ctx) == nil && s.syncMetadata(ctx) == nil {
+		request.TenantId = s.metadata.GetTenantByName(request.Name).GetId()
+	}
 	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_DeleteTenant{DeleteTenant: request}}))
 }
 

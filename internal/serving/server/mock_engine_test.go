@@ -213,7 +213,13 @@ func (e *mockEngine) applyCommands() (failure *fairlogv1.Failure) {
 
 func (e *mockEngine) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
 	e.commands = append(e.commands, command)
-	done(e.applyCommands())
+	failure := e.applyCommands()
+	if tombstone := e.metadata.GetTombstone(command.GetDeleteTenant().GetName()); tombstone != nil {
+		completion := &metadatapb.CompleteDeletions{TenantIds: []uint64{tombstone.TenantId}}
+		e.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CompleteDeletions{CompleteDeletions: completion}}, done)
+		return
+	}
+	done(failure)
 }
 
 func (e *mockEngine) SyncMetadata(done func(*fairlogv1.Failure)) {

@@ -207,7 +207,8 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		Tenant: position.name, TenantId: position.tenantID, LogEpoch: position.logEpoch, Offset: position.offset,
 		MaxBytes: min(position.readBytes, t.maxBytes),
 	}
-	result, failure := t.server.readPage(t.ctx, request, true)
+	// The read that finds the log's identity is linearizable, so that a replaced leader cannot supply a deleted log.
+	result, failure := t.server.readPage(t.ctx, request, position.logEpoch != 0)
 	if failure != nil {
 		return t.handleFailure(position, failure)
 	}

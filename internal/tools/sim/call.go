@@ -88,9 +88,11 @@ func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, d
 	request.TenantID = t.id
 	var answer nodeapi.ReadResult
 	s.callEngine(r, call{name: "read"}, func(p *process, finish func(*fairlogv1.Failure)) {
-		floor := t.getBounds()
+		floor, isGone := t.getBounds(), t.isGone
 		p.engine.Read(request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
-			answer = result
+			if answer = result; isGone && failure == nil {
+				s.fail(checkRead, "node %d served the log of the deleted tenant %d", p.machine.id, t.id)
+			}
 			s.checkReadResult(t, request, floor, result, failure)
 			finish(failure)
 		})

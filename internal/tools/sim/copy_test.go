@@ -43,7 +43,7 @@ func TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks(t *testing.T) {
 		leader := s.findLeader(targetGroupID)
 		state := leader.process.engine.GetGroupState(targetGroupID)
 		s.waitFor("a staged chunk", state.HasStagedChunks)
-		s.deleteTenant(s.tenant)
+		s.deleteTenant(s.tenant, nil)
 		s.waitFor("the removal of the target log", func() bool { return len(state.Logs) == 0 })
 		s.advance(time.Second)
 		s.assertTrue(s.findLeader(targetGroupID) == leader, "the leader changed, which discards staged chunks")

@@ -8,9 +8,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-// maxClockSkew is below the margin that the nodes allow for a clock that is behind.
-const maxClockSkew = 20 * time.Minute
-
 // injector is the state of the faults and the operator.
 type injector struct {
 	taskCount   int // Operator commands that are being repeated.
@@ -21,7 +18,8 @@ type injector struct {
 	calmUntil time.Duration
 	restored  *machine // Runs on a file-level copy that its peers have not judged yet.
 	trigger   *trigger
-	fastClock *machine // The one machine whose clock may be days ahead.
+
+	wrongClock *machine // The one machine whose clock may stay wrong.
 }
 
 // fault is a kind of event that disturbs the cluster.
@@ -56,8 +54,10 @@ func (s *simulation) listFaults() []fault {
 		{"one-way partition", 4, false, alwaysPossible(s.cutLinks)},
 		{"slow links", 2, false, alwaysPossible(s.delayLinks)},
 		{"lossy network", 3, false, alwaysPossible(func(*machine) { s.degradeNetwork() })},
-		{"clock skew", 1, false, alwaysPossible(s.skewClock)},
-		{"idle day", 1, false, alwaysPossible(func(*machine) { s.wallOffset += s.drawDuration(10*time.Hour, 30*time.Hour) })},
+		{"clock skew", 2, false, alwaysPossible(s.skewClock)},
+		{"clock skew on all nodes", 1, false, alwaysPossible(s.skewAllClocks)},
+		{"restart of all nodes with skewed clocks", 1, true, alwaysPossible(s.restartWithSkewedClocks)},
+		{"idle day", 1, false, alwaysPossible(func(*machine) { s.skipIdleTime(s.drawDuration(10*time.Hour, 30*time.Hour)) })},
 		{"slow disk", 3, false, alwaysPossible(s.slowDisk)},
 		{"stalled disk", 3, false, alwaysPossible(s.stallDisk)},
 		{"full disk", 2, false, alwaysPossible(s.fillDisk)},
@@ -71,6 +71,7 @@ func (s *simulation) listFaults() []fault {
 		{"added group", 1, false, s.addRandomGroup},
 		{"leader transfer", 4, false, s.transferRandomLeader},
 		{"tenant move", 4, false, s.moveRandomTenant},
+		{"recreated tenant", 1, false, s.recreateRandomTenant},
 		{"tenant creation or deletion", 1, false, s.changeTenants},
 	}
 }
@@ -125,6 +126,7 @@ func (s *simulation) endFaults() {
 	s.injector.generation++
 	s.injector.trigger = nil
 	s.healNetwork()
+	s.correctBriefSkews()
 	for _, m := range s.listMachines() {
 		m.disk.repairDisk()
 		m.process.resumeLoop()
@@ -203,16 +205,6 @@ func (s *simulation) degradeNetwork() {
 	s.scheduleRepair(func() { s.network = network{links: s.network.links} })
 }
 
-func (s *simulation) skewClock(m *machine) {
-	if (s.injector.fastClock == nil || s.injector.fastClock == m) && s.drawChance(0.3) {
-		s.injector.fastClock = m
-		m.setClockOffset(72 * time.Hour)
-		return
-	}
-	skew := drawElement(s.random, time.Second, maxClockSkew)
-	m.setClockOffset(s.drawDuration(-skew, skew))
-}
-
 func (s *simulation) addRandomNode(m *machine) bool {
 	isPossible := len(s.listMachines()) < maxNodeCount
 	if isPossible {
@@ -263,7 +255,7 @@ func (s *simulation) moveRandomTenant(*machine) bool {
 func (s *simulation) changeTenants(*machine) bool {
 	switch {
 	case len(s.listLiveTenants()) > 1 && s.drawChance(0.5):
-		s.deleteTenant(s.drawTenant())
+		s.deleteTenant(s.drawTenant(), nil)
 	case s.injector.tenantCount < maxTenantCount:
 		s.createTenant(s.drawTenantRequest())
 	default:

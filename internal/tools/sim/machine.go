@@ -26,7 +26,7 @@ type machine struct {
 	isRetired      bool // The operator has given the machine up.
 	isStillRunning bool // It has come back nevertheless.
 
-	clockOffset, maxClockOffset time.Duration
+	clockOffset time.Duration
 
 	diskID    uint64 // Of the last boot; 0 for an empty disk.
 	isDamaged bool   // A fault has changed the content of diskID.
@@ -150,8 +150,4 @@ func (m *machine) stopNode(isPowerLoss bool) {
 func (m *machine) restartNode() {
 	m.isHeldDown = false
 	m.startProcess()
-}
-
-func (m *machine) setClockOffset(offset time.Duration) {
-	m.clockOffset, m.maxClockOffset = offset, max(m.maxClockOffset, offset)
 }

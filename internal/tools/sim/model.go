@@ -39,6 +39,7 @@ type tenant struct {
 	id        uint64
 	request   *fairlogv1.CreateTenantRequest
 	isDeleted bool // Its deletion has been requested.
+	isGone    bool // Its deletion has been acknowledged, or its name is in use again.
 
 	appends            []*storedAppend
 	endOffset, endByte uint64
@@ -73,6 +74,7 @@ func (a *storedAppend) String() string {
 type attempt struct {
 	id          uint64
 	write       *write
+	sentTime    int64 // By the true wall clock.
 	fenceToken  uint64
 	syncedNodes uint64 // Bit set of the nodes that have synced it in their WAL.
 	refusal     *fairlogv1.Failure
@@ -146,24 +148,14 @@ func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
 	}
 }
 
-// getLatestAgreedTime returns the latest wall time that the clocks of two nodes can have shown.
-func (s *simulation) getLatestAgreedTime() int64 {
-	var offsets []time.Duration
-	for _, m := range s.machines {
-		offsets = append(offsets, m.maxClockOffset)
-	}
-	slices.Sort(offsets)
-	return s.getWallTime() + int64(offsets[max(len(offsets)-2, 0)])
-}
-
 // mayBeTrimmed reports whether a trim or the tenant's retention can have dropped a.
 func (s *simulation) mayBeTrimmed(t *tenant, a *storedAppend) bool {
 	age, sizeBytes := t.request.RetentionAge.AsDuration(), t.request.RetentionBytes
 	return a.GetEndOffset() <= t.requestedStart || sizeBytes > 0 && t.endByte-a.FirstByte > sizeBytes ||
-		age > 0 && a.CommitTime < s.getLatestAgreedTime()-int64(age)
+		age > 0 && a.attempt.sentTime < s.getWallTime()-int64(age)
 }
 
 // mayBeExpired reports whether the tenant is allowed to have forgotten k.
 func (s *simulation) mayBeExpired(t *tenant, k *key) bool {
-	return k.firstSentTime < s.getLatestAgreedTime()-int64(metadata.MinKeyRetention) && (k.stored == nil || s.mayBeTrimmed(t, k.stored))
+	return k.firstSentTime < s.getWallTime()-int64(metadata.MinKeyRetention) && (k.stored == nil || s.mayBeTrimmed(t, k.stored))
 }

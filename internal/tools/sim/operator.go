@@ -10,6 +10,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
 const (
@@ -71,20 +72,61 @@ func (s *simulation) drawTenantRequest() *fairlogv1.CreateTenantRequest {
 func (s *simulation) createTenant(request *fairlogv1.CreateTenantRequest) {
 	s.injector.tenantCount++
 	request.Name = fmt.Sprintf("tenant-%d", s.injector.tenantCount)
+	s.createNamedTenant(request)
+}
+
+func (s *simulation) createNamedTenant(request *fairlogv1.CreateTenantRequest) {
 	creation := &fairlogv1.CreateTenantsRequest{Tenants: []*fairlogv1.CreateTenantRequest{request}}
 	s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: creation}},
 		func() bool { return s.metadata.GetTenantByName(request.Name) != nil },
 		func() {
+			for _, earlier := range s.model.tenants {
+				if earlier.request.Name == request.Name {
+s.markGone(earlier)
+}
+			}
 			t := &tenant{id: s.metadata.GetTenantByName(request.Name).Id, request: request}
 			s.model.tenants, s.model.tenantsByID[t.id] = append(s.model.tenants, t), t
 		})
 }
 
-func (s *simulation) deleteTenant(t *tenant) {
+func makeDeletion(t *tenant) *metadatapb.Command {
+	deletion := &fairlogv1.DeleteTenantRequest{Name: t.request.Name, TenantId: t.id}
+	return &metadatapb.Command{Operation: &metadatapb.Command_DeleteTenant{DeleteTenant: deletion}}
+}
+
+// deleteTenant calls done, which may be nil, once the metadata lacks t.
+func (s *simulation) deleteTenant(t *tenant, done func()) {
 	t.isDeleted = true
-	deletion := &fairlogv1.DeleteTenantRequest{Name: t.request.Name}
-	s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_DeleteTenant{DeleteTenant: deletion}},
-		func() bool { return s.metadata.GetTenant(t.id) == nil }, nil)
+	s.injector.taskCount++
+	s.proposeCommand(makeDeletion(t), func(failure *fairlogv1.Failure) {
+		s.injector.taskCount--
+		if failure == nil {
+			s.markGone(t)
+		}
+		s.proposeUntil(makeDeletion(t), func() bool { return s.metadata.GetTenant(t.id) == nil }, done)
+	})
+}
+
+// markGone records that no node may serve t any longer, and asks each one for it.
+func (s *simulation) markGone(t *tenant) {
+	t.isGone = true
+	for _, m := range s.listMachines() {
+		request := nodeapi.ReadRequest{Offset: t.endOffset}
+		s.sendRead(route{machine: m, timeout: time.Second}, t, request, func(nodeapi.ReadResult, *fairlogv1.Failure) {})
+	}
+}
+
+func (s *simulation) recreateTenant(t *tenant) {
+	s.deleteTenant(t, func() { s.createNamedTenant(&fairlogv1.CreateTenantRequest{Name: t.request.Name}) })
+}
+
+func (s *simulation) recreateRandomTenant(*machine) bool {
+	t := s.drawTenant()
+	if t != nil {
+		s.recreateTenant(t)
+	}
+	return t != nil
 }
 
 func (s *simulation) moveTenant(t *tenant, groupID uint32) {

@@ -46,7 +46,7 @@ func (p *process) isServing() bool {
 	return p != nil && p.engine != nil && !p.isDead && !p.isExiting && !p.isPowerFailing
 }
 
-func (p *process) Now() time.Duration { return p.simulation.now - p.startedAt }
+func (p *process) Now() time.Duration { return p.simulation.now + p.simulation.idleTime - p.startedAt }
 
 func (p *process) UnixNano() int64 { return p.simulation.getWallTime() + int64(p.machine.clockOffset) }
 

@@ -135,10 +135,10 @@ func TestKeyOfALeaderWhoseClockIsBehindTheHorizonIsKept(t *testing.T) {
 		expired := s.newPayment()
 		s.store(expired)
 		s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
-		s.wallOffset += 30 * 24 * time.Hour
+		s.skipIdleTime(30 * dayDuration)
 		s.advance(3 * time.Second)
 		s.submitTo(s.a, expired).expectReason(fairlogv1.Reason_KEY_EXPIRED)
-		s.a.setClockOffset(-30 * 24 * time.Hour)
+		s.a.clockOffset = -30 * dayDuration
 		w := s.newPayment()
 		s.submitTo(s.a, w).expectSuccess()
 		s.submitTo(s.a, w).expectSuccess() // The idempotency check fails a second copy.

@@ -11,24 +11,30 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 )
 
+// withholdMetadataFromLeader returns the group's leader, which goes on leading but receives no change of the metadata.
+func (s *script) withholdMetadataFromLeader() *machine {
+	leader, metadataLeader := s.a, s.findLeader(metadata.GroupID)
+	if leader == metadataLeader {
+		leader = s.b
+		s.moveLeader(leader)
+	}
+	s.advance(time.Second)
+	for _, other := range s.machines {
+		s.getLink(other.id, leader.id).dropsFrame = func(class transport.Class, frame []byte) bool {
+			isDropped := class == transport.Bulk
+			visitRaftMessages(frame, &replica.Message{}, func(message *replica.Message) {
+				isDropped = isDropped || message.GroupID == metadata.GroupID && len(message.Entries) > 0
+			})
+			return isDropped
+		}
+	}
+	return leader
+}
+
 func TestLeaderWithStaleMetadataDoesNotApplyARemovedRetentionLimit(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionBytes: 100})
-		leader, metadataLeader := s.a, s.findLeader(metadata.GroupID)
-		if leader == metadataLeader {
-			leader = s.b
-			s.moveLeader(leader)
-		}
-		s.advance(time.Second)
-		for _, other := range s.machines {
-			s.getLink(other.id, leader.id).dropsFrame = func(class transport.Class, frame []byte) bool {
-				isDropped := class == transport.Bulk
-				visitRaftMessages(frame, &replica.Message{}, func(message *replica.Message) {
-					isDropped = isDropped || message.GroupID == metadata.GroupID && len(message.Entries) > 0
-				})
-				return isDropped
-			}
-		}
+		leader := s.withholdMetadataFromLeader()
 		update := &fairlogv1.UpdateTenantRequest{Name: s.tenant.request.Name, RetentionBytes: new(uint64(0))}
 		isUpdated := func() bool { return s.metadata.GetTenant(s.tenant.id).RetentionBytes == 0 }
 		s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_UpdateTenant{UpdateTenant: update}}, isUpdated, nil)

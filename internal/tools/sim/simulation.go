@@ -84,14 +84,14 @@ type simulation struct {
 	fingerprint *xxhash.Digest
 	counts      map[string]int
 
-	wallOffset time.Duration // Idle time that every clock has skipped.
-	machines   []*machine    // Indexed by node ID - 1.
-	network    network
-	jobs       jobPool
-	metadata   *metadata.State // The newest of any node.
-	model      model
-	workload   workload
-	injector   injector
+	idleTime time.Duration // Skipped by every clock, but not by now.
+	machines []*machine    // Indexed by node ID - 1.
+	network  network
+	jobs     jobPool
+	metadata *metadata.State // The newest of any node.
+	model    model
+	workload workload
+	injector injector
 }
 
 func newSimulation(random *rand.Rand, settings settings, trace io.Writer) *simulation {
@@ -178,7 +178,7 @@ func (s *simulation) addToFingerprint(value uint64) {
 }
 
 // getWallTime returns the true wall clock, which clients use.
-func (s *simulation) getWallTime() int64 { return epochNanoseconds + int64(s.now+s.wallOffset) }
+func (s *simulation) getWallTime() int64 { return epochNanoseconds + int64(s.now+s.idleTime) }
 
 func (s *simulation) drawChance(probability float64) bool {
 	return probability > 0 && s.random.Float64() < probability

@@ -78,7 +78,7 @@ type sender struct {
 
 // sendAttempt sends one attempt of w.
 func (s *simulation) sendAttempt(r route, w *write, options attemptOptions, done func(*fairlogv1.Failure)) {
-	a := &attempt{id: uint64(len(s.model.attempts)), write: w, fenceToken: w.fenceToken}
+	a := &attempt{id: uint64(len(s.model.attempts)), write: w, sentTime: s.getWallTime(), fenceToken: w.fenceToken}
 	s.model.attempts = append(s.model.attempts, a)
 	request := &nodeapi.Append{
 		TenantID: w.tenant.id, Key: w.key.name, Headers: a.encodeHeaders(), Records: w.records,

@@ -9,6 +9,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -61,7 +62,7 @@ func New(t testing.TB, tenantNames ...string) *Fixture {
 	f.indexes = groupstate.Indexes{Logs: f.store.Logs, Keys: f.store.Keys}
 	f.Set = leader.NewSet(leader.Config{
 		NodeID: 1, Host: f, Loop: f.Loop, Metadata: f.Metadata, Scheduler: admission.NewScheduler(admission.Fair),
-		Logs: f.store.Logs, Keys: f.store.Keys, Random: random,
+		Clock: clock.New(f.Loop), Logs: f.store.Logs, Keys: f.store.Keys, Random: random,
 	})
 	f.Term = f.Set.StartTerm(GroupID, f, f, f.State)
 	f.Loop.SetBatchHook(func() { f.Set.RunRound(f.Loop.Now()) })

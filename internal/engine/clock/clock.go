@@ -1,0 +1,162 @@
+// Package clock derives the cluster's time from wall clocks, any of which can be wrong.
+//
+// The cluster's time advances with a node's monotonic clock, and follows the drift of the median wall clock of the
+// node and its peers. It follows a jump of that median only once the jump has lasted for SettleTime. A node that
+// starts takes the time from its running peers, so the wall clocks alone decide only when the whole cluster starts.
+//
+// Each clock is held as its offset: its reading minus that of this node's monotonic clock.
+package clock
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Tolerance is the difference up to which two clocks agree. It covers the delay of a peer's reading.
+	Tolerance = time.Second
+	// SettleTime is how long the wall clocks must agree on a new time before it becomes the cluster's.
+	SettleTime = 10 * time.Minute
+	// maxReadingAge is the silence after which a peer's clocks no longer count.
+	maxReadingAge = 5 * time.Second
+)
+
+// Source is a node's own clocks.
+type Source interface {
+	// Now returns the monotonic clock.
+	Now() time.Duration
+	// UnixNano returns the wall clock.
+	UnixNano() int64
+}
+
+// Clock is one node's estimate of the cluster's time.
+type Clock struct {
+	source Source
+	peers  map[uint32]peerReading
+	offset atomic.Int64 // Of UnixNano.
+
+	trustedOffset time.Duration
+	isTrusted     bool // Other nodes have confirmed trustedOffset.
+	isSettled     bool // They have confirmed it for SettleTime.
+
+	agreedOffset time.Duration // Of the median wall clock.
+	agreedSince  time.Duration // The last jump of agreedOffset.
+}
+
+type peerReading struct {
+	receivedAt            time.Duration
+	wallTime, clusterTime int64
+}
+
+// New returns a Clock that starts at the wall clock of source.
+func New(source Source) *Clock {
+	c := &Clock{source: source, peers: map[uint32]peerReading{}}
+	c.Update(false)
+	return c
+}
+
+// UnixNano returns the cluster's time, which can decrease. It is safe for concurrent use if Source.Now is.
+func (c *Clock) UnixNano() int64 { return int64(c.source.Now()) + c.offset.Load() }
+
+// GetTrustedTime is UnixNano, except that it ignores a backward jump before IsSettled too.
+func (c *Clock) GetTrustedTime() int64 { return int64(c.source.Now() + c.trustedOffset) }
+
+// GetAnnouncedTime returns the clusterTime for ObservePeer at other nodes.
+func (c *Clock) GetAnnouncedTime() int64 {
+	if !c.isTrusted {
+		return 0
+	}
+	return c.GetTrustedTime()
+}
+
+// IsSettled reports whether the wall clocks have confirmed the cluster's time for SettleTime since New.
+func (c *Clock) IsSettled() bool { return c.isSettled }
+
+// GetSkew returns this node's wall clock minus GetTrustedTime.
+func (c *Clock) GetSkew() time.Duration {
+	return time.Duration(c.source.UnixNano() - c.GetTrustedTime())
+}
+
+// ObservePeer records the clocks of another node, which have just arrived. clusterTime is 0 if it has none.
+func (c *Clock) ObservePeer(nodeID uint32, wallTime, clusterTime int64) {
+	c.peers[nodeID] = peerReading{receivedAt: c.source.Now(), wallTime: wallTime, clusterTime: clusterTime}
+	if !c.isTrusted {
+		c.Update(false)
+	}
+}
+
+// Update compares the clocks. isOnlyNode states that the cluster has no other node.
+func (c *Clock) Update(isOnlyNode bool) {
+	now := c.source.Now()
+	ownOffset := time.Duration(c.source.UnixNano()) - now
+	maps.DeleteFunc(c.peers, func(_ uint32, peer peerReading) bool { return now-peer.receivedAt > maxReadingAge })
+	c.followPeers()
+	agreedOffset, isAgreed := c.findAgreedOffset(ownOffset, isOnlyNode)
+	if !c.isTrusted {
+		c.trustedOffset, c.isTrusted = agreedOffset, isAgreed
+	}
+	if isAgreed {
+		c.followAgreement(now, agreedOffset)
+	}
+	offset := c.trustedOffset
+	if isAgreed && !c.isSettled {
+		// The cluster may have started with clocks that were ahead. A commit time that is too high cannot be
+		// corrected, since the next ones must be higher still.
+		offset = min(offset, max(agreedOffset, ownOffset))
+	}
+	c.offset.Store(int64(offset))
+}
+
+// followPeers adopts the median of the nodes' cluster times, if this node has none or an earlier one.
+// It never moves back, because delayed readings look like clocks that are behind.
+func (c *Clock) followPeers() {
+	var offsets []time.Duration
+	if c.isTrusted {
+		offsets = append(offsets, c.trustedOffset)
+	}
+	for _, peer := range c.peers {
+		if peer.clusterTime != 0 {
+			offsets = append(offsets, time.Duration(peer.clusterTime)-peer.receivedAt)
+		}
+	}
+	if len(offsets) == 0 {
+		return
+	}
+	if median := findLowerMedian(offsets); !c.isTrusted || median > c.trustedOffset+Tolerance {
+		c.trustedOffset, c.isTrusted = median, true
+	}
+}
+
+// findAgreedOffset returns the median wall clock, and whether one wrong clock cannot have decided it.
+func (c *Clock) findAgreedOffset(ownOffset time.Duration, isOnlyNode bool) (offset time.Duration, isAgreed bool) {
+	offsets := []time.Duration{ownOffset}
+	for _, peer := range c.peers {
+		offsets = append(offsets, time.Duration(peer.wallTime)-peer.receivedAt)
+	}
+	if offset = findLowerMedian(offsets); isClose(offset, ownOffset) {
+		offset = ownOffset // It has no network delay.
+	}
+	return offset, isOnlyNode || len(offsets) > 2 || len(offsets) == 2 && isClose(offsets[0], offsets[1])
+}
+
+func (c *Clock) followAgreement(now, agreedOffset time.Duration) {
+	if !isClose(agreedOffset, c.agreedOffset) {
+		c.agreedSince = now
+	}
+	c.agreedOffset = agreedOffset
+	hasLasted := now-c.agreedSince >= SettleTime
+	if hasLasted || isClose(agreedOffset, c.trustedOffset) {
+		c.trustedOffset = agreedOffset
+	}
+	c.isSettled = c.isSettled || hasLasted
+}
+
+func isClose(a, b time.Duration) bool { return (a - b).Abs() <= Tolerance }
+
+// findLowerMedian sorts offsets.
+func findLowerMedian(offsets []time.Duration) time.Duration {
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2]
+}

@@ -1,0 +1,156 @@
+package groupstate
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+const (
+	// maxLagSpread is the imprecision of an age at which a Timeline starts a new span.
+	maxLagSpread = int64(time.Second)
+	// maxEarlierSpanCount bounds a Timeline. At the bound, two spans are merged.
+	maxEarlierSpanCount = 15
+)
+
+// Timeline gives the age of a log's appends and fences, whatever their commit times say. It maps a commit time to an
+// upper bound of the group's elapsed clock at that commit, so an age can be too low but never too high.
+// While the commit times keep pace with that clock, one span describes them all.
+//
+// The zero value belongs to a group without an elapsed clock, and maps each commit time to itself.
+type Timeline struct {
+	last    span
+	earlier []span // Oldest first. Copied on write.
+}
+
+// span describes the commit times above those of the previous span, up to endTime.
+type span struct {
+	endTime, endElapsed int64
+	minLag, maxLag      int64 // Of the elapsed clock minus the commit time.
+}
+
+func (s span) mergeWith(later span) span {
+	return span{later.endTime, later.endElapsed, min(s.minLag, later.minLag), max(s.maxLag, later.maxLag)}
+}
+
+// IsEmpty reports whether the timeline is the zero value.
+func (t *Timeline) IsEmpty() bool { return t.last.endTime == 0 }
+
+func (t *Timeline) listSpans() []span { return append(slices.Clip(t.earlier), t.last) }
+
+// addCommit records a commit. Neither argument may decrease.
+func (t *Timeline) addCommit(commitTime, elapsed int64) {
+	added := span{commitTime, elapsed, elapsed - commitTime, elapsed - commitTime}
+	switch extended := t.last.mergeWith(added); {
+	case t.IsEmpty():
+		t.last = added
+	case extended.maxLag-extended.minLag <= maxLagSpread || commitTime == t.last.endTime:
+		t.last = extended
+	default:
+		t.earlier, t.last = t.listSpans(), added
+		if len(t.earlier) > maxEarlierSpanCount {
+			t.mergeSpans()
+		}
+	}
+}
+
+// mergeSpans merges the two neighbors whose ages lose the least relative precision.
+func (t *Timeline) mergeSpans() {
+	bestIndex, bestLoss := 0, math.Inf(1)
+	for index := range len(t.earlier) - 1 {
+		merged := t.earlier[index].mergeWith(t.earlier[index+1])
+		imprecision := merged.maxLag - merged.minLag
+		if index > 0 {
+			imprecision = min(imprecision, merged.endElapsed-t.earlier[index-1].endElapsed)
+		}
+		if loss := float64(imprecision) / float64(t.last.endElapsed-merged.endElapsed+1); loss < bestLoss {
+			bestIndex, bestLoss = index, loss
+		}
+	}
+	t.earlier = slices.Replace(t.earlier, bestIndex, bestIndex+2, t.earlier[bestIndex].mergeWith(t.earlier[bestIndex+1]))
+}
+
+// FindElapsed returns a value of the elapsed clock by which everything up to commitTime had been written.
+func (t *Timeline) FindElapsed(commitTime int64) int64 {
+	if t.IsEmpty() {
+		return commitTime
+	}
+	previousElapsed, found := int64(math.MinInt64), t.last
+	for _, s := range t.earlier {
+		if commitTime <= s.endTime {
+			found = s
+			break
+		}
+		previousElapsed = s.endElapsed
+	}
+	return max(previousElapsed, min(commitTime+found.maxLag, found.endElapsed))
+}
+
+// FindCommitTime returns a commit time below which everything had been written when the elapsed clock showed elapsed.
+func (t *Timeline) FindCommitTime(elapsed int64) int64 {
+	if t.IsEmpty() {
+		return max(elapsed, 0)
+	}
+	if t.last.endElapsed <= elapsed {
+		return t.last.endTime + 1
+	}
+	startTime, found := int64(0), t.last
+	for _, s := range t.earlier {
+		if elapsed < s.endElapsed {
+			found = s
+			break
+		}
+		startTime = s.endTime + 1
+	}
+	return max(startTime, min(elapsed-found.maxLag, found.endTime))
+}
+
+// encode appends the timeline to buffer, relative to the value elapsed of its group's clock.
+func (t *Timeline) encode(buffer []byte, elapsed int64) []byte {
+	if t.IsEmpty() {
+		return codec.AppendUvarints(buffer, 0)
+	}
+	buffer = codec.AppendUvarints(buffer, uint64(len(t.earlier)+1))
+	for _, s := range t.listSpans() {
+		endLag := s.endElapsed - s.endTime
+		buffer = codec.AppendUvarints(buffer,
+			uint64(s.endTime), uint64(elapsed-s.endElapsed), uint64(endLag-s.minLag), uint64(s.maxLag-endLag))
+	}
+	return buffer
+}
+
+// decodeTimeline is the inverse of Timeline.encode. With another group's elapsed, the ages are those at the encoding.
+func decodeTimeline(reader *codec.Reader, elapsed int64) (t Timeline) {
+	for index := range reader.ReadCount() {
+		if index > 0 {
+			t.earlier = append(t.earlier, t.last)
+		}
+		t.last = span{endTime: int64(reader.ReadUvarint()), endElapsed: elapsed - int64(reader.ReadUvarint())}
+		endLag := t.last.endElapsed - t.last.endTime
+		t.last.minLag, t.last.maxLag = endLag-int64(reader.ReadUvarint()), endLag+int64(reader.ReadUvarint())
+	}
+	return t
+}
+
+// setElapsed advances the group's elapsed clock. Its first value is the cluster's time, against which
+// the commit times of format version 1 are taken to be right, unless they lie in the future.
+func (s *State) setElapsed(elapsed int64) {
+	if s.Elapsed == 0 {
+		for _, log := range s.Logs {
+			endElapsed := min(log.LastTime, elapsed)
+			log.Timeline.last = span{endTime: log.LastTime, endElapsed: endElapsed, minLag: endElapsed - log.LastTime}
+		}
+	}
+	s.Elapsed = max(s.Elapsed, elapsed)
+}
+
+// TrackElapsed returns Elapsed plus the time since the first call that saw its value. now is the node's monotonic
+// clock. Each replica calls it regularly, so that it can continue the elapsed clock if it becomes the leader.
+func (s *State) TrackElapsed(now time.Duration) int64 {
+	if s.trackedElapsed != s.Elapsed {
+		s.trackedElapsed, s.trackedAt = s.Elapsed, now
+	}
+	return s.Elapsed + int64(now-s.trackedAt)
+}

@@ -1,0 +1,103 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+const (
+	// idleClockInterval is the most of an idle group's elapsed time that a restart of all its replicas loses.
+	idleClockInterval = time.Minute
+	// slewDivisor sets how much slower commit times advance while they are ahead of the cluster's time.
+	slewDivisor = 64
+)
+
+// termClock is a leader's reading of its group's elapsed clock and of the cluster's time.
+type termClock struct {
+	// origin is the elapsed clock minus the loop's clock. It is 0 while the group has no elapsed clock, which
+	// needs format version 2. The cluster's time then replaces it.
+	origin int64
+
+	// The reading that the commands of the next entry share.
+	isCurrent            bool
+	readingCount         uint64
+	clusterTime, elapsed int64
+}
+
+// logClock is a log's last commit time, and the reading that it came from.
+type logClock struct {
+	commitTime, elapsed int64
+	readingCount        uint64
+}
+
+func (term *Term) startClock() {
+	if now := term.set.loop.Now(); term.state.Elapsed != 0 {
+		term.clock.origin, term.clock.elapsed = term.state.TrackElapsed(now)-int64(now), term.state.Elapsed
+	}
+}
+
+// getElapsed returns the group's elapsed clock.
+func (term *Term) getElapsed() int64 {
+	if term.clock.origin == 0 {
+		return term.set.clock.UnixNano()
+	}
+	return term.clock.origin + int64(term.set.loop.Now())
+}
+
+// takeReading reads the clocks for the commands that follow, and adds the reading to the next entry.
+func (term *Term) takeReading() {
+	s, c := term.set, &term.clock
+	c.isCurrent, c.readingCount, c.clusterTime = true, c.readingCount+1, s.clock.UnixNano()
+	if c.origin == 0 && s.metadata.HasFormatVersion(metadata.FormatVersion2) {
+		c.origin = c.clusterTime - int64(s.loop.Now())
+	}
+	if c.elapsed = term.getElapsed(); c.origin != 0 {
+		term.next.batch = term.next.batch.SetElapsed(c.elapsed)
+	}
+}
+
+// recordIdleTime commits the elapsed clock if no append has done so for idleClockInterval.
+func (term *Term) recordIdleTime() {
+	if len(term.state.Logs) > 0 && term.getElapsed()-term.clock.elapsed >= int64(idleClockInterval) {
+		term.takeReading()
+		term.clock.isCurrent = false
+	}
+}
+
+// resumeClock makes the tenant's commit times continue those of log, which is in this group.
+func (t *tenant) resumeClock(log *groupstate.Log) {
+	t.clock = logClock{commitTime: log.LastTime, elapsed: log.Timeline.FindElapsed(log.LastTime)}
+}
+
+// assignCommitTime returns the commit time of the tenant's next command, which is above those of earlier entries.
+// It is the cluster's time, unless the log is ahead of that. One log's commit times never affect another's.
+func (t *tenant) assignCommitTime() int64 {
+	reading := &t.term.clock
+	if !reading.isCurrent {
+		t.term.takeReading()
+	}
+	if t.clock.readingCount != reading.readingCount {
+		var interval int64
+		if t.clock.commitTime != 0 {
+			interval = reading.elapsed - t.clock.elapsed
+		}
+		commitTime := max(reading.clusterTime, t.clock.commitTime+max(interval-interval/slewDivisor, 1))
+		t.clock = logClock{commitTime: commitTime, elapsed: reading.elapsed, readingCount: reading.readingCount}
+	}
+	return t.clock.commitTime
+}
+
+// findCommitTimeOfAge returns a commit time below which the applied appends and fences are at least ageNs old.
+func (t *tenant) findCommitTimeOfAge(ageNs int64) int64 {
+	return t.getApplied().Timeline.FindCommitTime(t.term.getElapsed() - ageNs)
+}
+
+// EncodeAges returns the current ages of log's appends and fences, for Import.Activate in another group.
+func (term *Term) EncodeAges(log *groupstate.Log) []byte {
+	if log.Timeline.IsEmpty() {
+		return nil
+	}
+	return log.EncodeAges(nil, term.getElapsed())
+}

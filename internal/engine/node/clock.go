@@ -1,0 +1,19 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+func (n *Node) tickClock() {
+	hasOtherNode := slices.ContainsFunc(n.metadata.GetNodes(), func(record *metadatapb.Node) bool {
+		return record.Id != n.id && metadata.IsRegistered(record)
+	})
+	n.clock.Update(n.metadata.GetNode(n.id) != nil && !hasOtherNode)
+}
+
+// GetClusterTime returns the cluster's time. It is safe for concurrent use if the loop's Now is.
+func (n *Node) GetClusterTime() time.Time { return time.Unix(0, n.clock.UnixNano()) }

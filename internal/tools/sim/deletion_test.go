@@ -1,0 +1,23 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
+
+func TestLeaderWithStaleMetadataDoesNotServeADeletedTenant(t *testing.T) {
+	runScript(t, func(s *script) {
+		leader := s.withholdMetadataFromLeader()
+		s.recreateTenant(s.tenant)
+		s.waitFor("the deletion's commit", func() bool { return s.metadata.GetTenant(s.tenant.id) == nil })
+		s.advance(8 * time.Second)
+		// The read check fails this answer if the deletion was acknowledged, or the name is in use again.
+		s.readFrom(leader, nodeapi.ReadRequest{}).expectSuccess()
+		s.healNetwork()
+		s.waitFor("the new tenant", func() bool { return len(s.model.tenants) == 2 })
+		s.readFrom(leader, nodeapi.ReadRequest{}).expectReason(fairlogv1.Reason_TENANT_NOT_FOUND)
+	})
+}
