@@ -28,7 +28,7 @@ func TestAdministrationCommandsSendTheirRequests(t *testing.T) {
 			&fairlogv1.UpdateTenantRequest{Name: "a", LimitRate: proto.Uint64(0), RetentionAge: durationpb.New(0)}},
 		{"tenant get a", "GetTenant", &fairlogv1.GetTenantRequest{Name: "a"}},
 		{"tenant move a 2 --no-wait", "MoveTenant", &fairlogv1.MoveTenantRequest{Name: "a", GroupId: 2}},
-		{"tenant delete a", "DeleteTenant", &fairlogv1.DeleteTenantRequest{Name: "a"}},
+		{"tenant update a --hold", "UpdateTenant", &fairlogv1.UpdateTenantRequest{Name: "a", Hold: proto.Bool(true)}},
 		{"node add 4 --zone a --peer-address p:1 --grpc-address g:2 --http-address h:3", "AddNode",
 			&fairlogv1.AddNodeRequest{NodeId: 4, Zone: "a", PeerAddress: "p:1", GrpcAddress: "g:2", HttpAddress: "h:3"}},
 		{"node drain 4 --no-wait", "DrainNode", &fairlogv1.NodeRequest{NodeId: 4}},

@@ -83,7 +83,9 @@ func TestUnknownOutcomeHasItsOwnExitCode(t *testing.T) {
 }
 
 func TestReadAndTailSelectOffsets(t *testing.T) {
-	_, runner := startMockCluster(t, mocknode.Options{})
+	_, runner := startMockCluster(t, mocknode.Options{HandleCluster: func(string, any) (any, error) {
+		return &fairlogv1.Empty{}, nil
+	}})
 	for _, input := range []string{"a\nb", "c\nd", "e"} {
 		runner.checkCommand("append payments", input, 0, "appended")
 	}

@@ -65,7 +65,7 @@ func TestBenchFailsIfANodeExitsByItself(t *testing.T) {
 	runner.writeFile("wrapper.sh", `id=$1; shift
 [ "$id" = 3 ] || exec "$@"
 "$@" &
-until grep -q create_tenants logs/*; do sleep 0.1; done; sleep 1; exit 7`)
+until grep -q create_tenant logs/*; do sleep 0.1; done; sleep 1; exit 7`)
 	process := runner.newProcess("bench short.yaml --log-dir logs --node-wrapper")
 	process.Args = append(process.Args, "sh wrapper.sh {id}")
 	output, err := process.CombinedOutput()

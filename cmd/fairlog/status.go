@@ -17,7 +17,7 @@ func init() { rootCommand.AddCommand(newStatusCommand()) }
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
-		Short:   "Show the nodes, and name each slow disk, lagging replica and throttled tenant",
+		Short:   "Show the nodes, and the problems of nodes, groups, tenants, certificates and tokens",
 		Example: "  fairlog status --groups",
 		Args:    cobra.NoArgs,
 	}
@@ -34,7 +34,10 @@ func newStatusCommand() *cobra.Command {
 			}
 			ledCount := countGroups(status, func(group *fairlogv1.GroupStatus) bool { return group.LeaderNodeId != 0 })
 			fmt.Fprintf(table, "\n%d of %s with a leader, %s\n", ledCount, formatCount(len(status.Groups), "group"), formatCount(len(status.Problems), "problem"))
-			for _, problem := range status.Problems {
+			for index, problem := range status.Problems {
+				if details := status.ProblemDetails; index < len(details) {
+					problem = fmt.Sprintf("[%s %s] %s", details[index].Severity, details[index].Kind, problem)
+				}
 				fmt.Fprintln(table, "-", escapeText(problem))
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -147,10 +148,19 @@ func newTenantUpdateCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	settings := addTenantSettingFlags(command)
-	command.MarkFlagsOneRequired("weight", "reserved-rate", "limit-rate", "storage-quota", "retention-bytes", "retention-age", "key-retention")
+	hold := command.Flags().Bool("hold", false, "refuse trims and deletion, and suspend retention; --hold=false releases")
+	guard := addDeletionGuard(command)
+	command.MarkFlagsOneRequired("weight", "reserved-rate", "limit-rate", "storage-quota",
+		"retention-bytes", "retention-age", "key-retention", "hold")
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		request, err := settings.buildUpdateRequest(command, arguments[0])
 		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("hold") {
+			request.Hold = hold
+		}
+		if err := guard.confirmUpdate(connection, request); err != nil {
 			return err
 		}
 		tenant, err := connection.Cluster().UpdateTenant(command.Context(), request)
@@ -200,7 +210,11 @@ func newTenantMoveCommand() *cobra.Command {
 
 func newTenantDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete NAME", Short: "Delete a tenant and all its records, permanently", Args: cobra.ExactArgs(1)}
+	guard := addDeletionGuard(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		if err := guard.confirmTrim(connection, arguments[0], math.MaxUint64); err != nil {
+			return err
+		}
 		response, err := connection.Cluster().DeleteTenant(command.Context(), &fairlogv1.DeleteTenantRequest{Name: arguments[0]})
 		if err != nil {
 			return err
@@ -228,6 +242,7 @@ func printTenant(command *cobra.Command, tenant *fairlogv1.Tenant) error {
 		printRow("retention bytes", formatByteLimit(tenant.RetentionBytes, ""))
 		printRow("retention age", formatDurationLimit(tenant.RetentionAge))
 		printRow("key retention", formatDurationLimit(tenant.KeyRetention))
+		printRow("hold", tenant.Hold)
 		usage := tenant.Usage
 		if usage == nil {
 			return
@@ -237,7 +252,7 @@ func printTenant(command *cobra.Command, tenant *fairlogv1.Tenant) error {
 		printRow("stored", humanize.Bytes(usage.StoredBytes))
 		printRow("point rate", humanize.Bytes(usage.PointRate)+"/s")
 		printRow("bulk rate", humanize.Bytes(usage.BulkRate)+"/s")
-		printRow("point p99", fmt.Sprintf("%.1f ms", usage.P99Ms))
+		printRow("point p99", fmt.Sprintf("%.1f ms in the last 10 to 20 s; 'tenant usage' has the history", usage.P99Ms))
 		printRow("throttled", usage.Throttled)
 		for _, reason := range slices.Sorted(maps.Keys(usage.RefusalCounts)) {
 			printRow("refused as "+escapeText(reason), usage.RefusalCounts[reason])

@@ -18,11 +18,15 @@ func newTrimCommand() *cobra.Command {
 		Example: "  fairlog trim payments 1000",
 		Args:    cobra.ExactArgs(2),
 	}
+	guard := addDeletionGuard(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		offset, err := strconv.ParseUint(arguments[1], 10, 64)
 		position := client.Position{Offset: offset}
 		if err != nil && position.UnmarshalText([]byte(arguments[1])) != nil {
 			return newUsageError("OFFSET is %q, expected an unsigned integer or a position", arguments[1])
+		}
+		if err := guard.confirmTrim(connection, arguments[0], position.Offset); err != nil {
+			return err
 		}
 		startOffset, err := connection.TrimToPosition(command.Context(), arguments[0], position)
 		if err != nil {

@@ -1,11 +1,12 @@
 // Package auth mints and verifies tokens.
 //
 // A token is a JWT signed with HS256 by the cluster key's token secret. Its claims are "iss"
-// ("fairlog/v1"), "jti" (the token ID), "exp", "scopes", and "sub": "all", "tenant:ID" or "node:ID".
+// ("fairlog/v1"), "jti" (the token ID), "iat", "exp", "scopes", and "sub": "all", "tenant:ID" or "node:ID".
 // Tenant IDs are never reused, so a token does not apply to a later tenant with the same name.
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -23,8 +24,9 @@ const (
 	// MaxLifetime is the limit of Grant.Lifetime.
 	MaxLifetime = 100 * 365 * 24 * time.Hour
 
-	maxTokenBytes = 1024
-	issuer        = "fairlog/v1"
+	maxRenewalTime = 14 * 24 * time.Hour
+	maxTokenBytes  = 1024
+	issuer         = "fairlog/v1"
 )
 
 // Grant describes a token to mint.
@@ -41,6 +43,13 @@ type Claims struct {
 	NodeID     uint32 // Nonzero in the credential with which a node calls other nodes.
 	Scopes     Scopes
 	ExpireTime time.Time
+	// RenewTime starts the last quarter of the lifetime, or its last 14 days if that is shorter.
+	RenewTime time.Time
+}
+
+func (c *Claims) setLifetime(issueTime, expireTime time.Time) {
+	c.ExpireTime = expireTime
+	c.RenewTime = expireTime.Add(-min(expireTime.Sub(issueTime)/4, maxRenewalTime))
 }
 
 // HasScope reports whether the token has at least one of scopes.
@@ -84,7 +93,8 @@ func MintNodeToken(key clusterkey.Key, nodeID uint32) (string, error) {
 // signClaims sets the TokenID and ExpireTime of claims, and returns the token.
 func signClaims(key clusterkey.Key, claims *Claims, lifetime time.Duration) (string, error) {
 	claims.TokenID = newTokenID(key)
-	claims.ExpireTime = time.Now().Add(lifetime).Truncate(time.Second)
+	now := time.Now()
+	claims.setLifetime(now.Truncate(time.Second), now.Add(lifetime).Truncate(time.Second))
 	subject := "all"
 	if claims.NodeID != 0 {
 		subject = fmt.Sprintf("node:%d", claims.NodeID)
@@ -93,7 +103,8 @@ func signClaims(key clusterkey.Key, claims *Claims, lifetime time.Duration) (str
 	}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{
-			Issuer: issuer, Subject: subject, ID: claims.TokenID, ExpiresAt: jwt.NewNumericDate(claims.ExpireTime),
+			Issuer: issuer, Subject: subject, ID: claims.TokenID,
+			IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(claims.ExpireTime),
 		},
 		Scopes: claims.Scopes.GetNames(),
 	}).SignedString(key.GetTokenSecret())
@@ -129,7 +140,8 @@ func (v *Verifier) Verify(token string) (*Claims, error) {
 	case err != nil:
 		return nil, errors.New("token is malformed")
 	}
-	claims := &Claims{TokenID: parsed.ID, ExpireTime: parsed.ExpiresAt.Time}
+	claims := &Claims{TokenID: parsed.ID}
+	claims.setLifetime(cmp.Or(parsed.IssuedAt, &jwt.NumericDate{}).Time, parsed.ExpiresAt.Time)
 	if claims.Scopes, err = ParseScopes(parsed.Scopes); err != nil {
 		return nil, fmt.Errorf("token: %w", err)
 	}

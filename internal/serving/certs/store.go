@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -26,6 +27,7 @@ type material struct {
 	files       [3]string
 	authorities *x509.CertPool
 	certificate tls.Certificate
+	expireTime  time.Time
 }
 
 // Open loads a TLS directory.
@@ -70,13 +72,29 @@ func (s *Store) Reload() (changed bool, err error) {
 		chain = append(chain, certificate)
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if err := loaded.verifyChain(chain, usage, ""); err != nil {
+		paths, err := loaded.findPaths(chain, usage, "")
+		if err != nil {
 			return false, fmt.Errorf("verify %s against %s: %w", CertificateFileName, CAFileName, err)
 		}
+		loaded.expireTime = findExpireTime(paths)
 	}
 	s.current.Store(loaded)
 	return true, nil
 }
+
+// findExpireTime returns the time after which each of paths has an expired certificate.
+func findExpireTime(paths [][]*x509.Certificate) (expireTime time.Time) {
+	for _, path := range paths {
+		earliest := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if earliest.NotAfter.After(expireTime) {
+			expireTime = earliest.NotAfter
+		}
+	}
+	return expireTime
+}
+
+// GetExpireTime returns the time at which the node's certificate, or its authority, expires.
+func (s *Store) GetExpireTime() time.Time { return s.current.Load().expireTime }
 
 // WatchDirectory reloads the directory every few seconds until ctx ends.
 func (s *Store) WatchDirectory(ctx context.Context, logger *slog.Logger) {
@@ -94,7 +112,7 @@ func (s *Store) WatchDirectory(ctx context.Context, logger *slog.Logger) {
 			logger.Error("TLS reload failed; the previous certificates stay in use", "error", err)
 		} else if changed {
 			loggedError = ""
-			logger.Info("TLS certificates reloaded", "expire_time", s.current.Load().certificate.Leaf.NotAfter)
+			logger.Info("TLS certificates reloaded", "expire_time", s.GetExpireTime())
 		}
 	}
 }
@@ -138,13 +156,18 @@ func (s *Store) GetPeerClientConfig() *tls.Config {
 func (s *Store) GetAuthorities() *x509.CertPool { return s.current.Load().authorities }
 
 func (m *material) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage, dnsName string) error {
+	_, err := m.findPaths(chain, usage, dnsName)
+	return err
+}
+
+// findPaths returns the valid paths from the first certificate of chain to a trusted authority.
+func (m *material) findPaths(chain []*x509.Certificate, usage x509.ExtKeyUsage, dnsName string) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
-		return errors.New("the peer presented no certificate")
+		return nil, errors.New("the peer presented no certificate")
 	}
 	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}, DNSName: dnsName}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	return chain[0].Verify(options)
 }

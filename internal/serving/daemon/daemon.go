@@ -100,6 +100,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	go d.loop.Run(background)
+	go d.server.LogProblems(ctx)
 	d.config.Logger.Info("node started", "grpc_address", d.config.GRPCAddress, "http_address", d.config.HTTPAddress,
 		"peer_address", d.config.PeerAddress, "tls", d.certificates != nil, "fault_injection", d.faulty != nil, "startup_time", time.Since(startTime))
 	select {
@@ -186,6 +187,7 @@ func (d *daemon) startServer() error {
 	}
 	if d.certificates != nil {
 		options.ServerTLS, options.ClientTLS = d.certificates.GetClientFacingConfig(), d.certificates.GetPeerClientConfig()
+		options.GetCertificateExpireTime = d.certificates.GetExpireTime
 	}
 	if d.faulty != nil {
 		options.SetFaults = d.setFaults

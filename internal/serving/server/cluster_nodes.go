@@ -117,6 +117,9 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 			return err
 		})
 	}
+	if getCaller(ctx).NodeID == 0 {
+		s.writeAudit(ctx, s.describeRequest("transfer_leader", request), failure)
+	}
 	return answerEmpty(failure)
 }
 

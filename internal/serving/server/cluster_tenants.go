@@ -36,11 +36,17 @@ func (s *Server) proposeCommand(ctx context.Context, command *metadatapb.Command
 	if failure := metadata.ValidateCommand(command); failure != nil {
 		return failure
 	}
-	failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.ProposeMetadata(command, done) })
+	_ = s.syncMetadata(ctx) // If this fails, the audit log's old values may be stale.
+	entries := s.describeCommand(command)
+	var failure *fairlogv1.Failure
+	if command.GetUpdateTenant().GetHold() {
+		failure = s.metadata.CheckFormatVersion(metadata.FormatVersion2, "a hold")
+	}
 	if failure == nil {
-		reflected := command.ProtoReflect()
-		operation := reflected.WhichOneof(reflected.Descriptor().Oneofs().Get(0)).Name()
-		s.options.Logger.Info("metadata command committed", "operation", string(operation), "token_id", getCaller(ctx).TokenID)
+		failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.ProposeMetadata(command, done) })
+	}
+	for _, entry := range entries {
+		s.writeAudit(ctx, entry, failure)
 	}
 	return failure
 }
@@ -213,6 +219,25 @@ func (s clusterService) DeleteTenant(ctx context.Context, request *fairlogv1.Del
 		request.TenantId = s.metadata.GetTenantByName(request.Name).GetId()
 	}
 	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_DeleteTenant{DeleteTenant: request}}))
+}
+
+func (s clusterService) CheckDeletion(
+	ctx context.Context, request *fairlogv1.CheckDeletionRequest,
+) (*fairlogv1.CheckDeletionResponse, error) {
+	tenant, failure := s.authorizeTenant(ctx, auth.ScopeTrim, request.Name, 0)
+	if failure != nil {
+		return nil, newStatusError(failure)
+	}
+	response, failure := callEngine(ctx, s.Server, func(done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
+		s.engine.CheckDeletion(tenant.Id, request, done)
+	})
+	if shouldForward(ctx, failure) {
+		failure = s.callLeader(ctx, tenant.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) (err error) {
+			response, err = fairlogv1.NewClusterServiceClient(connection).CheckDeletion(ctx, request)
+			return err
+		})
+	}
+	return response, newStatusError(failure)
 }
 
 func answerEmpty(failure *fairlogv1.Failure) (*fairlogv1.Empty, error) {

@@ -18,8 +18,8 @@ func TestStatusNamesDownNodeAndSlowDisk(t *testing.T) {
 	if expected := "up down 1 1 1 [1 2 3] 1\n"; actual != expected {
 		t.Errorf("status = %s, expected %s", actual, expected)
 	}
-	if problems := status.Problems; len(problems) != 2 || !strings.HasPrefix(problems[0], "Node 1 has a slow disk") || problems[1] != "Node 3 in zone c is down." {
-		t.Errorf("problems = %q, expected the slow disk and the down node", problems)
+	if problems := status.Problems; len(problems) != 2 || !strings.HasPrefix(problems[1], "Node 1 has a slow disk") || problems[0] != "Node 3 in zone c is down." {
+		t.Errorf("problems = %q, expected the down node and then the slow disk", problems)
 	}
 }
 

@@ -31,8 +31,9 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 	if err != nil {
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
-	s.options.Logger.Info("token created", "created_token_id", claims.TokenID, "tenant", request.Tenant,
-		"scopes", scopes.GetNames(), "expire_time", claims.ExpireTime, "token_id", getCaller(ctx).TokenID)
+	s.writeAudit(ctx, auditEntry{operation: "create_token", tenant: request.Tenant, newValues: auditValues{
+		"token_id": claims.TokenID, "scopes": scopes.GetNames(), "expire_time": claims.ExpireTime.UTC(),
+	}}, nil)
 	return &fairlogv1.CreateTokenResponse{Token: token, TokenId: claims.TokenID, ExpireTime: timestamppb.New(claims.ExpireTime)}, nil
 }
 

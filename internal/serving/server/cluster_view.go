@@ -18,14 +18,8 @@ const (
 	// fanOutTimeout is the time after which a node that has not sent its report counts as down.
 	fanOutTimeout  = 750 * time.Millisecond
 	maxFanOutCount = 256
-	// A disk is nearly full below min(nearlyFullDiskBytes, its size / nearlyFullDivisor) of free space,
-	// which is before storage.SpaceLow refuses bulk appends.
-	nearlyFullDiskBytes = 4 << 30
-	nearlyFullDivisor   = 6
 	// stalledFsyncMs is the age of a running fsync at which a node no longer counts toward a quorum.
 	stalledFsyncMs = 1000
-	// maxListedGroupCount is the number of groups that one problem names.
-	maxListedGroupCount = 16
 )
 
 // clusterView is this node's metadata with a report from each node that answered.
@@ -123,28 +117,42 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 			reasons = append(reasons, fmt.Sprintf("Group %d has no leader.", group.Id))
 			continue
 		}
-		voterCount, healthyNodeIDs := 0, map[uint32]bool{}
-		for _, progress := range leader.Progress {
-			if !progress.Voter {
-				continue
-			}
-			voterCount++
-			isStalled := v.reports[progress.NodeId].GetDisk().GetOldestFsyncAgeMs() >= stalledFsyncMs
-			if progress.NodeId != nodeID && progress.Reachable && !progress.Lagging && !isStalled && v.voters[replicaLocation{group.Id, progress.NodeId}] {
-				healthyNodeIDs[progress.NodeId] = true
-			}
-		}
-		if quorum := voterCount/2 + 1; len(healthyNodeIDs) < quorum {
-			reasons = append(reasons, fmt.Sprintf("Group %d would have %d healthy voters of %d, and needs %d.", group.Id, len(healthyNodeIDs), voterCount, quorum))
+		healthyCount, voterCount := countHealthyVoters(leader.ReplicaReport, func(voterID uint32) bool {
+			return voterID != nodeID && !hasStalledDisk(v.reports[voterID]) && v.voters[replicaLocation{group.Id, voterID}]
+		})
+		if quorum := voterCount/2 + 1; healthyCount < quorum {
+			reasons = append(reasons,
+				fmt.Sprintf("Group %d would have %d healthy voters of %d, and needs %d.", group.Id, healthyCount, voterCount, quorum))
 		}
 	}
 	return reasons
 }
 
+// countHealthyVoters counts the nodes that have a voter that leader finds current, and for which isHealthy is true.
+func countHealthyVoters(leader *fairlogv1.ReplicaReport, isHealthy func(nodeID uint32) bool) (healthyCount, voterCount int) {
+	healthyNodeIDs := map[uint32]bool{}
+	for _, progress := range leader.Progress {
+		if !progress.Voter {
+			continue
+		}
+		voterCount++
+		if isCurrent(progress) && isHealthy(progress.NodeId) {
+			healthyNodeIDs[progress.NodeId] = true
+		}
+	}
+	return len(healthyNodeIDs), voterCount
+}
+
+func isCurrent(progress *fairlogv1.ProgressReport) bool {
+	return progress.Reachable && !progress.Lagging
+}
+
+func hasStalledDisk(report *fairlogv1.NodeReport) bool {
+	return report.GetDisk().GetOldestFsyncAgeMs() >= stalledFsyncMs
+}
+
 func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 	response := new(fairlogv1.GetStatusResponse)
-	laggingGroupIDs, lagBytes := map[uint32][]uint32{}, map[uint32]uint64{}
-	var leaderlessGroupIDs []uint32
 	for _, group := range v.groups {
 		leader := v.leaders[group.Id]
 		described := &fairlogv1.GroupStatus{
@@ -152,14 +160,9 @@ func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 			OutstandingBytes: leader.GetOutstandingBytes(), Reconfiguring: len(group.MemberReplicas) != len(group.DesiredReplicas),
 		}
 		for _, progress := range leader.GetProgress() {
-			if progress.Lagging || !progress.Reachable {
+			if !isCurrent(progress) {
 				described.LaggingNodeIds = append(described.LaggingNodeIds, progress.NodeId)
-				laggingGroupIDs[progress.NodeId] = append(laggingGroupIDs[progress.NodeId], group.Id)
-				lagBytes[progress.NodeId] += progress.LagBytes
 			}
-		}
-		if leader.nodeID == 0 {
-			leaderlessGroupIDs = append(leaderlessGroupIDs, group.Id)
 		}
 		if group.Id == metadata.GroupID {
 			response.MetadataGroup = described
@@ -172,27 +175,12 @@ func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 		response.Nodes = append(response.Nodes, &fairlogv1.NodeStatus{
 			Id: node.Id, Zone: node.Zone, State: v.getNodeState(node), GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress, Report: report,
 		})
-		response.Problems = append(response.Problems, findNodeProblems(node, report)...)
-		if groupIDs := laggingGroupIDs[node.Id]; len(groupIDs) > 0 && report != nil {
-			response.Problems = append(response.Problems,
-				fmt.Sprintf("Node %d has lagging or unreachable replicas of %s, %d bytes behind in total.", node.Id, formatGroups(groupIDs), lagBytes[node.Id]))
-		}
 	}
-	if len(leaderlessGroupIDs) > 0 {
-		response.Problems = append(response.Problems, fmt.Sprintf("There is no leader for %s.", formatGroups(leaderlessGroupIDs)))
+	response.ProblemDetails = v.findProblems(time.Now())
+	for _, problem := range response.ProblemDetails {
+		response.Problems = append(response.Problems, problem.Message)
 	}
 	return response
-}
-
-func formatGroups(groupIDs []uint32) string {
-	switch {
-	case len(groupIDs) == 1:
-		return fmt.Sprintf("group %d", groupIDs[0])
-	case len(groupIDs) <= maxListedGroupCount:
-		return fmt.Sprintf("groups %v", groupIDs)
-	default:
-		return fmt.Sprintf("groups %v and %d more", groupIDs[:maxListedGroupCount], len(groupIDs)-maxListedGroupCount)
-	}
 }
 
 func (v *clusterView) getNodeState(node *metadatapb.Node) string {
@@ -209,25 +197,4 @@ func (v *clusterView) getNodeState(node *metadatapb.Node) string {
 	default:
 		return "up"
 	}
-}
-
-func findNodeProblems(node *metadatapb.Node, report *fairlogv1.NodeReport) []string {
-	if report == nil {
-		return []string{fmt.Sprintf("Node %d in zone %s is down.", node.Id, node.Zone)}
-	}
-	var problems []string
-	disk := report.Disk
-	if disk.GetSlow() {
-		problems = append(problems, fmt.Sprintf("Node %d has a slow disk: fsync p99 is %.1f ms, and the running fsync is %.1f ms old.",
-			node.Id, disk.FsyncP99Ms, disk.OldestFsyncAgeMs))
-	}
-	if disk.GetFreeBytes() < min(nearlyFullDiskBytes, disk.GetTotalBytes()/nearlyFullDivisor) {
-		problems = append(problems, fmt.Sprintf("Node %d has a nearly full disk: %d of %d MiB are free.", node.Id, disk.FreeBytes>>20, disk.TotalBytes>>20))
-	}
-	for _, usage := range report.Tenants {
-		if usage.Throttled {
-			problems = append(problems, fmt.Sprintf("Tenant %s is throttled on node %d.", usage.Tenant, node.Id))
-		}
-	}
-	return problems
 }

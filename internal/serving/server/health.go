@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -32,6 +33,10 @@ func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlog
 	if s.options.GetProcessReport != nil {
 		report.Process = s.options.GetProcessReport()
 	}
+	if s.options.GetCertificateExpireTime != nil {
+		report.CertificateExpireTime = timestamppb.New(s.options.GetCertificateExpireTime())
+	}
+	report.ExpiringTokens = s.expiringTokens.collectTokens(s.metadata, time.Now())
 	return report, nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
@@ -53,6 +54,9 @@ func (s *Server) newHTTPServer() *http.Server {
 		"PATCH /v1/tenants/{name}":                   adaptMethod(cluster.UpdateTenant),
 		"DELETE /v1/tenants/{name}":                  adaptMethod(cluster.DeleteTenant),
 		"POST /v1/tenants/{name}/move":               adaptMethod(cluster.MoveTenant),
+		"POST /v1/tenants/{name}/check-deletion":     adaptMethod(cluster.CheckDeletion),
+		"GET /v1/tenants/{tenant}/usage":             adaptMethod(cluster.GetUsageHistory),
+		"GET /v1/usage":                              adaptMethod(cluster.GetUsageHistory),
 		"POST /v1/tokens":                            adaptMethod(cluster.CreateToken),
 		"DELETE /v1/tokens/{token_id}":               adaptMethod(cluster.RevokeToken),
 		"GET /v1/status":                             adaptMethod(cluster.GetStatus),
@@ -250,6 +254,20 @@ func unmarshalJSON(body []byte, message proto.Message) error {
 func setField(message protoreflect.Message, field protoreflect.FieldDescriptor, text string) *fairlogv1.Failure {
 	kind := field.Kind()
 	switch {
+	case kind == protoreflect.BoolKind:
+		value, err := strconv.ParseBool(text)
+		if err != nil {
+			return newInvalidArgument("%s is %.32q: expected true or false", field.JSONName(), text)
+		}
+		message.Set(field, protoreflect.ValueOfBool(value))
+		return nil
+	case kind == protoreflect.MessageKind && field.Message().FullName() == "google.protobuf.Timestamp":
+		value, err := time.Parse(time.RFC3339, text)
+		if err != nil {
+			return newInvalidArgument("%s is %.40q: expected a time such as 2027-01-08T14:02:00Z", field.JSONName(), text)
+		}
+		message.Set(field, protoreflect.ValueOfMessage(timestamppb.New(value).ProtoReflect()))
+		return nil
 	case field.IsList() || kind != protoreflect.StringKind && kind != protoreflect.Uint32Kind && kind != protoreflect.Uint64Kind:
 		return newInvalidArgument("%s must be in the JSON body", field.JSONName())
 	case kind == protoreflect.StringKind:

@@ -46,7 +46,7 @@ func (s *Server) newMetricsHandler() http.Handler {
 }
 
 // reportCollector converts the node's report at each scrape. The labels are this node's groups and
-// peers, the refusal reasons, and the at most 20 tenants of the report.
+// peers, the refusal reasons, and the at most 40 tenants and 10 tokens of the report.
 type reportCollector struct{ server *Server }
 
 // Describe sends nothing, which makes this an unchecked collector.
@@ -69,7 +69,8 @@ func (c reportCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	metrics.addNode(report)
 	metrics.addDisk(report.Disk)
-	metrics.addReplicas(report.Replicas)
+	metrics.addReplicas(report)
+	metrics.addExpiries(report)
 	for _, window := range report.Windows {
 		labels := []string{"peer", formatID(window.NodeId)}
 		metrics.addGauge("window_bytes", "Credit window of a disk that this node's leaders write to.", float64(window.WindowBytes), labels...)
@@ -79,7 +80,7 @@ func (c reportCollector) Collect(output chan<- prometheus.Metric) {
 		metrics.addGauge("window_slow", "1 if that disk is flagged as slow.", convertBool(window.Slow), labels...)
 	}
 	for _, usage := range report.Tenants {
-		const rateHelp = "Cost per second of the busiest and the most throttled tenants."
+		const rateHelp = "Cost per second of the busiest tenants, and of some with each condition."
 		metrics.addGauge("tenant_rate_bytes", rateHelp, float64(usage.PointRate), "tenant", usage.Tenant, "class", "point")
 		metrics.addGauge("tenant_rate_bytes", rateHelp, float64(usage.BulkRate), "tenant", usage.Tenant, "class", "bulk")
 		metrics.addGauge("tenant_p99_seconds", "p99 commit latency of those tenants' point appends.", usage.P99Ms*secondsPerMillisecond, "tenant", usage.Tenant)
@@ -101,11 +102,48 @@ func (m metricWriter) addNode(report *fairlogv1.NodeReport) {
 		m.addCounter("refusals_total", "Refused appends.", float64(count), "reason", reason)
 	}
 	m.addQuantiles("in_share_latency_seconds", "Arrival to commit of in-share appends, over the last 10 to 20 s.", report.InShareP50Ms, report.InShareP99Ms)
+	m.addGauge("latency_target_seconds", "The cluster's latency target.", report.InShareLatency.GetTargetSeconds())
+	m.addLatency("in_share", report.InShareLatency)
+	m.addLatency("over_share", report.OverShareLatency)
+	m.addGauge("led_tenants", "Tenants that this node leads.", float64(report.TenantCounts.GetTotal()))
+	for _, condition := range tenantConditions {
+		m.addGauge("tenants", "Tenants that this node leads and that had the condition in the last 10 to 20 s.",
+			float64(condition.getCount(report.TenantCounts)), "condition", condition.kind)
+	}
+	problemCounts := map[[2]string]float64{}
+	for _, problem := range report.Problems {
+		problemCounts[[2]string{problem.Kind, problem.Severity}]++
+	}
+	for labels, count := range problemCounts {
+		m.addGauge("node_problems", "Problems of this node's replicas and peers, which the status describes.",
+			count, "kind", labels[0], "severity", labels[1])
+	}
+}
+
+func (m metricWriter) addLatency(band string, latency *fairlogv1.LatencyHistogram) {
+	countsByBound := map[float64]uint64{}
+	for index, bound := range latency.GetUpperBoundsSeconds() {
+		countsByBound[bound] = latency.CumulativeCounts[index]
+	}
+	description := prometheus.NewDesc(metricPrefix+"commit_latency_seconds", "Arrival to commit of point appends.",
+		nil, prometheus.Labels{"band": band})
+	m.output <- prometheus.MustNewConstHistogram(description, latency.GetCount(), latency.GetSumSeconds(), countsByBound)
+}
+
+func (m metricWriter) addExpiries(report *fairlogv1.NodeReport) {
+	if expireTime := report.CertificateExpireTime; expireTime != nil {
+		m.addGauge("certificate_expiry_timestamp_seconds", "Earliest expiry in this node's certificate chain.",
+			float64(expireTime.Seconds))
+	}
+	for _, token := range report.ExpiringTokens {
+		m.addGauge("token_expiry_timestamp_seconds", "Expiry of tokens that are in use and due for renewal.",
+			float64(token.ExpireTime.Seconds), "token_id", token.TokenId, "tenant", token.Tenant)
+	}
 }
 
 func (m metricWriter) addDisk(disk *fairlogv1.DiskReport) {
 	m.addGauge("disk_slow", "1 if this node's disk is flagged as slow.", convertBool(disk.GetSlow()))
-	m.addQuantiles("fsync_seconds", "Write and fsync time of WAL flushes, over the last 10 to 20 s.", disk.GetFsyncP50Ms(), disk.GetFsyncP99Ms())
+	m.addQuantiles("fsync_seconds", "Write and fsync time of the latest WAL flushes.", disk.GetFsyncP50Ms(), disk.GetFsyncP99Ms())
 	m.addGauge("oldest_fsync_age_seconds", "Age of the running WAL flush.", disk.GetOldestFsyncAgeMs()*secondsPerMillisecond)
 	m.addCounter("fsyncs_total", "WAL flushes.", float64(disk.GetFsyncCount()))
 	m.addGauge("unsynced_bytes", "WAL bytes that are not yet durable.", float64(disk.GetUnsyncedBytes()))
@@ -119,17 +157,21 @@ func (m metricWriter) addDisk(disk *fairlogv1.DiskReport) {
 	m.addCounter("scrubbed_bytes_total", "Bytes verified by the background scrub.", float64(disk.GetScrubbedBytes()))
 }
 
-func (m metricWriter) addReplicas(replicas []*fairlogv1.ReplicaReport) {
+func (m metricWriter) addReplicas(report *fairlogv1.NodeReport) {
 	countByRole := map[string]int{"leader": 0, "follower": 0, "candidate": 0, "learner": 0, "unconfirmed": 0}
 	lagBytes, laggingCounts := map[uint32]uint64{}, map[uint32]float64{}
-	for _, replica := range replicas {
+	for _, replica := range report.Replicas {
 		countByRole[replica.Role]++
 		group := formatID(replica.GroupId)
 		m.addGauge("group_has_leader", "1 if this node knows the group's leader.", convertBool(replica.LeaderNodeId != 0), "group", group)
 		m.addGauge("group_outstanding_bytes", "Cost that this node proposed and that is not yet durable.", float64(replica.OutstandingBytes), "group", group)
+		if replica.Role == "leader" {
+			m.addGauge("group_can_commit", "1 if this leader finds a majority of the group's voters current.",
+				convertBool(canCommit(report, replica)), "group", group)
+		}
 		for _, progress := range replica.Progress {
 			lagBytes[progress.NodeId] += progress.LagBytes
-			laggingCounts[progress.NodeId] += convertBool(progress.Lagging || !progress.Reachable)
+			laggingCounts[progress.NodeId] += convertBool(!isCurrent(progress))
 		}
 	}
 	for role, count := range countByRole {

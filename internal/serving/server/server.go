@@ -69,6 +69,8 @@ type Options struct {
 
 	// GetProcessReport may be nil.
 	GetProcessReport func() *fairlogv1.ProcessReport
+	// GetCertificateExpireTime is nil without TLS.
+	GetCertificateExpireTime func() time.Time
 	// SetFaults is nil unless fault injection is enabled.
 	SetFaults func(*fairlogv1.SetFaultsRequest)
 	// StatusPage serves the paths outside the API without authentication. It may be nil.
@@ -97,6 +99,8 @@ type Server struct {
 
 	streamBytes atomic.Int64 // Sum of appendStream.outstandingBytes.
 	pinnedBytes atomic.Int64 // Size of the AppendBatch messages that unfinished appends alias.
+
+	expiringTokens expiringTokens
 
 	readiness struct {
 		sync.Mutex

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+// deletionGuard makes a command state how many records it deletes, and obtain a confirmation.
+type deletionGuard struct {
+	command     *cobra.Command
+	isConfirmed *bool
+}
+
+func addDeletionGuard(command *cobra.Command) deletionGuard {
+	return deletionGuard{command, command.Flags().BoolP("yes", "y", false, "delete records without asking")}
+}
+
+// confirmDeletion returns nil if limits selects no record, or if the deletion is confirmed.
+func (g deletionGuard) confirmDeletion(connection *client.Client, limits *fairlogv1.CheckDeletionRequest) error {
+	deletion, err := connection.Cluster().CheckDeletion(g.command.Context(), limits)
+	var effect string
+	switch {
+	case err != nil:
+		effect = fmt.Sprintf("the records of tenant %s that this permanently deletes could not be counted (%v)", limits.Name, err)
+	case deletion.DeletedRecordCount == 0:
+		return nil
+	default:
+		effect = fmt.Sprintf("this permanently deletes %d of the %s of tenant %s (%s)", deletion.DeletedRecordCount,
+			formatCount(deletion.EndOffset-deletion.StartOffset, "record"), limits.Name, humanize.Bytes(deletion.DeletedBytes))
+	}
+	switch {
+	case *g.isConfirmed:
+		fmt.Fprintln(g.command.ErrOrStderr(), effect)
+		return nil
+	case !term.IsTerminal(int(os.Stdin.Fd())):
+		return fmt.Errorf("%s; nothing was changed: repeat the command with --yes to confirm", effect)
+	default:
+		return g.promptForName(effect, limits.Name)
+	}
+}
+
+func (g deletionGuard) promptForName(effect, name string) error {
+	fmt.Fprintf(g.command.ErrOrStderr(), "%s\ntype the tenant's name to confirm: ", effect)
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answers <- strings.TrimSpace(line)
+	}()
+	select {
+	case answer := <-answers:
+		if answer != name {
+			return fmt.Errorf("the answer is %q, expected %q; nothing was changed", answer, name)
+		}
+		return nil
+	case <-g.command.Context().Done():
+		return g.command.Context().Err()
+	}
+}
+
+// confirmTrim confirms the deletion of the records below offset. A tenant with a hold needs no confirmation,
+// because the cluster refuses the deletion.
+func (g deletionGuard) confirmTrim(connection *client.Client, name string, offset uint64) error {
+	tenant, err := fetchTenant(g.command, connection, name)
+	if err != nil || tenant.Hold {
+		return err
+	}
+	return g.confirmDeletion(connection, &fairlogv1.CheckDeletionRequest{Name: name, TrimOffset: offset})
+}
+
+// confirmUpdate confirms what retention deletes once request has been applied.
+func (g deletionGuard) confirmUpdate(connection *client.Client, request *fairlogv1.UpdateTenantRequest) error {
+	releasesHold := request.Hold != nil && !*request.Hold
+	setsLimit := request.RetentionAge.AsDuration() > 0 || request.GetRetentionBytes() > 0
+	if request.GetHold() || !setsLimit && !releasesHold {
+		return nil
+	}
+	tenant, err := fetchTenant(g.command, connection, request.Name)
+	if err != nil || tenant.Hold && !releasesHold {
+		return err
+	}
+	limits := &fairlogv1.CheckDeletionRequest{
+		Name: request.Name, RetentionAge: request.RetentionAge, RetentionBytes: request.GetRetentionBytes(),
+	}
+	if tenant.Hold { // The limits that the hold has suspended apply again.
+		limits.RetentionAge = cmp.Or(request.RetentionAge, tenant.RetentionAge)
+		limits.RetentionBytes = *cmp.Or(request.RetentionBytes, &tenant.RetentionBytes)
+	}
+	return g.confirmDeletion(connection, limits)
+}

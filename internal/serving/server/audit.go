@@ -1,0 +1,101 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// auditEntry describes a change that an authorized caller has requested.
+type auditEntry struct {
+	operation string
+	tenant    string // Empty if the change is not about one tenant.
+	// The values before the change, and the requested ones, by field name.
+	oldValues, newValues auditValues
+}
+
+// auditValues is logged as a JSON object in either log format.
+type auditValues map[string]any
+
+func (v auditValues) String() string {
+	encoded, _ := json.Marshal(v)
+	return string(encoded)
+}
+
+// listFields returns the fields of message that are set, or all of them.
+func listFields(message proto.Message, includesUnset bool) (values auditValues) {
+	encoded, _ := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: includesUnset}.Marshal(message)
+	_ = json.Unmarshal(encoded, &values)
+	return values
+}
+
+// writeAudit logs entry with its outcome, whatever the log level.
+func (s *Server) writeAudit(ctx context.Context, entry auditEntry, failure *fairlogv1.Failure) {
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
+	record.Add("operation", entry.operation)
+	if entry.tenant != "" {
+		record.Add("tenant", entry.tenant)
+	}
+	if len(entry.oldValues) > 0 {
+		record.Add("old", entry.oldValues)
+	}
+	if len(entry.newValues) > 0 {
+		record.Add("new", entry.newValues)
+	}
+	record.Add("token_id", getCaller(ctx).TokenID)
+	switch {
+	case failure == nil:
+		record.Add("outcome", "done")
+	case failure.Outcome == fairlogv1.Outcome_NOT_STORED:
+		record.Add("outcome", "refused", "error", failure.Message)
+	default:
+		record.Add("outcome", "unknown", "error", failure.Message)
+	}
+	_ = s.options.Logger.Handler().Handle(ctx, record)
+}
+
+// describeCommand returns the entries of a valid command that is about to be proposed: one for each tenant that it
+// creates, and otherwise one. The old values are from this node's metadata.
+func (s *Server) describeCommand(command *metadatapb.Command) []auditEntry {
+	var entries []auditEntry
+	for _, request := range command.GetCreateTenants().GetTenants() {
+		entries = append(entries, s.describeRequest("create_tenant", request))
+	}
+	if entries != nil {
+		return entries
+	}
+	reflected := command.ProtoReflect()
+	field := reflected.WhichOneof(reflected.Descriptor().Oneofs().Get(0))
+	return []auditEntry{s.describeRequest(string(field.Name()), reflected.Get(field).Message().Interface())}
+}
+
+func (s *Server) describeRequest(operation string, request proto.Message) auditEntry {
+	entry := auditEntry{operation: operation, newValues: listFields(request, false)}
+	switch request := request.(type) {
+	case interface{ GetName() string }:
+		entry.tenant = request.GetName()
+		delete(entry.newValues, "name")
+		if tenant := s.metadata.GetTenantByName(entry.tenant); tenant != nil {
+			entry.oldValues = listFields(s.metadata.DescribeTenant(tenant), true)
+		}
+	case *fairlogv1.UpdateNodeRequest:
+		entry.oldValues = listFields(s.metadata.GetNode(request.NodeId), false)
+	case *fairlogv1.UpdateClusterRequest:
+		entry.oldValues = listFields(&fairlogv1.UpdateClusterRequest{
+			PointCapacity: new(s.metadata.GetPointCapacity()), LatencyTarget: durationpb.New(s.metadata.GetLatencyTarget()),
+		}, false)
+	}
+	if _, isDeletion := request.(*fairlogv1.DeleteTenantRequest); !isDeletion {
+		maps.DeleteFunc(entry.oldValues, func(name string, _ any) bool { return entry.newValues[name] == nil })
+	}
+	return entry
+}

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	problemCheckInterval = time.Second
+	// problemEndDelay keeps a problem that comes and goes from filling the log.
+	problemEndDelay = 10 * time.Second
+)
+
+var logLevelsBySeverity = map[string]slog.Level{
+	severityCritical: slog.LevelError, severityWarning: slog.LevelWarn, severityInfo: slog.LevelInfo,
+}
+
+// problemLog logs when each kind of problem begins and ends.
+type problemLog struct {
+	logger    *slog.Logger
+	intervals map[string]*problemInterval // By kind.
+}
+
+type problemInterval struct{ firstTime, lastTime time.Time }
+
+func (l *problemLog) logChanges(problems []*fairlogv1.Problem, now time.Time) {
+	for _, problem := range problems {
+		if l.intervals[problem.Kind] == nil {
+			l.intervals[problem.Kind] = &problemInterval{firstTime: now}
+			l.logger.Log(context.Background(), logLevelsBySeverity[problem.Severity], "problem began",
+				"kind", problem.Kind, "detail", problem.Message)
+		}
+		l.intervals[problem.Kind].lastTime = now
+	}
+	for kind, interval := range l.intervals {
+		if now.Sub(interval.lastTime) >= problemEndDelay {
+			duration := interval.lastTime.Sub(interval.firstTime) + problemCheckInterval
+			l.logger.Info("problem ended", "kind", kind, "duration", duration.Round(time.Second))
+			delete(l.intervals, kind)
+		}
+	}
+}
+
+// LogProblems logs the problems of this node's disk, certificate, tenants and tokens until ctx ends.
+func (s *Server) LogProblems(ctx context.Context) {
+	log := problemLog{logger: s.options.Logger, intervals: map[string]*problemInterval{}}
+	for ticks := time.Tick(problemCheckInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticks:
+			report, failure := s.getReport(context.WithoutCancel(ctx))
+			if failure != nil {
+				log.logChanges(problemList{newProblem("node_down", severityWarning, "%s", failure.Message)}, now)
+				continue
+			}
+			reports := []*fairlogv1.NodeReport{report}
+			log.logChanges(slices.Concat(findNodeProblems(report, now), findTenantProblems(reports), findTokenProblems(reports)), now)
+		}
+	}
+}
