@@ -19,7 +19,7 @@ import (
 func init() {
 	command := &cobra.Command{Use: "tenant", Short: "Manage tenants and their shares"}
 	command.AddCommand(newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(),
-		newTenantUpdateCommand(), newTenantMoveCommand(), newTenantDeleteCommand())
+		newTenantUpdateCommand(), newTenantMoveCommand(), newTenantDeleteCommand(), newTenantUsageCommand())
 	rootCommand.AddCommand(command)
 }
 

@@ -14,6 +14,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
+// UsageDirectoryName is the subdirectory of package usagehistory. It is quarantined with the other content.
+const UsageDirectoryName = "usage"
+
 // The names in a data directory.
 const (
 	lockName              = "fairlog.lock"
@@ -48,7 +51,7 @@ func isContentName(name string) bool {
 		_, err := strconv.ParseUint(digits, 10, 64)
 		return err == nil
 	}
-	return slices.Contains([]string{identityName, bootsName, checkpointName, walName, logsName, keysName, sentinelDirectoryName}, name)
+	return slices.Contains([]string{identityName, bootsName, checkpointName, walName, logsName, keysName, UsageDirectoryName, sentinelDirectoryName}, name)
 }
 
 func (d dataDirectory) writeFile(name, magic string, body []byte) error {

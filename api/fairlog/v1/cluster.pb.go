@@ -2036,7 +2036,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\vfsync_error\x18\a \x01(\bR\n" +
 	"fsyncError\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
-	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\xfc\f\n" +
+	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\xba\r\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2049,7 +2049,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\fDeleteTenant\x12\x1f.fairlog.v1.DeleteTenantRequest\x1a\x11.fairlog.v1.Empty\x12T\n" +
 	"\rCheckDeletion\x12 .fairlog.v1.CheckDeletionRequest\x1a!.fairlog.v1.CheckDeletionResponse\x12Z\n" +
 	"\x0fGetUsageHistory\x12\".fairlog.v1.GetUsageHistoryRequest\x1a#.fairlog.v1.GetUsageHistoryResponse\x12Q\n" +
-	"\fGetNodeUsage\x12\x1f.fairlog.v1.GetNodeUsageRequest\x1a .fairlog.v1.GetNodeUsageResponse\x12H\n" +
+	"\fGetNodeUsage\x12\x1f.fairlog.v1.GetNodeUsageRequest\x1a .fairlog.v1.GetNodeUsageResponse\x12<\n" +
+	"\x0fStoreUsageBlock\x12\x16.fairlog.v1.UsageBlock\x1a\x11.fairlog.v1.Empty\x12H\n" +
 	"\tGetStatus\x12\x1c.fairlog.v1.GetStatusRequest\x1a\x1d.fairlog.v1.GetStatusResponse\x12I\n" +
 	"\rGetNodeReport\x12 .fairlog.v1.GetNodeReportRequest\x1a\x16.fairlog.v1.NodeReport\x128\n" +
 	"\aAddNode\x12\x1a.fairlog.v1.AddNodeRequest\x1a\x11.fairlog.v1.Empty\x127\n" +
@@ -2112,12 +2113,13 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),   // 31: google.protobuf.Timestamp
 	(*GetUsageHistoryRequest)(nil),  // 32: fairlog.v1.GetUsageHistoryRequest
 	(*GetNodeUsageRequest)(nil),     // 33: fairlog.v1.GetNodeUsageRequest
-	(*GetStatusRequest)(nil),        // 34: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),    // 35: fairlog.v1.GetNodeReportRequest
-	(*GetUsageHistoryResponse)(nil), // 36: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),    // 37: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),       // 38: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),              // 39: fairlog.v1.NodeReport
+	(*UsageBlock)(nil),              // 34: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),        // 35: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),    // 36: fairlog.v1.GetNodeReportRequest
+	(*GetUsageHistoryResponse)(nil), // 37: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),    // 38: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),       // 39: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),              // 40: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	26, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
@@ -2149,43 +2151,45 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	12, // 26: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
 	32, // 27: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
 	33, // 28: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	34, // 29: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	35, // 30: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	14, // 31: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	17, // 32: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	17, // 33: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	17, // 34: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	18, // 35: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	20, // 36: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	21, // 37: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	22, // 38: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	24, // 39: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	25, // 40: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 41: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 42: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 43: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 44: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 45: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 46: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 47: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 48: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	13, // 49: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	36, // 50: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	37, // 51: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	38, // 52: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	39, // 53: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 54: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 55: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 56: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	19, // 57: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 58: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
-	0,  // 59: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 60: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	23, // 61: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 62: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 63: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	41, // [41:64] is the sub-list for method output_type
-	18, // [18:41] is the sub-list for method input_type
+	34, // 29: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	35, // 30: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	36, // 31: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	14, // 32: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	17, // 33: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	17, // 34: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	17, // 35: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	18, // 36: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	20, // 37: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	21, // 38: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	22, // 39: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	24, // 40: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	25, // 41: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 42: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 43: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 44: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 45: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 46: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 47: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 48: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 49: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	13, // 50: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	37, // 51: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	38, // 52: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 53: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	39, // 54: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	40, // 55: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 56: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 57: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 58: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	19, // 59: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 60: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
+	0,  // 61: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 62: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	23, // 63: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 64: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 65: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	42, // [42:66] is the sub-list for method output_type
+	18, // [18:42] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name

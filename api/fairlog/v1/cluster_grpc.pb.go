@@ -30,6 +30,7 @@ const (
 	ClusterService_CheckDeletion_FullMethodName   = "/fairlog.v1.ClusterService/CheckDeletion"
 	ClusterService_GetUsageHistory_FullMethodName = "/fairlog.v1.ClusterService/GetUsageHistory"
 	ClusterService_GetNodeUsage_FullMethodName    = "/fairlog.v1.ClusterService/GetNodeUsage"
+	ClusterService_StoreUsageBlock_FullMethodName = "/fairlog.v1.ClusterService/StoreUsageBlock"
 	ClusterService_GetStatus_FullMethodName       = "/fairlog.v1.ClusterService/GetStatus"
 	ClusterService_GetNodeReport_FullMethodName   = "/fairlog.v1.ClusterService/GetNodeReport"
 	ClusterService_AddNode_FullMethodName         = "/fairlog.v1.ClusterService/AddNode"
@@ -68,6 +69,8 @@ type ClusterServiceClient interface {
 	GetUsageHistory(ctx context.Context, in *GetUsageHistoryRequest, opts ...grpc.CallOption) (*GetUsageHistoryResponse, error)
 	// GetNodeUsage returns the part of that history that the receiving node has. Only nodes may call it.
 	GetNodeUsage(ctx context.Context, in *GetNodeUsageRequest, opts ...grpc.CallOption) (*GetNodeUsageResponse, error)
+	// StoreUsageBlock stores a copy of a part of the calling node's history. Only nodes may call it.
+	StoreUsageBlock(ctx context.Context, in *UsageBlock, opts ...grpc.CallOption) (*Empty, error)
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// GetNodeReport describes the node that receives the call.
 	GetNodeReport(ctx context.Context, in *GetNodeReportRequest, opts ...grpc.CallOption) (*NodeReport, error)
@@ -200,6 +203,16 @@ func (c *clusterServiceClient) GetNodeUsage(ctx context.Context, in *GetNodeUsag
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetNodeUsageResponse)
 	err := c.cc.Invoke(ctx, ClusterService_GetNodeUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) StoreUsageBlock(ctx context.Context, in *UsageBlock, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ClusterService_StoreUsageBlock_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -350,6 +363,8 @@ type ClusterServiceServer interface {
 	GetUsageHistory(context.Context, *GetUsageHistoryRequest) (*GetUsageHistoryResponse, error)
 	// GetNodeUsage returns the part of that history that the receiving node has. Only nodes may call it.
 	GetNodeUsage(context.Context, *GetNodeUsageRequest) (*GetNodeUsageResponse, error)
+	// StoreUsageBlock stores a copy of a part of the calling node's history. Only nodes may call it.
+	StoreUsageBlock(context.Context, *UsageBlock) (*Empty, error)
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// GetNodeReport describes the node that receives the call.
 	GetNodeReport(context.Context, *GetNodeReportRequest) (*NodeReport, error)
@@ -410,6 +425,9 @@ func (UnimplementedClusterServiceServer) GetUsageHistory(context.Context, *GetUs
 }
 func (UnimplementedClusterServiceServer) GetNodeUsage(context.Context, *GetNodeUsageRequest) (*GetNodeUsageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNodeUsage not implemented")
+}
+func (UnimplementedClusterServiceServer) StoreUsageBlock(context.Context, *UsageBlock) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StoreUsageBlock not implemented")
 }
 func (UnimplementedClusterServiceServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -662,6 +680,24 @@ func _ClusterService_GetNodeUsage_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).GetNodeUsage(ctx, req.(*GetNodeUsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_StoreUsageBlock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UsageBlock)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).StoreUsageBlock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_StoreUsageBlock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).StoreUsageBlock(ctx, req.(*UsageBlock))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -932,6 +968,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetNodeUsage",
 			Handler:    _ClusterService_GetNodeUsage_Handler,
+		},
+		{
+			MethodName: "StoreUsageBlock",
+			Handler:    _ClusterService_StoreUsageBlock_Handler,
 		},
 		{
 			MethodName: "GetStatus",

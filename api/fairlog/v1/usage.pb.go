@@ -108,7 +108,8 @@ type GetUsageHistoryResponse struct {
 	// Ordered by time, and then by tenant_id. A minute without appends has no row.
 	Rows          []*UsageRow `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	NextPageToken string      `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// Nodes that did not answer, or could not read all of their history. The rows may lack the appends that they led.
+	// Nodes that could not read all of their history, or did not answer, in which case its copies were used.
+	// The rows may lack some of the appends that they led.
 	MissingNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=missing_node_ids,json=missingNodeIds,proto3" json:"missing_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -412,8 +413,10 @@ type GetNodeUsageRequest struct {
 	// Each tenant's records are added up into one, whose minute is first_minute.
 	Summary        bool   `protobuf:"varint,5,opt,name=summary,proto3" json:"summary,omitempty"`
 	MaxRecordCount uint32 `protobuf:"varint,6,opt,name=max_record_count,json=maxRecordCount,proto3" json:"max_record_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects the node's copies of this source's records instead of its own.
+	CopiedSource  *UsageSource `protobuf:"bytes,7,opt,name=copied_source,json=copiedSource,proto3" json:"copied_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeUsageRequest) Reset() {
@@ -488,6 +491,13 @@ func (x *GetNodeUsageRequest) GetMaxRecordCount() uint32 {
 	return 0
 }
 
+func (x *GetNodeUsageRequest) GetCopiedSource() *UsageSource {
+	if x != nil {
+		return x.CopiedSource
+	}
+	return nil
+}
+
 type GetNodeUsageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ordered by minute, and then by tenant_id.
@@ -495,7 +505,11 @@ type GetNodeUsageResponse struct {
 	// More records may follow the last one.
 	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// A history file was damaged or unreadable.
-	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Of records.
+	Source *UsageSource `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	// The sources of which the node has copies in the selected minutes.
+	CopiedSources []*UsageSource `protobuf:"bytes,5,rep,name=copied_sources,json=copiedSources,proto3" json:"copied_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +565,150 @@ func (x *GetNodeUsageResponse) GetIncomplete() bool {
 	return false
 }
 
+func (x *GetNodeUsageResponse) GetSource() *UsageSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *GetNodeUsageResponse) GetCopiedSources() []*UsageSource {
+	if x != nil {
+		return x.CopiedSources
+	}
+	return nil
+}
+
+// UsageSource is the data directory of a node that has measured usage.
+type UsageSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageSource) Reset() {
+	*x = UsageSource{}
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageSource) ProtoMessage() {}
+
+func (x *UsageSource) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageSource.ProtoReflect.Descriptor instead.
+func (*UsageSource) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UsageSource) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *UsageSource) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+// UsageBlock is the name and the content of a history file.
+type UsageBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Minute        int64                  `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`
+	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskId        uint64                 `protobuf:"varint,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	BlockId       uint64                 `protobuf:"varint,4,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
+	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageBlock) Reset() {
+	*x = UsageBlock{}
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageBlock) ProtoMessage() {}
+
+func (x *UsageBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageBlock.ProtoReflect.Descriptor instead.
+func (*UsageBlock) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UsageBlock) GetMinute() int64 {
+	if x != nil {
+		return x.Minute
+	}
+	return 0
+}
+
+func (x *UsageBlock) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *UsageBlock) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *UsageBlock) GetBlockId() uint64 {
+	if x != nil {
+		return x.BlockId
+	}
+	return 0
+}
+
+func (x *UsageBlock) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // UsageRecord is the stored, additive form of a UsageRow. docs/formats/usage-history.md has the buckets.
 type UsageRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -577,7 +735,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +747,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +760,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
+	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageRecord) GetTenantId() uint64 {
@@ -754,7 +912,7 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\bnode_ids\x18\x17 \x03(\rR\anodeIds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x02\n" +
 	"\x13GetNodeUsageRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12!\n" +
 	"\ffirst_minute\x18\x02 \x01(\x03R\vfirstMinute\x12\x1f\n" +
@@ -762,13 +920,26 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"lastMinute\x12&\n" +
 	"\x0ffirst_tenant_id\x18\x04 \x01(\x04R\rfirstTenantId\x12\x18\n" +
 	"\asummary\x18\x05 \x01(\bR\asummary\x12(\n" +
-	"\x10max_record_count\x18\x06 \x01(\rR\x0emaxRecordCount\"\x87\x01\n" +
+	"\x10max_record_count\x18\x06 \x01(\rR\x0emaxRecordCount\x12<\n" +
+	"\rcopied_source\x18\a \x01(\v2\x17.fairlog.v1.UsageSourceR\fcopiedSource\"\xf8\x01\n" +
 	"\x14GetNodeUsageResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.fairlog.v1.UsageRecordR\arecords\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"\xed\x04\n" +
+	"incomplete\x12/\n" +
+	"\x06source\x18\x04 \x01(\v2\x17.fairlog.v1.UsageSourceR\x06source\x12>\n" +
+	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\"?\n" +
+	"\vUsageSource\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\"\x85\x01\n" +
+	"\n" +
+	"UsageBlock\x12\x16\n" +
+	"\x06minute\x18\x01 \x01(\x03R\x06minute\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x17\n" +
+	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x19\n" +
+	"\bblock_id\x18\x04 \x01(\x04R\ablockId\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xed\x04\n" +
 	"\vUsageRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06minute\x18\x02 \x01(\x03R\x06minute\x12\x1f\n" +
@@ -805,32 +976,37 @@ func file_api_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_api_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
 	(*UsageRow)(nil),                // 2: fairlog.v1.UsageRow
 	(*GetNodeUsageRequest)(nil),     // 3: fairlog.v1.GetNodeUsageRequest
 	(*GetNodeUsageResponse)(nil),    // 4: fairlog.v1.GetNodeUsageResponse
-	(*UsageRecord)(nil),             // 5: fairlog.v1.UsageRecord
-	nil,                             // 6: fairlog.v1.UsageRow.RefusalCountsEntry
-	nil,                             // 7: fairlog.v1.UsageRecord.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil),   // 8: google.protobuf.Timestamp
+	(*UsageSource)(nil),             // 5: fairlog.v1.UsageSource
+	(*UsageBlock)(nil),              // 6: fairlog.v1.UsageBlock
+	(*UsageRecord)(nil),             // 7: fairlog.v1.UsageRecord
+	nil,                             // 8: fairlog.v1.UsageRow.RefusalCountsEntry
+	nil,                             // 9: fairlog.v1.UsageRecord.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil),   // 10: google.protobuf.Timestamp
 }
 var file_api_fairlog_v1_usage_proto_depIdxs = []int32{
-	8, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	8, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	2, // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
-	8, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	8, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
-	6, // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
-	5, // 6: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
-	7, // 7: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	10, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	10, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	2,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
+	10, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	10, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	8,  // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
+	5,  // 6: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
+	7,  // 7: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
+	5,  // 8: fairlog.v1.GetNodeUsageResponse.source:type_name -> fairlog.v1.UsageSource
+	5,  // 9: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
+	9,  // 10: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_usage_proto_init() }
@@ -844,7 +1020,7 @@ func file_api_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_usage_proto_rawDesc), len(file_api_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

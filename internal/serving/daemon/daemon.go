@@ -20,6 +20,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
 	"github.com/hollowmere/fairlog/internal/serving/server"
 	"github.com/hollowmere/fairlog/internal/serving/statuspage"
+	"github.com/hollowmere/fairlog/internal/serving/usagehistory"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -51,6 +52,8 @@ type daemon struct {
 	transport    *transport.TCP
 	engine       nodeapi.Engine
 	server       *server.Server
+	usage        *usagehistory.History
+	flushUsage   func()
 	fatalErrors  chan error
 }
 
@@ -89,6 +92,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err := d.openStore(); err != nil {
 		return err
 	}
+	if err := d.openUsageHistory(); err != nil {
+		return err
+	}
 	if err := d.openTransport(); err != nil {
 		return err
 	}
@@ -99,6 +105,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err := d.startServer(); err != nil {
 		return err
 	}
+	d.flushUsage = d.startUsageHistory(background)
 	go d.loop.Run(background)
 	go d.server.LogProblems(ctx)
 	d.config.Logger.Info("node started", "grpc_address", d.config.GRPCAddress, "http_address", d.config.HTTPAddress,
@@ -183,7 +190,7 @@ func (d *daemon) startServer() error {
 	options := server.Options{
 		NodeID: d.config.NodeID, Loop: d.loop, Engine: d.engine, Metadata: d.metadata, Key: d.key, Logger: d.config.Logger,
 		MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
-		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(),
+		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(), Usage: d.usage,
 	}
 	if d.certificates != nil {
 		options.ServerTLS, options.ClientTLS = d.certificates.GetClientFacingConfig(), d.certificates.GetPeerClientConfig()
@@ -223,6 +230,7 @@ func (d *daemon) shutDown() error {
 	case err := <-d.fatalErrors:
 		return err
 	}
+	d.flushUsage()
 	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 	defer cancel()
 	d.server.Shutdown(ctx)

@@ -86,7 +86,7 @@ func TestEveryMethodRequiresTokenAndManagementRequiresAdmin(t *testing.T) {
 		for _, method := range information.Methods {
 			name := "/" + service + "/" + method.Name
 			f.expectRefusal(name, f.leader.connection.Invoke(foreign, name, &fairlogv1.Empty{}, &fairlogv1.Empty{}), fairlogv1.Reason_UNAUTHENTICATED)
-			if service == fairlogv1.ClusterService_ServiceDesc.ServiceName && !strings.Contains("GetRoutes GetTenant ListTenants GetUsageHistory CheckDeletion GetNodeUsage", method.Name) {
+			if service == fairlogv1.ClusterService_ServiceDesc.ServiceName && !strings.Contains("GetRoutes GetTenant ListTenants GetUsageHistory CheckDeletion", method.Name) {
 				f.expectRefusal(name, f.leader.connection.Invoke(tenantAdmin, name, &fairlogv1.Empty{}, &fairlogv1.Empty{}), denied)
 				f.expectRefusal(name, f.leader.connection.Invoke(writer, name, &fairlogv1.Empty{}, &fairlogv1.Empty{}), denied)
 			}

@@ -22,7 +22,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/usagehistory"
 	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 const testTimeout = time.Minute
@@ -77,6 +79,9 @@ func startFixture(t testing.TB, changeOptions ...func(*Options)) *fixture {
 		engine.metadata.Restore(must(metadata.NewCluster(spec)))
 		f.cluster.engines = append(f.cluster.engines, engine)
 		options := Options{NodeID: nodeSpec.ID, Loop: f.loop, Engine: engine, Metadata: engine.metadata, Key: f.key, Logger: slog.New(slog.DiscardHandler)}
+		options.Usage = must(usagehistory.Open(usagehistory.Options{
+			FS: vfs.NewOS(), Directory: t.TempDir(), Source: usagehistory.Source{NodeID: nodeSpec.ID}, Logger: options.Logger,
+		}))
 		for _, change := range changeOptions {
 			change(&options)
 		}

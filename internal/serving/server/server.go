@@ -24,6 +24,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/usagehistory"
 )
 
 // Defaults of Options.
@@ -59,6 +60,7 @@ type Options struct {
 	Metadata *metadata.State
 	Key      clusterkey.Key
 	Logger   *slog.Logger
+	Usage    *usagehistory.History
 
 	// ServerTLS and ClientTLS are nil for plaintext. ClientTLS is for calls to other nodes.
 	ServerTLS, ClientTLS *tls.Config
@@ -101,6 +103,7 @@ type Server struct {
 	pinnedBytes atomic.Int64 // Size of the AppendBatch messages that unfinished appends alias.
 
 	expiringTokens expiringTokens
+	usageQueries   usageQueryTable
 
 	readiness struct {
 		sync.Mutex

@@ -1,0 +1,119 @@
+package usagehistory
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// ReadRecords serves GetNodeUsage. It waits while maxScanCount scans run, and fails only when ctx ends.
+func (h *History) ReadRecords(
+	ctx context.Context, request *fairlogv1.GetNodeUsageRequest,
+) (*fairlogv1.GetNodeUsageResponse, error) {
+	select {
+	case h.scanSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	responses := make(chan *fairlogv1.GetNodeUsageResponse, 1)
+	go func() { // A stalled disk must not keep the caller from using the copies.
+		responses <- h.scanBlocks(ctx, request)
+		<-h.scanSlots
+	}()
+	select {
+	case response := <-responses:
+		return response, ctx.Err()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// listBlocks returns the sorted names of the blocks in the minutes of request, and the data of the unsaved ones.
+func (h *History) listBlocks(request *fairlogv1.GetNodeUsageRequest) (names []blockName, unsaved map[blockName][]byte) {
+	addIfSelected := func(name blockName) {
+		if name.minute >= request.FirstMinute && name.minute <= request.LastMinute {
+			names = append(names, name)
+		}
+	}
+	unsaved = map[blockName][]byte{}
+	for _, pending := range h.unsaved.listPending() { // First, because a block moves from here to the directory.
+		unsaved[getBlockName(pending.block)] = pending.block.Data
+		addIfSelected(getBlockName(pending.block))
+	}
+	for _, name := range *h.directory.names.Load() {
+		addIfSelected(name)
+	}
+	slices.SortFunc(names, compareBlockNames)
+	return slices.Compact(names), unsaved
+}
+
+func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsageRequest) *fairlogv1.GetNodeUsageResponse {
+	source := h.source
+	if request.CopiedSource != nil {
+		source = decodeSource(request.CopiedSource)
+	}
+	response := &fairlogv1.GetNodeUsageResponse{Source: encodeSource(source)}
+	rows := newPage(min(max(int(request.MaxRecordCount), 1), maxPageRowCount))
+	isListed := map[Source]bool{}
+	names, unsaved := h.listBlocks(request)
+	for _, name := range names {
+		if !isListed[name.source] && name.source.NodeID != h.source.NodeID {
+			isListed[name.source] = true
+			response.CopiedSources = append(response.CopiedSources, encodeSource(name.source))
+		}
+		firstKey := getFirstKey(request, name.minute)
+		if name.source != source || rows.isBeyondEnd(firstKey) || ctx.Err() != nil {
+			continue
+		}
+		err := h.scanNamedBlock(name, unsaved[name], firstKey.tenantID, func(record *fairlogv1.UsageRecord) bool {
+			record.Minute = firstKey.minute
+			isSelected := request.TenantId == 0 || record.TenantId == request.TenantId
+			return isSelected && rows.addRecord(record, source.NodeID) && request.TenantId == 0
+		})
+		if err != nil && !response.Incomplete {
+			response.Incomplete = true
+			h.logger.Warn("a usage history file cannot be read", "path", h.directory.getPath(name), "error", err)
+		}
+		rows.applyLimit()
+	}
+	for _, key := range rows.listKeys() {
+		record := rows.sums[key].BuildRecord()
+		record.Minute = key.minute
+		response.Records = append(response.Records, record)
+	}
+	response.Truncated = rows.lastKey != nil
+	return response
+}
+
+// getFirstKey returns the lowest key that request selects among the records of minute.
+func getFirstKey(request *fairlogv1.GetNodeUsageRequest, minute int64) rowKey {
+	if request.Summary || minute == request.FirstMinute {
+		return rowKey{request.FirstMinute, max(request.TenantId, request.FirstTenantId)}
+	}
+	return rowKey{minute, request.TenantId}
+}
+
+// scanNamedBlock is scanBlock for unsavedData or, if that is nil, for the block's file.
+func (h *History) scanNamedBlock(
+	name blockName, unsavedData []byte, firstTenantID uint64, visit func(*fairlogv1.UsageRecord) bool,
+) error {
+	if unsavedData != nil {
+		return scanBlock(bytes.NewReader(unsavedData), firstTenantID, visit)
+	}
+	file, err := h.directory.fs.Open(h.directory.getPath(name), 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	return scanBlock(file, firstTenantID, visit)
+}
+
+func encodeSource(source Source) *fairlogv1.UsageSource {
+	return &fairlogv1.UsageSource{NodeId: source.NodeID, DiskId: source.DiskID}
+}
+
+func decodeSource(source *fairlogv1.UsageSource) Source {
+	return Source{source.GetNodeId(), source.GetDiskId()}
+}
