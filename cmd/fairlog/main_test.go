@@ -17,6 +17,10 @@ func TestMain(m *testing.M) {
 	if os.Getenv("FAIRLOG_TEST_RUN_MAIN") == "1" {
 		main()
 	}
+	// A child that did not inherit the variable would run all tests again, and so would its children.
+	if err := os.Setenv("FAIRLOG_TEST_RUN_MAIN", "1"); err != nil {
+		panic(err)
+	}
 	os.Exit(m.Run())
 }
 

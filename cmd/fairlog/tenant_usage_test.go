@@ -16,7 +16,7 @@ import (
 
 // startFaultyCluster starts three nodes with fault injection, and returns a runner whose commands use them.
 func startFaultyCluster(t *testing.T, options localcluster.Options) (*localcluster.Cluster, *commandRunner) {
-	options.EnableFaultInjection, options.NodeWrapper = true, "env FAIRLOG_TEST_RUN_MAIN=1"
+	options.EnableFaultInjection = true
 	cluster, err := localcluster.Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
