@@ -34,7 +34,7 @@ func TestCheckPassesUnderFaults(t *testing.T) {
 // startLocalCluster starts three nodes that run this test's executable.
 func startLocalCluster(t *testing.T) *localcluster.Cluster {
 	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Directory: t.TempDir(), Temporary: true, GroupCount: 2})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Directory: t.TempDir(), Temporary: true, GroupCount: 2, EnableFaultInjection: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 func init() {
 	command := &cobra.Command{Use: "node", Short: "Add, drain, stop and remove nodes"}
 	command.AddCommand(newNodeAddCommand(), newNodeDrainCommand(), newNodeRemoveCommand(), newNodeSafeToStopCommand())
+	command.AddCommand(newNodeConfirmDiskCommand())
 	rootCommand.AddCommand(command)
 }
 

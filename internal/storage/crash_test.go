@@ -59,9 +59,9 @@ func (f *fixture) recoverAndVerify() {
 		}
 	}
 	f.loop.FailAfter(-1)
-	if f.GetDiskID() != testIdentity.DiskID || f.IsCopy() {
+	if f.GetDiskID() != testIdentity.DiskID {
 		reason, _ := vfs.ReadFile(f.disk, filepath.Join(testDirectory, quarantinedName, "1", markerName))
-		f.t.Fatalf("after a crash: disk ID = %d, IsCopy = %t, quarantine reason %q", f.GetDiskID(), f.IsCopy(), reason)
+		f.t.Fatalf("after a crash: disk ID = %d, quarantine reason %q", f.GetDiskID(), reason)
 	}
 	actual := f.GetBoots()
 	if recovered := actual[len(boots)-1]; !slices.Equal(actual[:len(boots)-1], boots[:len(boots)-1]) ||
@@ -98,7 +98,7 @@ func TestDamageToAnyFileIsDetectedOrHarmless(t *testing.T) {
 			"removed":   func(disk *vfs.Memory) error { return disk.Remove(path) },
 		} {
 			f := newFixture(t, 2)
-			f.disk, f.appends = original.disk.CloneKeepingInodes(), original.appends
+			f.disk, f.appends = original.disk.Clone(), original.appends
 			disktest.Check(damage(f.disk))
 			err := f.openStore(-1)
 			if err == nil {

@@ -19,16 +19,17 @@ const UsageDirectoryName = "usage"
 
 // The names in a data directory.
 const (
-	lockName              = "fairlog.lock"
-	identityName          = "identity"
-	bootsName             = "boots"
-	checkpointName        = "checkpoint"
-	metadataPrefix        = "metadata-"
-	markerName            = "quarantine-reason"
-	quarantinedName       = "quarantined"
-	walName               = "wal"
-	logsName              = "offset-index"
-	keysName              = "key-index"
+	lockName        = "fairlog.lock"
+	identityName    = "identity"
+	bootsName       = "boots"
+	checkpointName  = "checkpoint"
+	metadataPrefix  = "metadata-"
+	markerName      = "quarantine-reason"
+	quarantinedName = "quarantined"
+	walName         = "wal"
+	logsName        = "offset-index"
+	keysName        = "key-index"
+	// sentinelDirectoryName exists, unused, in a directory that the first release created.
 	sentinelDirectoryName = "sentinel"
 	// mountPointName exists in the root of an empty ext4 filesystem.
 	mountPointName = "lost+found"
@@ -116,7 +117,7 @@ func (d dataDirectory) checkForeignFiles(names []string) error {
 
 // createContent writes the first files. The boots file is the last, so Open takes an interrupted
 // creation for damage and starts again.
-func (d dataDirectory) createContent(identity Identity, metadata []byte) (err error) {
+func (d dataDirectory) createContent(identity Identity, metadata []byte) error {
 	if err := d.writeFile(identityName, identityMagic, identity.encodeBody()); err != nil {
 		return err
 	}
@@ -131,9 +132,6 @@ func (d dataDirectory) createContent(identity Identity, metadata []byte) (err er
 		return err
 	}
 	var history bootHistory
-	if history.fingerprint, err = d.resetSentinel(); err != nil {
-		return err
-	}
 	return d.writeFile(bootsName, bootsMagic, history.encodeBody())
 }
 

@@ -76,13 +76,12 @@ type bootRecord struct {
 
 // bootHistory is the content of the boots file.
 type bootHistory struct {
-	fingerprint  uint64 // Zero while the directory is an unconfirmed copy.
 	segmentBytes uint64 // Zero before the first boot.
 	boots        []bootRecord
 }
 
 func (h *bootHistory) encodeBody() []byte {
-	body := codec.AppendUvarints(nil, h.fingerprint, h.segmentBytes)
+	body := codec.AppendUvarints(nil, 0, h.segmentBytes) // The first field is unused.
 	for _, boot := range h.boots {
 		body = codec.AppendUvarints(body, boot.id, boot.number, boot.epoch.Salt, boot.epoch.StartPosition, boot.epoch.EndPosition)
 	}
@@ -90,7 +89,8 @@ func (h *bootHistory) encodeBody() []byte {
 }
 
 func (h *bootHistory) decodeBody(reader *codec.Reader) {
-	h.fingerprint, h.segmentBytes = reader.ReadUvarint(), reader.ReadUvarint()
+	reader.ReadUvarint()
+	h.segmentBytes = reader.ReadUvarint()
 	for reader.Len() > 0 {
 		h.boots = append(h.boots, bootRecord{
 			id: reader.ReadUvarint(), number: reader.ReadUvarint(),

@@ -78,9 +78,6 @@ type Store struct {
 
 	identity       Identity
 	history        bootHistory
-	fingerprint    uint64 // See computeFingerprint.
-	sentinel       sentinelState
-	isCopy         bool
 	hasQuarantined bool
 
 	durable     manifest // The last durable checkpoint.
@@ -96,25 +93,6 @@ func (s *Store) GetPacer() *pacer.Pacer { return s.pacer }
 
 // GetDiskID returns the ID of the directory's content.
 func (s *Store) GetDiskID() uint64 { return s.identity.DiskID }
-
-// IsCopy reports whether the directory is a file-level copy that ConfirmCopy has not accepted.
-func (s *Store) IsCopy() bool { return s.isCopy }
-
-// ConfirmCopy makes IsCopy false, and stores that in the background.
-func (s *Store) ConfirmCopy() {
-	if !s.isCopy || s.isStopped {
-		return
-	}
-	s.isCopy = false
-	history := s.history
-	history.fingerprint = s.fingerprint
-	var err error
-	s.loop.Go(func() { err = s.directory.writeFile(bootsName, bootsMagic, history.encodeBody()) }, func() {
-		if err != nil && !vfs.IsNoSpace(err) { // Without space, the next boot confirms again.
-			s.stopWithError(err)
-		}
-	})
-}
 
 // GetBoots returns at least the last 1,000 boots, oldest first and the current one last.
 func (s *Store) GetBoots() []Boot {
@@ -157,7 +135,6 @@ func (s *Store) runTick() {
 		return
 	}
 	s.refreshSpace()
-	s.advanceSentinel()
 	s.startCheckpointIfDue()
 	s.loop.After(min(maxTickInterval, s.options.CheckpointInterval/4), s.runTick)
 }

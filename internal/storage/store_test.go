@@ -53,21 +53,6 @@ func TestInitializeRefusesUsedDirectory(t *testing.T) {
 	}
 }
 
-func TestCopyStaysMarkedUntilConfirmed(t *testing.T) {
-	f := startFixture(t)
-	f.disk = f.disk.Clone()
-	for range 2 {
-		if f.restartStore(); !f.IsCopy() {
-			t.Fatal("IsCopy of an unconfirmed copy = false")
-		}
-	}
-	f.ConfirmCopy()
-	f.loop.Advance(time.Second)
-	if f.restartStore(); f.IsCopy() || len(f.GetBoots()) != 4 {
-		t.Fatalf("after ConfirmCopy: IsCopy = %t, boots = %v", f.IsCopy(), f.GetBoots())
-	}
-}
-
 func TestBootHistoryIsBoundedAndKeepsReplayedEpochs(t *testing.T) {
 	f := newFixture(t, 1)
 	f.segmentBytes = wal.MinSegmentBytes
@@ -151,7 +136,7 @@ func TestTrimFreesSegmentsUnlessPinned(t *testing.T) {
 	}
 }
 
-func TestRealDirectoryIsLockedAndCopiesAreDetected(t *testing.T) {
+func TestRealDirectoryIsLockedAndReopens(t *testing.T) {
 	f := newFixture(t, 1)
 	f.loop = disktest.NewLoop(rand.New(rand.NewPCG(1, 1)), f.disk)
 	options := f.makeOptions()
@@ -165,13 +150,11 @@ func TestRealDirectoryIsLockedAndCopiesAreDetected(t *testing.T) {
 	}
 	disktest.Check(first.Close())
 
-	path := options.Directory + "/identity"
-	disktest.Check(vfs.WriteFileAtomically(options.FS, path, disktest.Must(vfs.ReadFile(options.FS, path))))
 	second := disktest.Must(Open(options))
 	var replayed []byte
 	disktest.Check(second.Replay(func(payload []byte, _ wal.Location) error { replayed = payload; return nil }))
-	if first.IsCopy() || !second.IsCopy() || second.GetDiskID() != first.GetDiskID() || string(replayed) != "payload" {
-		t.Fatalf("IsCopy = %t and %t, disk IDs = %d and %d, replayed %q", first.IsCopy(), second.IsCopy(), first.GetDiskID(), second.GetDiskID(), replayed)
+	if second.GetDiskID() != first.GetDiskID() || string(replayed) != "payload" {
+		t.Fatalf("disk IDs = %d and %d, replayed %q", first.GetDiskID(), second.GetDiskID(), replayed)
 	}
 	disktest.Check(second.Close())
 }

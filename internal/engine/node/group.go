@@ -25,10 +25,8 @@ type group struct {
 	state      *groupstate.State
 	leadership *leadership // Set while the replica leads and may serve.
 
-	leaderCommit uint64        // The commit index in the last append message, or else in the first heartbeat.
-	quorumSince  time.Duration // Since when a majority has confirmed this disk; 0 before.
-	abstainUntil time.Duration // See isAbstaining.
-	hasCaughtUp  bool          // With some leader, since the boot.
+	leaderCommit uint64 // The commit index in the last append message, or else in the first heartbeat.
+	hasCaughtUp  bool   // With some leader, since the boot.
 
 	outgoing    outgoingSnapshot
 	incoming    *incomingSnapshot
@@ -63,14 +61,17 @@ func (n *Node) GetLeader(groupID uint32) uint32 {
 }
 
 func (g *group) stepMessage(message *replica.Message) {
+	if !g.replica.VerifyHistory(message) {
+		if !g.replica.IsStarted() {
+			g.incoming = nil
+			g.observeRole()
+		}
+		return
+	}
 	switch message.Type {
 	case raftpb.MsgSnap:
 		g.receiveSnapshot(message)
 		return
-	case raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
-		if g.isAbstaining() {
-			return
-		}
 	case raftpb.MsgHeartbeat:
 		// Later heartbeats can overtake the appends, which would make a current replica look behind.
 		g.leaderCommit = cmp.Or(g.leaderCommit, message.Index)
@@ -104,7 +105,6 @@ func (g *group) isBecomingLeader() bool {
 func (g *group) tick(now time.Duration) {
 	n := g.node
 	if !g.replica.IsStarted() {
-		g.startIfConfirmed(now)
 		return
 	}
 	g.replica.Tick(n.tickCount, n.isUnfitToLead())
@@ -195,9 +195,6 @@ func (n *Node) CheckStorageError(err error) error {
 
 // SendMessage implements replica.Host.
 func (g *group) SendMessage(message *replica.Message) {
-	if message.Type == raftpb.MsgPreVote && g.isAbstaining() {
-		return
-	}
 	p := g.node.getPeer(metadata.GetNodeID(message.To))
 	if message.Type == raftpb.MsgHeartbeatResp && len(message.Context) == 0 { // No read round waits for it.
 		p.heartbeatResponses = append(p.heartbeatResponses, *message)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -67,6 +68,7 @@ func openHarness(t *testing.T, directory string, startTime time.Duration) *harne
 	h.engine, err = node.New(node.Config{
 		NodeID: 1, Loop: h.loop, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
 		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
+		Continuity: continuity.Resume(make([]uint64, continuity.WordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
 	})
 	requireNoError(t, err)
 	h.loop.Advance(2 * time.Second) // For the elections.

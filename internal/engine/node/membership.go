@@ -45,14 +45,15 @@ func (n *Node) tickMembership(now time.Duration) {
 	record := n.metadata.GetNode(n.id)
 	switch {
 	case record == nil || !n.isMetadataCurrent():
-	case record.DiskId == n.mark.DiskID:
+	case record.DiskId == n.store.GetDiskID():
 		if !m.reconciled && n.persistence.savedMetadataVersion < m.changedVersion {
 			n.saveMetadata()
 		} else if !m.reconciled {
-			n.reconcileReplicas(record, now)
+			n.reconcileReplicas(record)
 		}
-	case m.requiredVersion > 0 || n.mark.DiskID == metadata.InitialDiskID:
+	case m.requiredVersion > 0 || n.store.GetDiskID() == metadata.InitialDiskID:
 		n.stop(fmt.Errorf("%w: node %d has registered another data directory since this one was last used", vfs.ErrCorrupt, n.id))
+	case !n.clearance.Mark.CoversNewReplicas(): // The replicas of this registration would need every voter's answer.
 	case !m.registering && record.Lifecycle != metadatapb.Node_REMOVED && n.isTickDue(4, 0):
 		n.registerDisk(record)
 	}
@@ -61,14 +62,13 @@ func (n *Node) tickMembership(now time.Duration) {
 	}
 	if !m.cleanedUp && n.isTickDue(ticksPerSecond, 0) && n.isReady() && !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.hasCaughtUp }) {
 		m.cleanedUp = true
-		n.store.ConfirmCopy()
 		n.store.DeleteQuarantined()
 	}
 }
 
 func (n *Node) registerDisk(record *metadatapb.Node) {
 	n.membership.registering = true
-	registration := &metadatapb.RegisterDisk{NodeId: n.id, DiskId: n.mark.DiskID, PreviousDiskId: record.DiskId}
+	registration := &metadatapb.RegisterDisk{NodeId: n.id, DiskId: n.store.GetDiskID(), PreviousDiskId: record.DiskId}
 	n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_RegisterDisk{RegisterDisk: registration}}, func(failure *fairlogv1.Failure) {
 		n.membership.registering = false
 		if failure == nil {
@@ -90,7 +90,7 @@ func findOwnReplica(record *metadatapb.Node, group *metadatapb.Group) uint64 {
 	return 0
 }
 
-func (n *Node) reconcileReplicas(record *metadatapb.Node, now time.Duration) {
+func (n *Node) reconcileReplicas(record *metadatapb.Node) {
 	n.membership.reconciled = true
 	version := n.membership.changedVersion
 	for _, g := range slices.Clone(n.groups) {
@@ -111,21 +111,20 @@ func (n *Node) reconcileReplicas(record *metadatapb.Node, now time.Duration) {
 		}
 	}
 	n.findGroupPeers()
-	for _, g := range n.groups {
-		g.startIfConfirmed(now)
-	}
 }
 
 func (n *Node) applyCreateReplica(groupID uint32, metadataVersion, replicaID uint64, voters []uint64) {
 	n.membership.requiredVersion = metadataVersion
 	g := n.addGroup(groupID)
 	g.replica = replica.New(g.getReplicaOptions(), replicaID, voters)
+	n.clearance.AddReplica(groupID, g.replica)
 }
 
 func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
 	n.membership.requiredVersion = metadataVersion
 	g := n.groupsByID[groupID]
 	delete(n.groupsByID, groupID)
+	n.clearance.RemoveReplica(groupID)
 	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
 	if g.leadership != nil {
 		g.leadership.end()
@@ -148,7 +147,7 @@ func (n *Node) findGroupPeers() {
 
 // isReady reports whether each replica that belongs here is a voter that has caught up with a leader.
 func (n *Node) isReady() bool {
-	return n.membership.reconciled && !slices.ContainsFunc(n.groups, func(g *group) bool {
+	return n.membership.reconciled && n.clearance.AreAllCleared() && !slices.ContainsFunc(n.groups, func(g *group) bool {
 		r := g.replica
 		isDesired := slices.Contains(n.metadata.GetGroup(g.id).GetDesiredReplicas(), r.GetID())
 		return isDesired && (r.GetLeaderID() == 0 || !r.GetConfiguration().IsVoter(r.GetID()) || g.incoming != nil ||

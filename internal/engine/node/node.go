@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/clock"
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -42,6 +44,9 @@ type Config struct {
 	Random     *rand.Rand
 	Logger     *slog.Logger
 	Admission  admission.Policy
+	Continuity *continuity.Mark // Resumed for this boot of Store.
+	// AssumeNoRollback lets a majority clear a disk that may be an old copy. See journal/restart-rule.md.
+	AssumeNoRollback bool
 	// OnFatal receives the error that stopped the node. If it wraps vfs.ErrCorrupt, the data
 	// directory must be quarantined before the next start.
 	OnFatal func(error)
@@ -81,9 +86,9 @@ type Node struct {
 	self      *peer
 	incoming  replica.Message // Scratch space of HandleFrame.
 
-	marks        *witness.Registry
-	mark         witness.Mark // This node's own.
-	raftPosition uint64       // End of the last WAL record that a mark must cover.
+	marks        *witness.Exchange
+	clearance    *clearance.Set
+	raftPosition uint64 // End of the last WAL record that a mark must cover.
 
 	calls         callTable
 	metadataCache *metasync.Cache
@@ -99,15 +104,12 @@ var _ nodeapi.Engine = (*Node)(nil)
 // New recovers a node from its store, and starts it. It blocks while it replays the WAL. An error
 // that wraps vfs.ErrCorrupt means that the data directory must be quarantined.
 func New(config Config) (*Node, error) {
-	boots := config.Store.GetBoots()
-	boot := boots[len(boots)-1]
 	n := &Node{
 		id: config.NodeID, loop: config.Loop, store: config.Store, transport: config.Transport, metadata: config.Metadata,
 		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
 		groupsByID: map[uint32]*group{}, peersByID: map[uint32]*peer{},
 		scheduler: admission.NewScheduler(config.Admission),
-		marks:     witness.NewRegistry(),
-		mark:      witness.Mark{DiskID: config.Store.GetDiskID(), BootID: boot.ID, BootNumber: boot.Number},
+		marks:     witness.NewExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 		calls:     callTable{nextID: config.Random.Uint64() >> 1, pending: map[uint64]*call{}, leaderHints: map[uint32]uint32{}},
 	}
 	n.metadataCache = metasync.NewCache(n.id, n.loop, n.metadata, n)
@@ -118,6 +120,10 @@ func New(config Config) (*Node, error) {
 	n.leaders = leader.NewSet(leader.Config{
 		NodeID: n.id, Host: n, Loop: n.loop, Clock: n.clock, Metadata: n.metadata, Scheduler: n.scheduler,
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: n.indexes.Hasher, Random: n.random,
+	})
+	n.clearance = clearance.NewSet(clearance.Config{
+		NodeID: n.id, Host: clearanceHost{n}, Witnesses: n.marks, Mark: config.Continuity, Metadata: n.metadata,
+		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback,
 	})
 	n.setObserver(config.Observer)
 	n.self = n.getPeer(n.id)
@@ -165,7 +171,7 @@ func (n *Node) finishBatch() {
 // releaseDurable sends the messages that were waiting for the WAL.
 func (n *Node) releaseDurable() {
 	durablePosition := n.store.WAL.GetDurablePosition()
-	n.mark.Position = min(durablePosition, n.raftPosition)
+	n.advanceMarks()
 	for _, g := range n.groups {
 		if g.replica.IsStarted() {
 			g.replica.ReleaseMessages(durablePosition)
@@ -185,6 +191,7 @@ func (n *Node) runTick() {
 	n.tickCalls(now)
 	n.metadataCache.Tick(now)
 	n.tickMembership(now)
+	n.clearance.Tick(now)
 	for _, g := range n.groups {
 		g.tick(now)
 	}

@@ -38,12 +38,11 @@ type peer struct {
 	id     uint32
 	window *admission.Window
 
-	status        *peerpb.Status // The last one received. Never nil.
-	heardAt       time.Duration  // 0 if never.
-	statusSentAt  time.Duration
-	lastSlowAt    time.Duration
-	sharesGroup   bool
-	witnessDiskID uint64 // The peer's disk when it last confirmed this node's disk; 0 before that.
+	status       *peerpb.Status // The last one received. Never nil.
+	heardAt      time.Duration  // 0 if never.
+	statusSentAt time.Duration
+	lastSlowAt   time.Duration
+	sharesGroup  bool
 
 	// heartbeatResponses wait for this node's next heartbeat tick and share its frame, which halves an idle node's frames.
 	heartbeatResponses []replica.Message
@@ -77,8 +76,10 @@ func (p *peer) isHeard(now, maxAge time.Duration) bool {
 	return p == p.node.self || p.heardAt > 0 && now-p.heardAt <= maxAge
 }
 
+func (p *peer) hasReturnedMark() bool { return p.node.marks.GetTestimony(p.id).DiskID != 0 }
+
 func (p *peer) queueMessage(message *replica.Message) {
-	if p.witnessDiskID == 0 {
+	if !p.hasReturnedMark() {
 		return // This node's mark would replace the one that the peer has yet to return.
 	}
 	class := transport.Control
@@ -93,7 +94,7 @@ func (p *peer) queueMessage(message *replica.Message) {
 		if cap(box.buffer) < 2*maxInlineBytes {
 			box.buffer = make([]byte, 0, outboxBufferBytes)
 		}
-		box.buffer = p.node.mark.Encode(append(box.buffer, frameRaft))
+		box.buffer = p.node.marks.GetOwnMark().Encode(append(box.buffer, frameRaft))
 	}
 	box.buffer = message.EncodeHeader(box.buffer)
 	box.sizeBytes += 1 + len(message.Context)
@@ -164,14 +165,16 @@ func (n *Node) decodeFrame(p *peer, frame []byte) error {
 		}
 		n.handleEnvelope(p, envelope)
 	case frameRaft:
-		n.marks.Record(p.id, witness.DecodeMark(&reader))
+		if !n.marks.AcceptFrame(p.id, witness.DecodeMark(&reader)) {
+			break
+		}
 		for message := &n.incoming; reader.Len() > 0 && !n.failed; clear(message.Entries) {
 			if err := message.Decode(&reader); err != nil {
 				return err
 			}
 			// A message for an earlier replica of the group on this node is dropped here.
 			g := n.groupsByID[message.GroupID]
-			if g != nil && g.replica.GetID() == message.To && g.replica.IsStarted() && p.witnessDiskID != 0 {
+			if g != nil && g.replica.GetID() == message.To && g.replica.IsStarted() {
 				g.stepMessage(message)
 			}
 		}
@@ -189,6 +192,10 @@ func (n *Node) handleEnvelope(p *peer, envelope *peerpb.Envelope) {
 		n.handleRequest(p.id, envelope.Request)
 	case envelope.Response != nil:
 		n.handleResponse(envelope.Response)
+	case envelope.ClearanceQuestion != nil:
+		n.clearance.HandleQuestion(p.id, envelope.ClearanceQuestion)
+	case envelope.ClearanceAnswer != nil:
+		n.clearance.HandleAnswer(n.loop.Now(), envelope.ClearanceAnswer)
 	}
 }
 

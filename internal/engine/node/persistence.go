@@ -100,12 +100,16 @@ func (n *Node) tickPersistence() {
 	_, cachePosition := n.findPinnedPositions()
 	n.store.WAL.PinCache(cachePosition)
 	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
-		if changes := n.marks.TakeChanges(); changes != nil {
-			n.appendRecord(nil, changes, recordMarks)
-		}
+		n.writeWitnessedMarks()
 	}
 	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() {
 		n.saveMetadata()
+	}
+}
+
+func (n *Node) writeWitnessedMarks() {
+	if changes := n.marks.TakeChanges(); changes != nil {
+		n.appendRecord(nil, changes, recordMarks)
 	}
 }
 
@@ -146,6 +150,7 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 	for range reader.ReadCount() {
 		g := n.addGroup(uint32(reader.ReadUvarint()))
 		g.replica = replica.DecodeCheckpoint(g.getReplicaOptions(), &reader)
+		n.clearance.AddReplica(g.id, g.replica)
 		var err error
 		if g.state, err = groupstate.Decode(reader.ReadBytes()); err != nil {
 			return fmt.Errorf("%w: group %d: %w", vfs.ErrCorrupt, g.id, err)

@@ -30,6 +30,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			DamagedAppendCount: logs.DamagedAppendCount, RepairedAppendCount: logs.RepairedAppendCount, ScrubbedBytes: n.store.GetScrubbedBytes(),
 		},
 	}
+	report.Problems = n.clearance.ListProblems()
 	n.FillReport(report)
 	outstandingByNode := map[uint32]uint64{}
 	for _, g := range n.groups {
@@ -60,6 +61,8 @@ func (g *group) describeReplica() *fairlogv1.ReplicaReport {
 		GroupId: g.id, ReplicaId: r.GetID(), Role: "follower", LeaderNodeId: g.getLeaderNodeID(), Term: r.GetTerm(), AppliedIndex: r.GetAppliedIndex(),
 	}
 	switch {
+	case r.GetDivergence() != nil:
+		report.Role = "diverged"
 	case !r.IsStarted():
 		report.Role = "unconfirmed"
 	case g.isBecomingLeader():

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"fmt"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -10,10 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 const (
@@ -31,14 +27,11 @@ func (p *peer) getSpaceLevel() storage.SpaceLevel { return storage.SpaceLevel(p.
 // sendStatus tells p this node's condition, and the mark that this node holds of p.
 func (n *Node) sendStatus(p *peer, needsReply bool) {
 	status := n.self.status.CloneVT()
-	status.DiskId, status.BootId, status.UnixNano = n.mark.DiskID, n.mark.BootID, n.loop.UnixNano()
-	status.WitnessedBootId, status.WitnessedMark = p.status.BootId, n.marks.GetMark(p.id, p.status.DiskId).Encode(nil)
+	status.UnixNano = n.loop.UnixNano()
 	status.MaxFormatVersion = metadata.MaxFormatVersion
-	status.NeedsReply, status.IsCopy = needsReply || p.witnessDiskID == 0, n.store.IsCopy()
-	if p.witnessDiskID != 0 {
-		status.Mark = n.mark.Encode(nil)
-	}
 	status.ClusterUnixNano = n.clock.GetAnnouncedTime()
+	status.NeedsReply = needsReply
+	n.marks.FillStatus(status, p.id, p.status)
 	p.statusSentAt = n.loop.Now()
 	n.sendEnvelope(p.id, transport.Control, &peerpb.Envelope{Status: status})
 }
@@ -48,25 +41,15 @@ func (n *Node) handleStatus(p *peer, status *peerpb.Status) {
 	now := n.loop.Now()
 	n.balance.hasNewStablePeer = n.balance.hasNewStablePeer || p.sharesGroup && status.Stable && !p.status.Stable
 	p.setStatus(now, status)
-	markReader, witnessedReader := codec.NewReader(status.Mark), codec.NewReader(status.WitnessedMark)
-	n.marks.Record(p.id, witness.DecodeMark(&markReader))
-	if status.WitnessedBootId == n.mark.BootID {
-		if mark := witness.DecodeMark(&witnessedReader); !mark.IsWithin(n.store.GetBoots()) {
-			n.stop(fmt.Errorf("%w: the data directory is an old copy or has lost synced writes: node %d witnessed position %d of boot %d",
-				vfs.ErrCorrupt, p.id, mark.Position, mark.BootNumber))
-			return
-		}
-		isNew := p.witnessDiskID == 0
-		p.witnessDiskID = status.DiskId
-		if isNew {
-			for _, g := range n.groups {
-				g.startIfConfirmed(now)
-			}
-		}
+	change, err := n.marks.HandleStatus(p.id, status)
+	if err != nil {
+		n.stop(err)
+		return
 	}
-	if status.NeedsReply {
+	if status.NeedsReply || change.NeedsReply {
 		n.sendStatus(p, false)
 	}
+	n.handleWitnessChange(p.id, change)
 	n.metadataCache.FetchIfNewer(p.id, status.MetadataVersion)
 }
 
@@ -131,7 +114,7 @@ func (n *Node) tickPeers(now time.Duration) {
 	status.SendWindowBytes = receiveWindowBytes / uint64(max(feederCount, 1))
 	n.self.setStatus(now, status)
 	for _, p := range n.peers {
-		if p != n.self && p.sharesGroup && (n.isTickDue(replica.HeartbeatTicks, 0) || p.witnessDiskID == 0) {
+		if p != n.self && p.sharesGroup && (n.isTickDue(replica.HeartbeatTicks, 0) || !p.hasReturnedMark()) {
 			n.sendStatus(p, false)
 		}
 		if n.isTickDue(replica.HeartbeatTicks, 0) {
@@ -153,7 +136,7 @@ func (n *Node) contactMetadataGroup(now time.Duration) {
 	for _, replicaID := range n.metadata.GetGroup(metadata.GroupID).GetDesiredReplicas() {
 		p := n.getPeer(metadata.GetNodeID(replicaID))
 		isSilent := !p.isHeard(now, broadcastTimeout)
-		if p != n.self && !p.sharesGroup && (isSilent || !bytes.Equal(p.status.WitnessedMark, n.mark.Encode(nil))) {
+		if p != n.self && !p.sharesGroup && (isSilent || !bytes.Equal(p.status.WitnessedMark, n.marks.GetOwnMark().Encode(nil))) {
 			n.sendStatus(p, isSilent)
 		}
 		isAnyHeard = isAnyHeard || p != n.self && p.isHeard(now, contactTimeout)

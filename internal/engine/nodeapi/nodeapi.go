@@ -57,6 +57,9 @@ type Engine interface {
 	GetLeader(groupID uint32) uint32
 	// TransferLeader hands a group that this node leads to nodeID, or to its best follower if nodeID is 0.
 	TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure))
+	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known
+	// to be one, it fails unless acceptsDataLoss is set.
+	ConfirmDisk(acceptsDataLoss bool) *fairlogv1.Failure
 	// GetReport returns every field of the report but Process.
 	GetReport() *fairlogv1.NodeReport
 	// Shutdown hands off every leadership, declines new ones, and calls done when the node may exit.

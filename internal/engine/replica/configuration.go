@@ -117,12 +117,17 @@ func (r *Replica) canSwitchTo(desired []uint64) bool {
 // HasPendingChange reports whether the leader's log may hold an unapplied configuration change.
 func (r *Replica) HasPendingChange() bool { return r.log.appliedIndex < r.changeIndex }
 
-// applyChange applies an encoded configuration change, and returns its context.
-func (r *Replica) applyChange(data []byte) []byte {
+func (r *Replica) decodeChange(data []byte) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
 	if err := proto.Unmarshal(data, change); err != nil {
-		panic(fmt.Sprintf("group %d: decode committed configuration change: %v", r.groupID, err))
+		panic(fmt.Sprintf("group %d: decode configuration change: %v", r.groupID, err))
 	}
+	return change
+}
+
+// applyChange applies an encoded configuration change, and returns its context.
+func (r *Replica) applyChange(data []byte) []byte {
+	change := r.decodeChange(data)
 	node := r.node
 	if node == nil { // During replay.
 		node = r.newRawNode()

@@ -56,9 +56,6 @@ func (r *Replica) Tick(tickCount int, reluctant bool) {
 	}
 }
 
-// HasVotedForItself reports whether the replica has campaigned in its current term, and so may have led it.
-func (r *Replica) HasVotedForItself() bool { return r.log.vote == r.id }
-
 // ForgetLeader lets a follower vote at once for another replica.
 func (r *Replica) ForgetLeader() {
 	_ = r.node.ForgetLeader()
@@ -68,8 +65,10 @@ func (r *Replica) ForgetLeader() {
 // Campaign starts a pre-vote, which has no effect while a majority hears from a leader.
 func (r *Replica) Campaign() {
 	r.timer.silentTicks, r.timer.campaignTick = 0, 2+r.random.IntN(electionTicks/2)
-	_ = r.node.Campaign()
-	r.processReady()
+	if r.IsStarted() && !r.IsBelowFloor() {
+		_ = r.node.Campaign()
+		r.processReady()
+	}
 }
 
 // learnCommitFromCandidate lets a learner without a leader apply its own promotion. If it has the newest log, a candidate

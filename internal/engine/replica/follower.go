@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -35,6 +36,8 @@ type Follower struct {
 	silentTicks int  // Since its last message.
 	idleTicks   int  // Since its last progress, probe or snapshot message.
 	snapshot    *Snapshot
+
+	discardedIndex uint64 // The matchIndex before DiscardProgress. It only keeps the WAL pinned.
 
 	isReplayAbandoned bool
 	unsentBytes       int // At the last AbandonLongReplay, or 0 if the state has changed since.
@@ -114,7 +117,7 @@ func (r *Replica) CountBytesAfter(index uint64) int {
 // needs, or math.MaxUint64.
 func (r *Replica) GetPinnedPosition(follower *Follower, minPosition uint64) uint64 {
 	pinned := uint64(math.MaxUint64)
-	index := follower.matchIndex + 1
+	index := cmp.Or(follower.matchIndex, follower.discardedIndex) + 1
 	if follower.snapshot != nil {
 		index = follower.snapshot.Index + 1
 		if position := follower.snapshot.PinnedPosition; position >= max(minPosition, 1) {
@@ -122,7 +125,7 @@ func (r *Replica) GetPinnedPosition(follower *Follower, minPosition uint64) uint
 		}
 	} else if follower.state == awaitingSnapshot {
 		return pinned
-	} else if follower.matchIndex == 0 {
+	} else if index == 1 {
 		index = min(follower.nextIndex, r.termStartIndex)
 	}
 	if follower.silentTicks < pinTicks && index > r.log.baseIndex && index <= r.log.getLastIndex() {
@@ -191,6 +194,10 @@ func (r *Replica) recordResponse(message *Message) bool {
 	case message.Reject:
 		r.handleRejection(follower, message)
 		return false
+	case r.contradictsLog(message): // The next probe shows the follower that it has diverged.
+		follower.changeState(probing)
+		follower.nextIndex = max(min(message.Index, r.log.getLastIndex()), follower.matchIndex) + 1
+		return false
 	default:
 		r.handleAcknowledgment(follower, message.Index)
 	}
@@ -216,6 +223,9 @@ func (r *Replica) handleAcknowledgment(follower *Follower, index uint64) {
 }
 
 func (r *Replica) handleRejection(follower *Follower, message *Message) {
+	if follower.state == probing && message.Index == follower.matchIndex && message.Index+1 == follower.nextIndex {
+		follower.matchIndex = 0 // It has lost an entry that it acknowledged.
+	}
 	isStale := message.Index <= follower.matchIndex || follower.state == probing && message.Index+1 != follower.nextIndex
 	if isStale || follower.state == awaitingSnapshot {
 		return

@@ -142,7 +142,7 @@ func (c *testCluster) deliverAll() {
 
 func (c *testCluster) deliverMessage(message *Message) {
 	receiver := c.members[message.To]
-	if receiver.isolated || c.members[message.From].isolated {
+	if receiver.isolated || c.members[message.From].isolated || !receiver.replica.IsStarted() || !receiver.replica.VerifyHistory(message) {
 		return
 	}
 	if snapshot, err := DecodeSnapshot(message.Context); err == nil && message.Type.String() == "MsgSnap" {

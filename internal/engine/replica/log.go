@@ -32,11 +32,27 @@ type entryLog struct {
 
 	term, vote    uint64
 	configuration Configuration // At appliedIndex.
+	terms         termHistory   // Up to appliedIndex.
 }
 
 func (l *entryLog) reset(index, term uint64) {
 	l.baseIndex, l.appliedIndex = index, index
 	l.entries, l.payloads = []entryInfo{{term: term}}, nil
+	l.terms = termHistory{{Term: term, Index: index}}
+}
+
+func (l *entryLog) resetToSnapshot(snapshot *Snapshot) {
+	l.reset(snapshot.Index, snapshot.Term)
+	l.configuration, l.terms = snapshot.Configuration, snapshot.terms
+}
+
+// findTerm returns the term of the entry at index, even a compacted one, or 0 if it is not known.
+func (l *entryLog) findTerm(index uint64) uint64 {
+	if index < l.baseIndex {
+		return l.terms.findTerm(index)
+	}
+	term, _ := l.Term(index)
+	return term
 }
 
 func (l *entryLog) getLastIndex() uint64 { return l.baseIndex + uint64(len(l.entries)) - 1 }
@@ -99,6 +115,7 @@ func (l *entryLog) takeNextToApply() Entry {
 	l.payloads[0] = nil
 	l.payloads = l.payloads[1:]
 	l.appliedIndex++
+	l.terms = l.terms.extendTo(Position{Term: entry.Term, Index: l.appliedIndex})
 	return entry
 }
 

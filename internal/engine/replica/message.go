@@ -17,6 +17,7 @@ type Entry struct {
 
 // Message is a Raft message between two replicas. The fields have their meaning in raftpb.Message.
 // In MsgHeartbeat, Index is the leader's commit index, which Commit caps at the follower's log.
+// In MsgHeartbeat and an acknowledgment, LogTerm is the term of the entry at Commit or Index; 0 states nothing.
 // In MsgPreVote, Commit is the candidate's commit index, and HintIndex is the term of that entry.
 // In MsgSnap, Context is an encoded Snapshot.
 type Message struct {

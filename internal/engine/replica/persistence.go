@@ -106,7 +106,10 @@ func (r *Replica) EncodeCheckpoint(buffer []byte, stalePosition, endPosition uin
 	}
 	r.hasReplayedRewrite = false
 	buffer = codec.AppendUvarints(buffer, r.id, r.log.term, r.log.vote, replayPosition)
-	return r.CaptureSnapshot(nil).encode(buffer), replayPosition
+	// Other fields follow this snapshot, so the term history takes the place of its state, which has a size.
+	snapshot := r.CaptureSnapshot(r.log.terms.encode(nil))
+	snapshot.terms = nil
+	return snapshot.encode(buffer), replayPosition
 }
 
 // DecodeCheckpoint returns the replica that EncodeCheckpoint described. The caller checks reader.Err.
@@ -114,8 +117,8 @@ func DecodeCheckpoint(options Options, reader *codec.Reader) *Replica {
 	r := New(options, reader.ReadUvarint(), nil)
 	r.log.term, r.log.vote, r.replayPosition = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	snapshot := readSnapshot(reader)
-	r.log.reset(snapshot.Index, snapshot.Term)
-	r.log.configuration = snapshot.Configuration
+	snapshot.readTerms(new(codec.NewReader(snapshot.State)))
+	r.log.resetToSnapshot(snapshot)
 	return r
 }
 

@@ -59,12 +59,15 @@ type Replica struct {
 	id      uint64
 	host    Host
 	random  *rand.Rand
-	node    *raft.RawNode // Nil before Start.
+	node    *raft.RawNode // Nil before Start, and after a divergence.
 	log     entryLog
 
 	role     raft.StateType
 	leaderID uint64
 	timer    electionTimer
+
+	floor      Position
+	divergence *Divergence
 
 	// The payloads of the entries that raft is about to store, from incomingIndex.
 	incoming      []Entry
@@ -130,7 +133,7 @@ func (r *Replica) newRawNode() *raft.RawNode {
 // GetID returns the replica ID.
 func (r *Replica) GetID() uint64 { return r.id }
 
-// IsStarted reports whether Start has been called.
+// IsStarted reports whether Start has been called, and the replica has not diverged since.
 func (r *Replica) IsStarted() bool { return r.node != nil }
 
 // IsLeader reports whether the replica leads its current term.
@@ -177,9 +180,15 @@ func (r *Replica) Propose(payload []byte) {
 	r.processReady()
 }
 
-// Step handles a message other than MsgSnap. It fails, wrapping vfs.ErrCorrupt, if the message
-// proves that this replica has lost entries which it acknowledged.
+// Step handles a message other than MsgSnap that has passed VerifyHistory, and may modify it. It fails, wrapping
+// vfs.ErrCorrupt, if a leader of format version 1 holds an acknowledgment of an entry that this replica has lost.
 func (r *Replica) Step(message *Message) error {
+	if r.isBarredByFloor(message) {
+		return nil
+	}
+	if message.Type == raftpb.MsgHeartbeat && message.LogTerm != 0 && message.LogTerm != r.log.findTerm(message.Commit) {
+		message.Commit = 0 // An earlier boot acknowledged that entry.
+	}
 	if message.Type == raftpb.MsgHeartbeat && message.Term >= r.log.term && message.Commit > r.log.getLastIndex() {
 		return fmt.Errorf("%w: group %d: the leader holds an acknowledgment of index %d, but the log ends at %d",
 			vfs.ErrCorrupt, r.groupID, message.Commit, r.log.getLastIndex())
@@ -230,6 +239,9 @@ const maxHeldMessages = 1 << 14
 
 func (r *Replica) holdMessage(message *raftpb.Message) {
 	next := heldMessage{position: r.writtenPosition, message: convertFromRaft(r.groupID, message)}
+	if next.message.Type == raftpb.MsgAppResp && !next.message.Reject {
+		next.message.LogTerm = r.log.findTerm(next.message.Index)
+	}
 	last := len(r.held) - 1
 	// At the bound, an acknowledgment replaces an earlier one even if that delays it.
 	if last >= 0 && (r.held[last].position == next.position || last >= maxHeldMessages/2) && supersedes(&next.message, &r.held[last].message) {
@@ -282,7 +294,7 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		converted := convertFromRaft(r.groupID, message)
 		switch converted.Type {
 		case raftpb.MsgHeartbeat:
-			converted.Index = r.log.appliedIndex
+			r.describeCommit(&converted)
 		case raftpb.MsgPreVote:
 			converted.Commit, converted.HintIndex = r.log.appliedIndex, r.log.getInfo(r.log.appliedIndex).term
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
-	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 func TestVoteRequestWaitsForTheCandidatesTerm(t *testing.T) {
@@ -61,19 +59,6 @@ func TestCommitIndexAloneWritesNothing(t *testing.T) {
 	cluster.checkApplied(2, "a")
 	if actual := len(cluster.members[2].records); actual != expected {
 		t.Fatalf("follower's record count = %d, expected %d", actual, expected)
-	}
-}
-
-func TestHeartbeatRevealsAnOldDisk(t *testing.T) {
-	cluster := startLedCluster(t)
-	follower := cluster.members[2]
-	oldPosition := follower.durablePosition
-	cluster.propose(1, "a")
-	follower.durablePosition = oldPosition
-	follower.restart(2, testVoters)
-	cluster.tickReplica(1, HeartbeatTicks)
-	if len(follower.errors) == 0 || !errors.Is(follower.errors[0], vfs.ErrCorrupt) {
-		t.Fatalf("errors = %v, expected vfs.ErrCorrupt", follower.errors)
 	}
 }
 

@@ -17,20 +17,28 @@ type Snapshot struct {
 	State         []byte
 	// PinnedPosition, if not 0, is the position from which State refers to the sender's WAL. It is not encoded.
 	PinnedPosition uint64
+
+	terms termHistory
 }
 
 func (s *Snapshot) encode(buffer []byte) []byte {
-	return codec.AppendBytes(s.Configuration.encode(codec.AppendUvarints(buffer, s.Index, s.Term)), s.State)
+	buffer = s.Configuration.encode(codec.AppendUvarints(buffer, s.Index, s.Term))
+	return s.terms.encode(codec.AppendBytes(buffer, s.State))
 }
 
 func readSnapshot(reader *codec.Reader) *Snapshot {
 	return &Snapshot{Index: reader.ReadUvarint(), Term: reader.ReadUvarint(), Configuration: decodeConfiguration(reader), State: reader.ReadBytes()}
 }
 
+func (s *Snapshot) readTerms(reader *codec.Reader) {
+	s.terms = decodeTermHistory(reader, Position{Term: s.Term, Index: s.Index})
+}
+
 // DecodeSnapshot decodes the Context of a MsgSnap.
 func DecodeSnapshot(data []byte) (*Snapshot, error) {
 	reader := codec.NewReader(data)
 	snapshot := readSnapshot(&reader)
+	snapshot.readTerms(&reader)
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
 	}
@@ -40,7 +48,9 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 // CaptureSnapshot returns a snapshot at the applied index, for which state is the host's state.
 func (r *Replica) CaptureSnapshot(state []byte) *Snapshot {
 	index := r.log.appliedIndex
-	return &Snapshot{Index: index, Term: r.log.getInfo(index).term, Configuration: r.log.configuration, State: state}
+	return &Snapshot{
+		Index: index, Term: r.log.getInfo(index).term, Configuration: r.log.configuration, State: state, terms: r.log.terms,
+	}
 }
 
 // OfferSnapshot starts to send snapshot to the followers that need one.
@@ -100,7 +110,6 @@ func (r *Replica) StepSnapshot(leaderID, term uint64, snapshot *Snapshot) {
 }
 
 func (r *Replica) installSnapshot(snapshot *Snapshot) {
-	r.log.reset(snapshot.Index, snapshot.Term)
-	r.log.configuration = snapshot.Configuration
+	r.log.resetToSnapshot(snapshot)
 	r.host.InstallSnapshot(snapshot.State)
 }

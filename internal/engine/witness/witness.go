@@ -3,6 +3,10 @@
 // An old copy of a disk looks like a node that crashed at that moment, so only its peers can tell.
 // A node sends its mark with every Raft message. Peers keep the latest mark and return it when the
 // node boots. A mark outside the disk's own history of boots proves that the disk has lost writes.
+//
+// A peer accepts Raft messages from one boot of a disk at a time. It admits another boot only if that boot names
+// the exact mark that the peer holds. So a boot has seen all that the peer accepted from earlier boots, and
+// none of their delayed messages is accepted afterwards. Boot numbers could not do that: a rollback repeats them.
 package witness
 
 import (
@@ -49,39 +53,55 @@ const maxDisksPerNode = 4
 
 // Registry holds the latest marks of other nodes.
 type Registry struct {
-	marks   map[uint32][]Mark // One for each disk, the newest disk last.
+	marks   map[uint32][]heldMark // One for each disk, the newest disk last.
 	changed map[uint32]bool
+}
+
+type heldMark struct {
+	Mark
+	// isAdmitted means that the mark's boot has been alive during this node's boot. It is not persisted.
+	isAdmitted bool
 }
 
 // NewRegistry returns an empty registry.
 func NewRegistry() *Registry {
-	return &Registry{marks: map[uint32][]Mark{}, changed: map[uint32]bool{}}
+	return &Registry{marks: map[uint32][]heldMark{}, changed: map[uint32]bool{}}
 }
 
-// Record keeps mark if it is the latest of its disk.
-func (r *Registry) Record(nodeID uint32, mark Mark) {
-	if mark == (Mark{}) {
-		return
-	}
+// findMark returns the mark of a node's disk, or nil.
+func (r *Registry) findMark(nodeID uint32, diskID uint64) *heldMark {
 	marks := r.marks[nodeID]
-	index := slices.IndexFunc(marks, func(held Mark) bool { return held.DiskID == mark.DiskID })
-	switch {
-	case index < 0:
+	for index := range marks {
+		if marks[index].DiskID == diskID {
+			return &marks[index]
+		}
+	}
+	return nil
+}
+
+// putMark replaces the mark of a node's disk, unless that is a later one of the same boot.
+func (r *Registry) putMark(nodeID uint32, mark heldMark) {
+	switch held, marks := r.findMark(nodeID, mark.DiskID), r.marks[nodeID]; {
+	case held == nil:
 		r.marks[nodeID] = append(marks[max(0, len(marks)-maxDisksPerNode+1):], mark)
-	case mark.BootNumber > marks[index].BootNumber || mark.BootID == marks[index].BootID && mark.Position > marks[index].Position:
-		marks[index] = mark
-	default:
+	case held.BootID == mark.BootID && held.Position >= mark.Position:
+		held.isAdmitted = mark.isAdmitted
 		return
+	default:
+		*held = mark
 	}
 	r.changed[nodeID] = true
 }
 
+// IsAdmitted reports whether bootID is the one boot of its disk whose Raft messages this node accepts.
+func (r *Registry) IsAdmitted(nodeID uint32, bootID uint64) bool {
+	return slices.ContainsFunc(r.marks[nodeID], func(held heldMark) bool { return held.BootID == bootID && held.isAdmitted })
+}
+
 // GetMark returns the latest mark of a node's disk.
 func (r *Registry) GetMark(nodeID uint32, diskID uint64) Mark {
-	for _, mark := range r.marks[nodeID] {
-		if mark.DiskID == diskID {
-			return mark
-		}
+	if held := r.findMark(nodeID, diskID); held != nil {
+		return held.Mark
 	}
 	return Mark{}
 }
@@ -111,12 +131,12 @@ func (r *Registry) encode(buffer []byte, nodeIDs []uint32) []byte {
 	return buffer
 }
 
-// Merge records the marks that EncodeAll or TakeChanges wrote. The caller checks reader.Err.
+// Merge records the marks that EncodeAll or TakeChanges wrote, in that order. The caller checks reader.Err.
 func (r *Registry) Merge(reader *codec.Reader) {
 	for range reader.ReadCount() {
 		nodeID := uint32(reader.ReadUvarint())
 		for range reader.ReadCount() {
-			r.Record(nodeID, DecodeMark(reader))
+			r.putMark(nodeID, heldMark{Mark: DecodeMark(reader)})
 		}
 	}
 }

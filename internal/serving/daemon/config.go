@@ -20,6 +20,11 @@ type Config struct {
 	DataDirectory  string
 	ClusterKeyFile string
 
+	RuntimeDirectory string // Empty selects continuity.GetDefaultDirectory.
+	// AssumeNoRollback lets two zones resume after a reboot without an operator. It is off by default, because a
+	// restored disk then loses acknowledged writes. Set it only where no disk can be restored. See journal/restart-rule.md.
+	AssumeNoRollback bool
+
 	// The listen addresses.
 	GRPCAddress, HTTPAddress, PeerAddress string
 	// Join has peer addresses, which a node without metadata dials.
@@ -86,5 +91,5 @@ func (c *Config) Validate() error {
 			return fmt.Errorf("--join has %q: expected HOST:PORT", address)
 		}
 	}
-	return nil
+	return c.validateRuntimeDirectory()
 }

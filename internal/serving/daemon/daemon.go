@@ -12,6 +12,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
@@ -55,6 +56,9 @@ type daemon struct {
 	usage        *usagehistory.History
 	flushUsage   func()
 	fatalErrors  chan error
+
+	continuityFile *continuity.File
+	continuityMark *continuity.Mark
 }
 
 // Run serves until ctx ends, then shuts down gracefully and returns nil. The process must exit or
@@ -145,8 +149,21 @@ func (d *daemon) openStore() (err error) {
 		Loop: d.loop, FS: filesystem, Directory: d.config.DataDirectory, ClusterID: d.key.GetClusterID(), NodeID: d.config.NodeID,
 		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, ScrubPeriod: d.config.ScrubPeriod,
 	}
+	if err := retryWhileLocked(func() (err error) { d.store, err = storage.Open(options); return err }); err != nil {
+		return err
+	}
+	// The mark follows each boot at once, so that a start that fails later does not interrupt it.
+	if err := d.openContinuityFile(); err != nil {
+		return err
+	}
+	d.continuityMark = d.continuityFile.ResumeMark(d.store.GetDiskID(), d.store.GetBoots())
+	return nil
+}
+
+// retryWhileLocked repeats open for up to lockTimeout while its error wraps vfs.ErrLocked.
+func retryWhileLocked(open func() error) error {
 	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
-		if d.store, err = storage.Open(options); !errors.Is(err, vfs.ErrLocked) || time.Now().After(deadline) {
+		if err := open(); !errors.Is(err, vfs.ErrLocked) || time.Now().After(deadline) {
 			return err
 		}
 	}

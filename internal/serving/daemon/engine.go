@@ -11,5 +11,6 @@ func (d *daemon) newEngine() (nodeapi.Engine, error) {
 		NodeID: d.config.NodeID, Loop: d.loop, Store: d.store, Transport: d.transport, Metadata: d.metadata,
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
 		Admission: d.config.Admission, OnFatal: d.reportFatal,
+		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
 	})
 }

@@ -45,16 +45,19 @@ func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlog
 	return report, nil
 }
 
-// isReady reports whether the node has caught up, may vote and is not stopping.
-func (s *Server) isReady() bool {
+// getRecentReport returns a report of at most readinessMaxAge, or nil if the event loop does not answer.
+func (s *Server) getRecentReport() *fairlogv1.NodeReport {
 	s.readiness.Lock()
 	defer s.readiness.Unlock()
 	if time.Since(s.readiness.checkTime) > readinessMaxAge {
-		report, _ := s.getReport(context.Background())
-		s.readiness.ready, s.readiness.checkTime = report.GetReady(), time.Now()
+		s.readiness.report, _ = s.getReport(context.Background())
+		s.readiness.checkTime = time.Now()
 	}
-	return s.readiness.ready && !s.draining.Load()
+	return s.readiness.report
 }
+
+// isReady reports whether the node has caught up, may vote and is not stopping.
+func (s *Server) isReady() bool { return s.getRecentReport().GetReady() && !s.draining.Load() }
 
 // healthService is grpc.health.v1.Health. It reports the same as /readyz.
 type healthService struct {

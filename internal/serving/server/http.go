@@ -64,6 +64,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		"POST /v1/nodes":                             adaptMethod(cluster.AddNode),
 		"DELETE /v1/nodes/{node_id}":                 adaptMethod(cluster.RemoveNode),
 		"POST /v1/nodes/{node_id}/drain":             adaptMethod(cluster.DrainNode),
+		"POST /v1/nodes/{node_id}/confirm-disk":      adaptMethod(cluster.ConfirmDisk),
 		"GET /v1/nodes/{node_id}/safe-to-stop":       adaptMethod(cluster.CheckSafeToStop),
 		"POST /v1/groups":                            adaptMethod(cluster.AddGroups),
 		"POST /v1/groups/{group_id}/transfer-leader": adaptMethod(cluster.TransferLeader),
@@ -124,7 +125,11 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 
 func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
 	if !s.isReady() {
-		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		text := "not ready"
+		for _, problem := range s.getRecentReport().GetProblems() {
+			text += "\n" + problem.Message
+		}
+		http.Error(writer, text, http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = io.WriteString(writer, "ready\n")

@@ -256,3 +256,5 @@ func (e *mockEngine) GetReport() *fairlogv1.NodeReport {
 }
 
 func (e *mockEngine) Shutdown(done func()) { done() }
+
+func (e *mockEngine) ConfirmDisk(bool) *fairlogv1.Failure { return nil }

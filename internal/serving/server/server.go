@@ -107,7 +107,7 @@ type Server struct {
 
 	readiness struct {
 		sync.Mutex
-		ready     bool
+		report    *fairlogv1.NodeReport
 		checkTime time.Time
 	}
 

@@ -24,35 +24,39 @@ type diskDamage func(i *injector, ctx context.Context, nodeID uint32) (apply fun
 // commit on A and B only, and then stops zone A: B must not help C win an election.
 func makeDiskFault(prepareDamage diskDamage) func(*injector, context.Context) error {
 	return func(i *injector, ctx context.Context) error {
-		nodeID := i.drawDestructibleNode()
-		var isolatedIDs, stoppedIDs []uint32
-		if zones := i.listOtherZones(nodeID); i.random.IntN(2) == 0 {
-			isolatedIDs, stoppedIDs = i.listZoneNodes(zones[0]), i.listZoneNodes(zones[1])
-		}
-		for _, isolatedID := range isolatedIDs {
-			if err := i.impairNode(ctx, isolatedID, &fairlogv1.SetFaultsRequest{Partition: true}); err != nil {
-				return err
-			}
-		}
-		applyDamage, err := prepareDamage(i, ctx, nodeID)
-		if err != nil {
-			return err
-		}
-		sleepFor(ctx, time.Second)
-		if err := i.killNodes(append(stoppedIDs, nodeID)...); err != nil {
-			return err
-		}
-		if err := cmp.Or(applyDamage(), i.cluster.Restart(nodeID)); err != nil {
-			return err
-		}
-		for _, isolatedID := range isolatedIDs {
-			if err := i.setFaults(ctx, isolatedID, nil); err != nil {
-				return err
-			}
-			i.holdFault(ctx)
-		}
-		return nil
+		return i.damageDisk(ctx, i.random.IntN(2) == 0, prepareDamage)
 	}
+}
+
+func (i *injector) damageDisk(ctx context.Context, impairsOtherZones bool, prepareDamage diskDamage) error {
+	nodeID := i.drawDestructibleNode()
+	var isolatedIDs, stoppedIDs []uint32
+	if zones := i.listOtherZones(nodeID); impairsOtherZones {
+		isolatedIDs, stoppedIDs = i.listZoneNodes(zones[0]), i.listZoneNodes(zones[1])
+	}
+	for _, isolatedID := range isolatedIDs {
+		if err := i.impairNode(ctx, isolatedID, &fairlogv1.SetFaultsRequest{Partition: true}); err != nil {
+			return err
+		}
+	}
+	applyDamage, err := prepareDamage(i, ctx, nodeID)
+	if err != nil {
+		return err
+	}
+	sleepFor(ctx, time.Second)
+	if err := i.killNodes(append(stoppedIDs, nodeID)...); err != nil {
+		return err
+	}
+	if err := cmp.Or(applyDamage(), i.cluster.Restart(nodeID)); err != nil {
+		return err
+	}
+	for _, isolatedID := range isolatedIDs {
+		if err := i.setFaults(ctx, isolatedID, nil); err != nil {
+			return err
+		}
+		i.holdFault(ctx)
+	}
+	return nil
 }
 
 func (i *injector) drawDestructibleNode() uint32 {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/mattn/go-shellwords"
 
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
@@ -31,6 +32,7 @@ type Cluster struct {
 	options    Options
 	directory  string
 	wrapper    []string
+	clusterID  [16]byte
 	adminToken string
 	clientTLS  *tls.Config
 	lockFile   *os.File
@@ -184,4 +186,9 @@ func (c *Cluster) getPath(name string) string { return filepath.Join(c.directory
 
 func (c *Cluster) getDataDirectory(nodeID uint32) string {
 	return c.getPath(fmt.Sprintf("node-%d", nodeID))
+}
+
+// getRuntimeDirectory returns the default, so the command line also suits a program without --runtime-dir.
+func (c *Cluster) getRuntimeDirectory(nodeID uint32) string {
+	return continuity.GetDefaultDirectory(c.clusterID, nodeID)
 }

@@ -39,6 +39,8 @@ type NodeDescription struct {
 	PeerAddress   string `json:"peer_address"`
 	DataDirectory string `json:"data_directory"`
 	LogFile       string `json:"log_file"`
+	// RuntimeDirectory holds the continuity mark. Emptying it while the node is down simulates a reboot.
+	RuntimeDirectory string `json:"runtime_directory"`
 	// Command is the argument list that restarts the node, wrapper included.
 	Command []string `json:"command"`
 }

@@ -86,6 +86,10 @@ func (c *Cluster) loadOrCreate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.clusterID = key.GetClusterID()
+	if c.options.Temporary {
+		c.watchdog.runtimeDirectory = filepath.Dir(c.getRuntimeDirectory(1))
+	}
 	if c.adminToken, err = auth.MintAdminToken(key); err != nil {
 		return err
 	}

@@ -60,41 +60,6 @@ func (c *Cluster) Wipe(nodeID uint32) error {
 	return os.Mkdir(c.getDataDirectory(nodeID), 0o700)
 }
 
-// CopyDataDirectory copies the data directory of a node that is down or paused, and returns the
-// path of the copy, which is inside the cluster's directory.
-func (c *Cluster) CopyDataDirectory(nodeID uint32) (string, error) {
-	n, err := c.getNode(nodeID)
-	if err != nil {
-		return "", err
-	}
-	c.mutex.Lock()
-	isRunning := n.process != nil && !n.process.isPaused
-	c.mutex.Unlock()
-	if isRunning {
-		return "", fmt.Errorf("node %d is running: kill or pause it before copying its data directory", nodeID)
-	}
-	copyDirectory, err := os.MkdirTemp(c.directory, fmt.Sprintf("copy-of-node-%d-", nodeID))
-	if err != nil {
-		return "", err
-	}
-	return copyDirectory, os.CopyFS(copyDirectory, os.DirFS(n.description.DataDirectory))
-}
-
-// RestoreDataDirectory kills a node and replaces its data directory with copyDirectory, a result of
-// CopyDataDirectory, which it consumes. Restart starts the node again.
-func (c *Cluster) RestoreDataDirectory(nodeID uint32, copyDirectory string) error {
-	if _, err := os.Stat(copyDirectory); err != nil {
-		return err
-	}
-	if err := c.Kill(nodeID); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(c.getDataDirectory(nodeID)); err != nil {
-		return err
-	}
-	return os.Rename(copyDirectory, c.getDataDirectory(nodeID))
-}
-
 // SetFaults replaces a node's injected faults; nil clears them. It requires Options.EnableFaultInjection,
 // and waits for a node that is starting until ctx ends.
 func (c *Cluster) SetFaults(ctx context.Context, nodeID uint32, faults *fairlogv1.SetFaultsRequest) error {

@@ -70,6 +70,7 @@ func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
 		LogFile:       filepath.Join(c.options.LogDirectory, fmt.Sprintf("node-%d.log", nodeSpec.ID)),
 		Command:       append(pinningCommand, c.makeCommandLocked(nodeSpec)...),
 	}}
+	n.description.RuntimeDirectory = c.getRuntimeDirectory(nodeSpec.ID)
 	c.nodes = append(c.nodes, n)
 	return n, nil
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"maps"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,10 +27,8 @@ type raftHistory struct {
 	sentHashes    map[entryKey]uint64   // By index and term.
 	leaders       map[entryKey]*process // By term.
 	candidates    map[entryKey]*process // By term and replica.
-	// unwitnessed has the start of each candidacy since which the network has dropped every Raft frame of its node.
-	unwitnessed map[entryKey]time.Duration
-	votes       map[entryKey]uint64 // By term and voter.
-	message     replica.Message     // Scratch space.
+	votes         map[entryKey]uint64   // By term and voter.
+	message       replica.Message       // Scratch space.
 }
 
 // recordOnce stores value unless key has one, and reports whether the two are equal.
@@ -68,9 +65,6 @@ func (s *simulation) checkFrame(p *process, frame []byte) {
 				s.fail(checkRaft, "group %d has two leaders in term %d: nodes %d and %d", message.GroupID, message.Term, history.leaders[termKey].machine.id, p.machine.id)
 			}
 		case raftpb.MsgVote:
-			if history.candidates[senderKey] == nil {
-				history.unwitnessed[senderKey] = s.now
-			}
 			if !recordOnce(history.candidates, senderKey, p) {
 				s.fail(checkRaft, "node %d requested votes for term %d of group %d in two boots", p.machine.id, message.Term, message.GroupID)
 			}
@@ -88,22 +82,9 @@ func (s *simulation) checkFrame(p *process, frame []byte) {
 	})
 }
 
-// recordTransmission takes a frame from m that the network will deliver.
-func (h *raftHistory) recordTransmission(m *machine, frame []byte) {
-	if frame[0] == raftFrameKind {
-		maps.DeleteFunc(h.unwitnessed, func(key entryKey, _ time.Duration) bool { return h.candidates[key].machine == m })
-	}
-}
-
-// forgetErasedCandidacies follows the restore of m's backup from takenAt. A later, unwitnessed candidacy
-// has then left no trace on any disk or link, so m cannot know of it, and it has received no vote.
-func (h *raftHistory) forgetErasedCandidacies(m *machine, takenAt time.Duration) {
-	for key, startedAt := range h.unwitnessed {
-		if h.candidates[key].machine == m && startedAt >= takenAt {
-			delete(h.candidates, key)
-			delete(h.unwitnessed, key)
-		}
-	}
+// forgetCandidacies follows a rollback of m, which may then repeat a candidacy that no voter has recorded.
+func (h *raftHistory) forgetCandidacies(m *machine) {
+	maps.DeleteFunc(h.candidates, func(_ entryKey, p *process) bool { return p.machine == m })
 }
 
 // ObserveEntry implements node.Observer.

@@ -72,7 +72,7 @@ func (s *simulation) describeCluster() string {
 		record := s.metadata.GetNode(m.id)
 		fmt.Fprintf(&text, "node %d, %v, disk %x, registered disk %x\n", m.id, record.GetLifecycle(), m.diskID, record.GetDiskId())
 		if p := m.process; p.isServing() {
-			fmt.Fprintf(&text, "  metadata version %d, isCopy=%v, audit %v\n", p.metadata.GetVersion(), p.store.IsCopy(), p.engine.Audit())
+			fmt.Fprintf(&text, "  metadata version %d, problems %v, audit %v\n", p.metadata.GetVersion(), p.engine.GetReport().Problems, p.engine.Audit())
 			for _, report := range p.engine.GetReport().Replicas {
 				fmt.Fprintf(&text, "  %v\n", report)
 			}
@@ -83,10 +83,10 @@ func (s *simulation) describeCluster() string {
 
 // finishRun ends the faults and the workload, and checks that the cluster recovers with all its data.
 func (s *simulation) finishRun() {
-	s.advance(max(s.injector.calmUntil-witnessTime-s.now, 0))
 	s.writeTrace("faults end")
 	s.workload.isRunning, s.workload.isErratic = false, false
 	s.healFaults()
+	s.repeat(confirmationPeriod, s.confirmWaitingDisks)
 	s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)
 	for _, t := range s.listLiveTenants() {
 		s.workload.activeCount++

@@ -60,6 +60,7 @@ func (d *disk) repairDisk() {
 
 // losePower drops or tears what is unsynced. Files whose removal is undone cannot overfill a disk.
 func (d *disk) losePower() {
+	clear(d.machine.runtimeMemory[:])
 	d.memory.Crash()
 	if freeBytes, _, _ := d.memory.GetSpace(dataDirectory); freeBytes == 0 {
 		d.setFreeBytes(0)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,23 +9,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-// The faults that destroy data stay within what any replicated log can survive:
-//
-//   - One machine at a time has lost data, until its replicas have been replaced.
-//   - A disk that goes back in time is known only to its witnesses, which persist a mark up to
-//     witnessTime after they receive it. So no witness has just crashed, or crashes before it is asked.
-//   - A block-level rollback, and damage to the last WAL frame, look like a power loss, after which a
-//     majority must resume. So every witness can be reached when such a node boots.
-const witnessTime = 2 * time.Second
-
-// backup is an earlier content of a machine's disk.
-type backup struct {
-	memory       *vfs.Memory
-	diskID       uint64
-	takenAt      time.Duration
-	isBlockLevel bool
-	attemptIDs   []uint64 // Unsynced in the original, and durable in the copy.
-}
+// The faults that destroy data stay within what any replicated log can survive: one machine at a time has lost
+// data, until its replicas have caught up or been replaced.
 
 func (s *simulation) slowDisk(m *machine) {
 	m.disk.syncDelay = drawElement(s.random, 20*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond)
@@ -61,7 +45,10 @@ func (s *simulation) failOperation(m *machine) {
 }
 
 // hasLostData reports whether some group may count on data that m no longer has.
-func (m *machine) hasLostData() bool {
+func (m *machine) hasLostData() bool { return m.isRolledBack || m.hasLostDisk() }
+
+// hasLostDisk reports whether m has a replica that must be replaced, or may turn out to have one.
+func (m *machine) hasLostDisk() bool {
 	record := m.simulation.metadata.GetNode(m.id)
 	switch {
 	case m.isRetired:
@@ -76,80 +63,6 @@ func (m *machine) hasLostData() bool {
 // mayLoseData reports whether the cluster can survive the loss of m's disk.
 func (m *machine) mayLoseData() bool {
 	return !slices.ContainsFunc(m.simulation.machines, func(other *machine) bool { return other != m && other.hasLostData() })
-}
-
-// haveWitnessesSurvived reports whether every machine but m has been running since before since, and is not about to crash.
-func (m *machine) haveWitnessesSurvived(since time.Duration) bool {
-	return !slices.ContainsFunc(m.simulation.listMachines(), func(other *machine) bool {
-		p, d := other.process, &other.disk
-		return other != m && (!p.isServing() || p.isShuttingDown || d.crashCountdown > 0 || d.failingOperation != "" || other.crashedAt > max(since, 0))
-	})
-}
-
-// isCopyUnconfirmed reports whether a node still has to ask its witnesses about a restored backup.
-func (s *simulation) isCopyUnconfirmed() bool {
-	m := s.injector.restored
-	if m != nil && (!m.isDamaged || m.isRetired || m.process.isServing() && !m.process.store.IsCopy()) {
-		s.injector.restored = nil
-	}
-	return s.injector.restored != nil
-}
-
-// bootAmongWitnesses ends all faults, and starts m once the delayed frames have arrived.
-func (s *simulation) bootAmongWitnesses(m *machine) {
-	s.injector.calmUntil = s.now + 2*witnessTime
-	s.endFaults()
-	for _, other := range s.listMachines() {
-		if other != m {
-			other.restartNode()
-		}
-	}
-	s.after(witnessTime/2, m.restartNode)
-}
-
-func (m *machine) takeBackup(isBlockLevel bool) *backup {
-	clone := m.disk.memory.Clone
-	if isBlockLevel {
-		clone = m.disk.memory.CloneKeepingInodes
-	}
-	return &backup{
-		memory: clone(), diskID: m.diskID, takenAt: m.simulation.now, isBlockLevel: isBlockLevel,
-		attemptIDs: slices.Concat(slices.Collect(maps.Values(m.disk.unsyncedAttempts))...),
-	}
-}
-
-// rollBackDisk stops the node, and replaces its disk by b.
-func (m *machine) rollBackDisk(b *backup) {
-	m.stopNode(true)
-	m.disk.setMemory(b.memory)
-	m.simulation.model.recordSynced(m.id, b.attemptIDs)
-	m.simulation.model.raft.forgetErasedCandidacies(m, b.takenAt)
-	m.diskID, m.isDamaged = b.diskID, true
-}
-
-// scheduleRollback takes a backup of m, and restores it later if the cluster can survive that.
-func (s *simulation) scheduleRollback(m *machine) bool {
-	if m.diskID == 0 || m.isDamaged {
-		return false
-	}
-	if s.drawChance(0.5) { // So that commits depend on what m is about to lose.
-		s.isolateNode(drawElement(s.random, s.listMachines()...))
-	}
-	b := m.takeBackup(s.drawChance(0.3))
-	s.scheduleRepair(func() {
-		if m.isRetired || !s.mayInject(true) || !m.mayLoseData() || !m.haveWitnessesSurvived(b.takenAt) {
-			return
-		}
-		if m.rollBackDisk(b); b.isBlockLevel {
-			s.recordEvent("fault: restored block-level backup", m.id)
-			s.bootAmongWitnesses(m)
-			return
-		}
-		s.recordEvent("fault: restored file-level backup", m.id)
-		s.injector.restored, s.injector.trigger = m, nil
-		s.scheduleRepair(m.restartNode)
-	})
-	return true
 }
 
 // eraseDisk stops the node, and gives it an empty disk.
@@ -175,7 +88,7 @@ func (s *simulation) wipeConsecutively(m *machine) bool {
 	wipeNext = func() {
 		switch {
 		case s.injector.generation != generation || next.isRetired:
-		case s.mayInject(true) && s.wipeDisk(next):
+		case s.wipeDisk(next):
 			s.recordEvent("fault: wiped disk", next.id)
 			if other := drawElement(s.random, s.listMachines()...); s.drawChance(0.5) {
 				s.crashNode(other, true)
@@ -249,7 +162,7 @@ func (s *simulation) corruptDisk(m *machine) bool {
 	sizeBytes, err := vfs.GetFileSize(m.disk.memory, path)
 	m.disk.memory.SetHook(m.disk.delayOperation)
 	isWAL := strings.HasPrefix(path, walDirectory)
-	if err != nil || sizeBytes == 0 || isWAL && !m.haveWitnessesSurvived(m.getLastRunningTime()-witnessTime) {
+	if err != nil || sizeBytes == 0 {
 		return false
 	}
 	offset := s.random.Int64N(sizeBytes)
@@ -261,17 +174,12 @@ func (s *simulation) corruptDisk(m *machine) bool {
 		m.stopNode(false)
 	}
 	m.damageFile(path, kind, offset)
-	if isWAL {
-		s.bootAmongWitnesses(m)
-	} else if !isLive {
+	if isWAL { // The loss of the last frames is a rollback.
+		m.hasForked = true
+		s.model.raft.forgetCandidacies(m)
+	}
+	if !isLive {
 		s.scheduleRepair(m.restartNode)
 	}
 	return true
-}
-
-func (m *machine) getLastRunningTime() time.Duration {
-	if m.process == nil {
-		return m.crashedAt
-	}
-	return m.simulation.now
 }

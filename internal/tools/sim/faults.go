@@ -14,19 +14,15 @@ type injector struct {
 	tenantCount int
 	// generation counts the calls of endFaults, which end the faults whose repairs are still scheduled.
 	generation int
-	// calmUntil suspends all faults. See disk_faults.go.
-	calmUntil time.Duration
-	restored  *machine // Runs on a file-level copy that its peers have not judged yet.
-	trigger   *trigger
+	trigger    *trigger
 
 	wrongClock *machine // The one machine whose clock may stay wrong.
 }
 
 // fault is a kind of event that disturbs the cluster.
 type fault struct {
-	name    string
-	weight  int
-	crashes bool // It can end a process.
+	name   string
+	weight int
 	// inject reports whether the fault was possible.
 	inject func(m *machine) bool
 }
@@ -41,38 +37,41 @@ func alwaysPossible(inject func(*machine)) func(*machine) bool {
 
 func (s *simulation) listFaults() []fault {
 	return []fault{
-		{"kill", 4, true, alwaysPossible(func(m *machine) { s.crashNode(m, false) })},
-		{"power loss", 4, true, alwaysPossible(func(m *machine) { s.crashNode(m, true) })},
-		{"power loss on all nodes", 1, true, alwaysPossible(func(*machine) { s.crashAllNodes() })},
-		{"armed power loss", 4, true, alwaysPossible(func(m *machine) { m.disk.crashCountdown = 1 + s.random.IntN(30) })},
-		{"armed message trigger", 6, true, alwaysPossible(s.armTrigger)},
-		{"fsync error", 1, true, alwaysPossible(func(m *machine) { m.disk.failingOperation = vfs.OperationSync })},
-		{"I/O error", 2, true, alwaysPossible(s.failOperation)},
-		{"graceful restart", 1, true, s.restartGracefully},
-		{"pause", 4, false, s.pauseNode},
-		{"isolation", 4, false, alwaysPossible(s.isolateNode)},
-		{"one-way partition", 4, false, alwaysPossible(s.cutLinks)},
-		{"slow links", 2, false, alwaysPossible(s.delayLinks)},
-		{"lossy network", 3, false, alwaysPossible(func(*machine) { s.degradeNetwork() })},
-		{"clock skew", 2, false, alwaysPossible(s.skewClock)},
-		{"clock skew on all nodes", 1, false, alwaysPossible(s.skewAllClocks)},
-		{"restart of all nodes with skewed clocks", 1, true, alwaysPossible(s.restartWithSkewedClocks)},
-		{"idle day", 1, false, alwaysPossible(func(*machine) { s.skipIdleTime(s.drawDuration(10*time.Hour, 30*time.Hour)) })},
-		{"slow disk", 3, false, alwaysPossible(s.slowDisk)},
-		{"stalled disk", 3, false, alwaysPossible(s.stallDisk)},
-		{"full disk", 2, false, alwaysPossible(s.fillDisk)},
-		{"backup", 3, false, s.scheduleRollback},
-		{"consecutive wipes", 1, true, s.wipeConsecutively},
-		{"wiped disk", 2, true, s.wipeDisk},
-		{"corruption", 2, true, s.corruptDisk},
-		{"replaced machine", 1, true, s.replaceMachine},
-		{"added node", 1, false, s.addRandomNode},
-		{"drained node", 2, false, s.retireNode},
-		{"added group", 1, false, s.addRandomGroup},
-		{"leader transfer", 4, false, s.transferRandomLeader},
-		{"tenant move", 4, false, s.moveRandomTenant},
-		{"recreated tenant", 1, false, s.recreateRandomTenant},
-		{"tenant creation or deletion", 1, false, s.changeTenants},
+		{"kill", 4, alwaysPossible(func(m *machine) { s.crashNode(m, false) })},
+		{"power loss", 4, alwaysPossible(func(m *machine) { s.crashNode(m, true) })},
+		{"power loss on all nodes", 1, alwaysPossible(func(*machine) { s.crashAllNodes() })},
+		{"armed power loss", 4, alwaysPossible(func(m *machine) { m.disk.crashCountdown = 1 + s.random.IntN(30) })},
+		{"armed message trigger", 6, alwaysPossible(s.armTrigger)},
+		{"fsync error", 1, alwaysPossible(func(m *machine) { m.disk.failingOperation = vfs.OperationSync })},
+		{"I/O error", 2, alwaysPossible(s.failOperation)},
+		{"graceful restart", 1, s.restartGracefully},
+		{"pause", 4, s.pauseNode},
+		{"isolation", 4, alwaysPossible(s.isolateNode)},
+		{"one-way partition", 4, alwaysPossible(s.cutLinks)},
+		{"slow links", 2, alwaysPossible(s.delayLinks)},
+		{"lossy network", 3, alwaysPossible(func(*machine) { s.degradeNetwork() })},
+		{"clock skew", 2, alwaysPossible(s.skewClock)},
+		{"clock skew on all nodes", 1, alwaysPossible(s.skewAllClocks)},
+		{"restart of all nodes with skewed clocks", 1, alwaysPossible(s.restartWithSkewedClocks)},
+		{"idle day", 1, alwaysPossible(func(*machine) { s.skipIdleTime(s.drawDuration(10*time.Hour, 30*time.Hour)) })},
+		{"slow disk", 3, alwaysPossible(s.slowDisk)},
+		{"stalled disk", 3, alwaysPossible(s.stallDisk)},
+		{"full disk", 2, alwaysPossible(s.fillDisk)},
+		{"backup and later restore", 6, s.scheduleRollback},
+		{"restore of any backup", 3, s.restoreAnyBackup},
+		{"repeated restarts", 2, alwaysPossible(s.restartRepeatedly)},
+		{"confirmed disk", 1, s.confirmDisk},
+		{"consecutive wipes", 1, s.wipeConsecutively},
+		{"wiped disk", 2, s.wipeDisk},
+		{"corruption", 2, s.corruptDisk},
+		{"replaced machine", 1, s.replaceMachine},
+		{"added node", 1, s.addRandomNode},
+		{"drained node", 2, s.retireNode},
+		{"added group", 1, s.addRandomGroup},
+		{"leader transfer", 4, s.transferRandomLeader},
+		{"tenant move", 4, s.moveRandomTenant},
+		{"recreated tenant", 1, s.recreateRandomTenant},
+		{"tenant creation or deletion", 1, s.changeTenants},
 	}
 }
 
@@ -86,20 +85,17 @@ func (s *simulation) injectFaults(duration time.Duration) {
 			}
 		}
 	}
+	s.repeat(s.drawDuration(100*time.Millisecond, 2*time.Second), s.backUpAllDisks)
 	s.advance(s.drawDuration(0, time.Second))
 	for end := s.now + duration; s.now < end; s.advance(time.Duration(s.random.ExpFloat64() * float64(s.settings.faultInterval))) {
 		f, m := drawElement(s.random, enabled...), drawElement(s.random, s.listMachines()...)
 		if leader := s.findLeader(s.drawGroupID()); leader != nil && !leader.isRetired && s.drawChance(0.3) {
 			m = leader
 		}
-		if s.mayInject(f.crashes) && f.inject(m) {
+		if f.inject(m) {
 			s.recordEvent("fault: "+f.name, m.id)
 		}
 	}
-}
-
-func (s *simulation) mayInject(crashes bool) bool {
-	return s.now >= s.injector.calmUntil && (!crashes || !s.isCopyUnconfirmed())
 }
 
 func (s *simulation) drawGroupID() uint32 { return uint32(s.random.IntN(len(s.metadata.GetGroups()))) }

@@ -20,7 +20,9 @@ func TestCandidateWithAStalledDiskCannotWinATermTwice(t *testing.T) {
 		s.submitTo(s.b, s.newPayment())
 		s.advance(100 * time.Millisecond)
 		s.assertTrue(!s.b.process.isServing() || s.b.process.engine.GetLeader(scriptGroupID) != s.b.id, "the candidate won a term that is not durable")
+		runtimeMemory := s.b.runtimeMemory
 		s.b.stopNode(true)
+		s.b.runtimeMemory = runtimeMemory // So that it campaigns in the same term. A confirmed disk would skip that term.
 		s.a.stopNode(false)
 		s.b.disk.isSyncStalled = false
 		s.b.restartNode()

@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
+	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -30,7 +32,12 @@ type machine struct {
 
 	diskID    uint64 // Of the last boot; 0 for an empty disk.
 	isDamaged bool   // A fault has changed the content of diskID.
-	crashedAt time.Duration
+
+	runtimeMemory [continuity.WordCount]uint64 // The content of the runtime directory.
+	hasBooted     bool
+	backups       []*backup
+	isRolledBack  bool // The node has not been ready in all its groups since a rollback.
+	hasForked     bool // Peers can hold the mark of a boot that the disk has lost.
 }
 
 func (s *simulation) addMachine(zone string) *machine {
@@ -71,8 +78,11 @@ func (m *machine) startProcess() {
 	var err error
 	if p.store, err = storage.Open(options); err == nil {
 		m.checkDiskID(p.store.GetDiskID())
+		m.hasBooted = true
 		p.engine, err = node.New(node.Config{
-			NodeID: m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
+			AssumeNoRollback: s.settings.assumesNoRollback,
+			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
+			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: s,
 		})
 	}
@@ -106,7 +116,7 @@ func (p *process) handleFatalError(err error) {
 	s.writeTrace("node %d: fatal error: %v", m.id, err)
 	isCorrupt := errors.Is(err, vfs.ErrCorrupt)
 	isExpected := isCorrupt && m.isDamaged || !isCorrupt && p.hasInjectedError ||
-		vfs.IsNoSpace(err) && p.store == nil && p.mayLackSpace
+		vfs.IsNoSpace(err) && p.store == nil && p.mayLackSpace || errors.Is(err, witness.ErrSuperseded) && m.hasForked
 	if !isExpected {
 		s.fail(checkRecovery, "node %d stopped without an injected cause: %v", m.id, err)
 	}
@@ -124,7 +134,7 @@ func (p *process) crash(isPowerLoss bool) {
 		return
 	}
 	s, m := p.simulation, p.machine
-	p.isDead, m.process, m.crashedAt, m.disk.crashCountdown = true, nil, s.now, 0
+	p.isDead, m.process, m.disk.crashCountdown = true, nil, 0
 	for len(p.workers) > 0 {
 		s.jobs.runWorker(p.workers[0])
 	}

@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
-	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -30,7 +29,7 @@ type model struct {
 func newModel() model {
 	return model{tenantsByID: map[uint64]*tenant{}, raft: raftHistory{
 		appliedHashes: map[entryKey]uint64{}, sentHashes: map[entryKey]uint64{}, votes: map[entryKey]uint64{},
-		leaders: map[entryKey]*process{}, candidates: map[entryKey]*process{}, unwitnessed: map[entryKey]time.Duration{},
+		leaders: map[entryKey]*process{}, candidates: map[entryKey]*process{},
 	}}
 }
 

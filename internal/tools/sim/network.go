@@ -100,7 +100,6 @@ func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte) {
 	if l.isCut || s.drawChance(s.network.lossRate) || l.busyUntil[class]-s.now > maxLinkQueueTime || l.dropsFrame != nil && l.dropsFrame(class, frame) {
 		return
 	}
-	s.model.raft.recordTransmission(p.machine, frame)
 	l.busyUntil[class] = max(l.busyUntil[class], s.now) + time.Duration(float64(len(frame))/s.settings.linkBandwidth*float64(time.Second))
 	l.lastArrival[class] = max(l.lastArrival[class], l.busyUntil[class]+s.drawNetworkDelay()+l.extraDelay)
 	delay := l.lastArrival[class] - s.now

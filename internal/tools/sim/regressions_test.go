@@ -80,24 +80,12 @@ func TestLeaderWithAStalledDiskHandsOffDuringADrain(t *testing.T) {
 	})
 }
 
-// The leader's own fsync counts toward a commit before any peer has seen the mark that covers it.
-func TestCopyOfALeaderFromJustBeforeACommitDoesNotVote(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.restoreLeaderToBeforeItsLastCommit(false)
-		s.advance(5 * time.Second)
-		s.assertTrue(s.a.isDamaged && s.findLeader(scriptGroupID) == nil, "a witness revealed the copy, or a replica without the commit leads")
-	})
-}
-
 func TestClusterStartsFromCopiesOfAllItsDirectories(t *testing.T) {
 	runScript(t, func(s *script) {
 		for _, m := range s.machines {
 			m.stopNode(false)
-			m.rollBackDisk(m.takeBackup(false))
-			m.isDamaged = false // So that the recovery check rejects a quarantine.
+			m.rollBackDisk(m.takeBackup(), true)
 		}
-		s.finishRun()
-		s.waitFor("the confirmation of the copy", func() bool { return !s.a.process.store.IsCopy() })
 	})
 }
 
@@ -188,31 +176,6 @@ func TestLeaderWithAStalledDiskHandsOffToADrainingNodeIfNoOtherIsCurrent(t *test
 		s.stallLeaderWhileAFollowerNeedsItsDisk()
 		s.appendRecords(1)
 	})
-}
-
-func TestBlockLevelCopyOfALeaderLeavesTheElectionToTheOtherVoters(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.restoreLeaderToBeforeItsLastCommit(true)
-		s.advance(1500 * time.Millisecond)
-		s.assertTrue(s.counts["quarantine"] == 0 && s.findLeader(scriptGroupID) == nil, "a witness revealed the copy, or a replica without the commit leads")
-		s.healNetwork()
-		s.assertTrue(s.waitForLeader() == s.b, "a replica without the commit leads")
-	})
-}
-
-// restoreLeaderToBeforeItsLastCommit leaves a committed append on b only, and drops the pre-votes of b.
-func (s *script) restoreLeaderToBeforeItsLastCommit(isBlockLevel bool) {
-	s.c.setIsolated(true)
-	s.advance(time.Second)
-	b, w := s.a.takeBackup(isBlockLevel), s.newPayment()
-	s.submitTo(s.a, w)
-	for w.key.stored == nil {
-		s.advance(10 * time.Microsecond)
-	}
-	s.a.rollBackDisk(b)
-	s.dropMessages(s.b, raftpb.MsgPreVote)
-	s.c.setIsolated(false)
-	s.a.restartNode()
 }
 
 func (s *script) stallLeaderWhileAFollowerNeedsItsDisk() {

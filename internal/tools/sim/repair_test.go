@@ -65,6 +65,8 @@ func TestDamagedAppendsOnTwoNodesAreRepairedWithoutTheThird(t *testing.T) {
 		s.damageAppend(s.b, second)
 		s.b.process.crash(true)
 		s.waitFor("the restart", func() bool { return s.b.process.isServing() })
+		s.requestConfirmation(s.b, false).expectSuccess()
+		s.waitFor("the clearance", s.b.isReadyInAllGroups)
 		for _, damaged := range []struct {
 			m *machine
 			w *write

@@ -15,6 +15,7 @@ var zones = []string{"a", "b", "c"}
 type settings struct {
 	nodeCount, groupCount, tenantCount int
 	storage                            storage.Options // Only its sizes and intervals are set.
+	assumesNoRollback                  bool
 
 	networkDelay  time.Duration // One way, between half and all of this.
 	linkBandwidth float64       // Bytes per second of each connection.

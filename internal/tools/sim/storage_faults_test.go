@@ -13,20 +13,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-func TestTwoZonesResumeAfterPowerLossOnAllNodes(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.startPayments(2 * time.Millisecond)
-		s.advance(500 * time.Millisecond)
-		for _, m := range s.machines {
-			m.stopNode(true)
-		}
-		s.b.restartNode()
-		s.c.restartNode()
-		s.appendRecords(1)
-		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
-	})
-}
-
 func TestPowerLossOnTheOnlySharedMemberOfTwoQuorumsLosesNothing(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.c.setIsolated(true)
@@ -35,6 +21,7 @@ func TestPowerLossOnTheOnlySharedMemberOfTwoQuorumsLosesNothing(t *testing.T) {
 		s.a.process.isPaused = true
 		s.c.setIsolated(false)
 		s.b.restartNode()
+		s.requestConfirmation(s.b, false).expectSuccess()
 		s.assertTrue(s.waitForLeader(s.a) == s.b, "the replica that lacks the writes was elected")
 		s.readFrom(s.b, nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
 	})
@@ -85,33 +72,19 @@ func TestDamageOnAMinorityIsRepaired(t *testing.T) {
 	}
 }
 
-func TestDiskThatLostCommitsDoesNotHelpAStaleReplicaWin(t *testing.T) {
-	for _, loss := range []string{"wiped", "file-level copy", "block-level copy"} {
-		t.Run(loss, func(t *testing.T) {
-			runScript(t, func(s *script) {
-				oldDiskID, b := s.b.diskID, s.b.takeBackup(loss == "block-level copy")
-				// Only a witness can reveal a block-level copy, so in that case c still hears from b.
-				s.c.setIsolated(true)
-				s.getLink(s.b.id, s.c.id).isCut = !b.isBlockLevel
-				s.appendRecords(20)
-				s.advance(200 * time.Millisecond)
-				if loss == "wiped" {
-					s.b.eraseDisk()
-				} else {
-					s.b.rollBackDisk(b)
-				}
-				s.a.stopNode(false)
-				s.c.setIsolated(false)
-				s.b.restartNode()
-				for range 100 {
-					s.advance(100 * time.Millisecond)
-					s.assertTrue(s.findLeader(scriptGroupID) == nil, "the group has a leader without its only complete replica")
-				}
-				s.finishRun()
-				s.assertTrue(s.b.diskID != oldDiskID && !s.b.hasLostData(), "the node has not been refilled under a new disk ID")
-			})
-		})
-	}
+func TestWipedDiskDoesNotHelpAStaleReplicaWin(t *testing.T) {
+	runScript(t, func(s *script) {
+		oldDiskID := s.b.diskID
+		s.c.setIsolated(true)
+		s.appendRecords(20)
+		s.b.eraseDisk()
+		s.a.stopNode(false)
+		s.c.setIsolated(false)
+		s.b.restartNode()
+		s.expectNoLeader(10 * time.Second)
+		s.finishRun()
+		s.assertTrue(s.b.diskID != oldDiskID && !s.b.hasLostData(), "the node has not been refilled under a new disk ID")
+	})
 }
 
 func TestFullDisksRefuseWritesByNameAndServeReadsAndTrims(t *testing.T) {
@@ -183,10 +156,10 @@ func TestGroupRecoversWhenTwoNodesStartOnEmptyDirectoriesByMistake(t *testing.T)
 		for _, replicaID := range s.metadata.GetGroup(groupID).DesiredReplicas[:2] {
 			m := s.machines[metadata.GetNodeID(replicaID)-1]
 			m.stopNode(false)
-			volume := m.takeBackup(true)
+			volume := m.takeBackup()
 			m.eraseDisk()
 			m.restartNode()
-			mountVolumes = append(mountVolumes, func() { m.rollBackDisk(volume); m.restartNode() })
+			mountVolumes = append(mountVolumes, func() { m.rollBackDisk(volume, true); m.restartNode() })
 		}
 		for _, mountVolume := range mountVolumes {
 			s.advance(5 * time.Second)

@@ -36,11 +36,11 @@ func (s *simulation) fireTrigger(sender *process, message *replica.Message) {
 	}
 	m, generation := drawElement(s.random, sender.machine, sender.machine, s.getMachine(metadata.GetNodeID(message.To))), s.injector.generation
 	s.after(s.drawDuration(0, drawElement(s.random, 0, 2*(s.settings.networkDelay+s.settings.syncTime), 30*time.Millisecond)), func() {
-		if s.injector.generation != generation || !s.mayInject(true) || m.process == nil {
+		if s.injector.generation != generation || m.process == nil {
 			return
 		}
 		s.recordEvent("fault: triggered by a message", m.id)
-		switch s.random.IntN(6) {
+		switch s.random.IntN(8) {
 		case 0:
 			s.pauseNode(m)
 		case 1:
@@ -49,6 +49,8 @@ func (s *simulation) fireTrigger(sender *process, message *replica.Message) {
 			s.stallDisk(m)
 		case 3:
 			s.crashAllNodes()
+		case 4, 5:
+			s.restoreAnyBackup(m)
 		default:
 			m.process.crash(true)
 		}

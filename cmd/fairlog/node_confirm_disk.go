@@ -1,0 +1,30 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func newNodeConfirmDiskCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-disk NODE",
+		Short: "State that a running node's disk was not restored from a copy",
+		Long: `State that a running node's disk was not restored from a backup or snapshot.
+
+After a reboot, a node votes only once every other voter of its groups has answered. After this
+command a majority suffices. It needs no quorum. If the statement is false, acknowledged writes can be lost.`,
+		Example: "  fairlog node confirm-disk 2",
+	}
+	request := &fairlogv1.ConfirmDiskRequest{}
+	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "let the disk vote even if it is known to be an old copy")
+	return setNodeAction(command, func(connection *client.Client, nodeID uint32) error {
+		request.NodeId = nodeID
+		response, err := connection.Cluster().ConfirmDisk(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, "confirmed the disk of node %d", nodeID)
+	})
+}

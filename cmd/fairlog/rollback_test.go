@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+// The roles of the nodes in a rollbackTest.
+const (
+	currentNodeID  = 1
+	restoredNodeID = 2
+	isolatedNodeID = 3
+)
+
+// rollbackTest is three nodes with the tenant "payments" in group 1, and the tenant "load" in group 2.
+type rollbackTest struct {
+	*commandRunner
+	ctx     context.Context
+	cluster *localcluster.Cluster
+	sdk     *client.Client
+}
+
+func startRollbackTest(t *testing.T) *rollbackTest {
+	cluster := startLocalCluster(t)
+	runner := newCommandRunner(t, "FAIRLOG_TOKEN="+cluster.GetAdminToken(), "FAIRLOG_ENDPOINTS="+cluster.GetEndpoints()[isolatedNodeID-1])
+	r := &rollbackTest{commandRunner: runner, ctx: runner.newContext(), cluster: cluster}
+	var err error
+	r.sdk, err = client.New(r.ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: cluster.GetAdminToken()})
+	r.requireNoError(err)
+	t.Cleanup(func() { _ = r.sdk.Close() })
+	for index, name := range []string{"payments", "load"} {
+		_, err := r.sdk.Cluster().CreateTenant(r.ctx, &fairlogv1.CreateTenantRequest{Name: name, GroupId: uint32(index + 1)})
+		r.requireNoError(err)
+	}
+	return r
+}
+
+// appendPayments returns the records that it has stored, as 'fairlog read' prints them.
+func (r *rollbackTest) appendPayments(prefix string, recordCount int) (output string) {
+	for index := range recordCount {
+		_, err := r.sdk.AppendRecord(r.ctx, "payments", fmt.Append(nil, prefix, index))
+		r.requireNoError(err)
+		output += fmt.Sprint(prefix, index, "\n")
+	}
+	return output
+}
+
+// startLoad appends to the tenant "load" until verify, which checks that each acknowledged record is stored.
+func (r *rollbackTest) startLoad() (verify func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var writers sync.WaitGroup
+	acknowledged := make([][]string, 8)
+	for index := range acknowledged {
+		writers.Go(func() {
+			for sequence := 0; ctx.Err() == nil; sequence++ {
+				record := fmt.Sprint(index, "-", sequence)
+				if _, err := r.sdk.AppendRecord(ctx, "load", []byte(record)); err == nil {
+					acknowledged[index] = append(acknowledged[index], record)
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		writers.Wait()
+		stored := slices.Sorted(strings.FieldsSeq(r.checkCommand("read load", "", 0, "0-0")))
+		for _, record := range slices.Concat(acknowledged...) {
+			if _, isStored := slices.BinarySearch(stored, record); !isStored {
+				r.t.Fatalf("the acknowledged record %q is missing", record)
+			}
+		}
+	}
+}
+
+// losePayments leaves 100 acknowledged payments on the current node only, which is down, and returns them.
+func (r *rollbackTest) losePayments(isReboot bool) string {
+	r.requireNoError(r.cluster.SetFaults(r.ctx, isolatedNodeID, &fairlogv1.SetFaultsRequest{Partition: true}))
+	r.requireNoError(r.cluster.Kill(restoredNodeID))
+	oldCopy, err := r.cluster.CopyDataDirectory(restoredNodeID)
+	r.requireNoError(err)
+	r.requireNoError(r.cluster.Restart(restoredNodeID))
+	payments := r.appendPayments("second-", 100)
+	r.requireNoError(r.cluster.Kill(currentNodeID))
+	r.requireNoError(r.cluster.RestoreDataDirectory(restoredNodeID, oldCopy))
+	if isReboot {
+		r.requireNoError(r.cluster.Reboot(restoredNodeID))
+	}
+	r.requireNoError(r.cluster.Restart(restoredNodeID))
+	r.requireNoError(r.cluster.SetFaults(r.ctx, isolatedNodeID, nil))
+	return payments
+}
+
+// waitForProblem waits until the log of a node has text, and checks that /readyz and 'fairlog status' have it too.
+func (r *rollbackTest) waitForProblem(nodeID int, text string) {
+	r.t.Helper()
+	node := r.cluster.GetDescription().Nodes[nodeID-1]
+	r.waitUntil(r.ctx, "a log line with "+text, func() bool {
+		log, err := os.ReadFile(node.LogFile)
+		return err == nil && strings.Contains(string(log), text)
+	})
+	response, err := http.Get("http://" + node.HTTPAddress + "/readyz")
+	r.requireNoError(err)
+	defer func() { _ = response.Body.Close() }()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(body), text) {
+		r.t.Errorf("/readyz = %d with %q, expected 503 with %q", response.StatusCode, body, text)
+	}
+	r.checkCommand("status", "", 0, text)
+}
+
+func TestRestoredSnapshotLosesNothingAcknowledged(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		t.Run(fmt.Sprint("reboot=", isReboot), func(t *testing.T) {
+			r := startRollbackTest(t)
+			verifyLoad := r.startLoad()
+			expected := r.appendPayments("first-", 3) + r.losePayments(isReboot)
+			ctx, cancel := context.WithTimeout(r.ctx, 4*time.Second)
+			defer cancel()
+			if page, err := r.sdk.Read(ctx, client.ReadRequest{Tenant: "payments"}); err == nil {
+				t.Fatalf("a read without the only current disk returned %d records, expected an error", len(page.Records))
+			}
+			r.waitForProblem(restoredNodeID, "run 'fairlog node confirm-disk 2")
+			if !isReboot {
+				r.checkCommand("node confirm-disk 2", "", exitFailure, "is an old copy")
+			}
+			r.requireNoError(r.cluster.Restart(currentNodeID))
+			r.requireNoError(r.cluster.WaitUntilReady(r.ctx))
+			r.requireNoError(r.cluster.Kill(currentNodeID))
+			r.checkStdout("read payments", expected+r.appendPayments("third-", 3))
+			verifyLoad()
+		})
+	}
+}
+
+func TestTwoZonesResumeAfterRebootsOnceTheirDisksAreConfirmed(t *testing.T) {
+	r := startRollbackTest(t)
+	verifyLoad, expected := r.startLoad(), r.appendPayments("first-", 100)
+	for nodeID := range uint32(3) {
+		r.requireNoError(r.cluster.Reboot(nodeID + 1))
+	}
+	r.requireNoError(r.cluster.Restart(2))
+	r.requireNoError(r.cluster.Restart(3))
+	r.waitForProblem(3, "waits for an answer from node 1.")
+	r.checkCommand("node confirm-disk 1", "", exitFailure, "node 1 does not answer")
+	r.checkCommand("node confirm-disk 9", "", exitFailure, "node 9 does not exist")
+	r.checkCommand("node confirm-disk 2", "", 0, "confirmed the disk of node 2")
+	r.checkCommand("node confirm-disk 3", "", 0, "confirmed the disk of node 3")
+	r.checkStdout("read payments", expected+r.appendPayments("second-", 3))
+	verifyLoad()
+}
+
+func TestFalseConfirmationStopsOnlyTheDivergedReplica(t *testing.T) {
+	r := startRollbackTest(t)
+	expected := r.appendPayments("first-", 3)
+	r.losePayments(true)
+	r.waitForProblem(restoredNodeID, "run 'fairlog node confirm-disk 2'")
+	r.checkCommand("node confirm-disk 2", "", 0, "")
+	expected += r.appendPayments("third-", 3)
+	r.requireNoError(r.cluster.Restart(currentNodeID))
+	r.waitForProblem(currentNodeID, "Node 1 does not vote in group 1: it has committed entry")
+	r.checkStdout("read payments", expected+r.appendPayments("fourth-", 3))
+	for _, node := range r.cluster.GetDescription().Nodes {
+		if paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "quarantine*")); len(paths) > 0 || node.PID == 0 {
+			t.Errorf("node %d has PID %d and the files %q, expected a running node without a quarantine", node.ID, node.PID, paths)
+		}
+	}
+	r.requireNoError(r.cluster.Wipe(currentNodeID))
+	r.requireNoError(r.cluster.Restart(currentNodeID))
+	r.requireNoError(r.cluster.WaitUntilReady(r.ctx))
+}

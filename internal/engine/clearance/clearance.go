@@ -1,0 +1,187 @@
+// Package clearance decides when a replica may take part in its group after its node has started. The replica's
+// disk may be an old copy that has forgotten votes and acknowledgments, so the replica is cleared only if
+//
+//  1. the continuity mark shows that the disk is current, and a majority has witnessed nothing later; or
+//  2. every other voter has told it its term and the end of its log; or
+//  3. the operator vouches for the disk, and a majority has witnessed nothing later.
+//
+// After the second, the replica never votes in the highest of those terms, and until it has caught up it supports
+// no log that ends before the highest of those ends, its floor. docs/disks.md has the reasoning.
+//
+// All of it runs on the node's event loop.
+package clearance
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/witness"
+)
+
+// Host connects a Set to its node.
+type Host interface {
+	// SendEnvelope sends a question or an answer, which may be lost.
+	SendEnvelope(nodeID uint32, envelope *peerpb.Envelope)
+	// GetPeerMetadataVersion returns the metadata version in a node's last status.
+	GetPeerMetadataVersion(nodeID uint32) uint64
+	// IsMetadataCurrent reports whether the metadata is at least as new as the set of replicas on disk.
+	IsMetadataCurrent() bool
+	// SyncMetadata calls done with nil once the metadata includes all that was committed before the call.
+	SyncMetadata(done func(*fairlogv1.Failure))
+	// WaitUntilDurable calls done once the witnessed marks and the replicas' writes so far are durable,
+	// and the continuity mark covers them.
+	WaitUntilDurable(done func())
+	// HandleStart follows the start of a group's replica.
+	HandleStart(groupID uint32)
+}
+
+// Witnesses is the part of witness.Exchange that a Set reads.
+type Witnesses interface {
+	GetOwnMark() witness.Mark
+	GetTestimony(nodeID uint32) witness.Testimony
+	IsAdmitted(nodeID uint32, bootID uint64) bool
+}
+
+// Config holds what a Set is built from.
+type Config struct {
+	NodeID    uint32
+	Host      Host
+	Witnesses Witnesses
+	Mark      *continuity.Mark
+	Metadata  *metadata.State
+	Logger    *slog.Logger
+	// AssumeNoRollback has the effect of ConfirmDisk at every boot.
+	AssumeNoRollback bool
+}
+
+// Set starts the replicas of one node, and answers the questions of other nodes about them.
+type Set struct {
+	Config
+	members []*member
+
+	isDiskConfirmed   bool
+	acceptsDataLoss   bool
+	isSyncingMetadata bool
+	isAnswering       map[uint32]bool // By the ID of the node that asked.
+	nextLogTime       time.Duration   // 0 while there is no problem.
+}
+
+// member is one replica of this node.
+type member struct {
+	groupID uint32
+	replica *replica.Replica
+	stage   stage
+	// answers has the last answer of each other replica. All follow the admission of this boot, so none expires.
+	answers     map[uint64]*peerpb.ReplicaState
+	quorumSince time.Duration // Since when a majority has returned its marks; 0 before.
+}
+
+type stage int
+
+const (
+	waiting    stage = iota // The replica has not started.
+	catchingUp              // Its log ends before its floor.
+	syncing                 // Its log and term are becoming durable.
+	cleared                 // The continuity mark covers it.
+)
+
+// NewSet returns a set without replicas.
+func NewSet(config Config) *Set {
+	return &Set{Config: config, isDiskConfirmed: config.AssumeNoRollback, isAnswering: map[uint32]bool{}}
+}
+
+// AddReplica adds a replica that has not started.
+func (s *Set) AddReplica(groupID uint32, r *replica.Replica) {
+	s.members = append(s.members, &member{groupID: groupID, replica: r, answers: map[uint64]*peerpb.ReplicaState{}})
+}
+
+// RemoveReplica removes the replica of a group.
+func (s *Set) RemoveReplica(groupID uint32) {
+	s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m.groupID == groupID })
+}
+
+func (s *Set) findMember(groupID uint32) *member {
+	if index := slices.IndexFunc(s.members, func(m *member) bool { return m.groupID == groupID }); index >= 0 {
+		return s.members[index]
+	}
+	return nil
+}
+
+// AreAllCleared reports whether the continuity mark covers every replica.
+func (s *Set) AreAllCleared() bool {
+	return !slices.ContainsFunc(s.members, func(m *member) bool { return m.stage != cleared })
+}
+
+// HasAnyStarted reports whether a replica has taken part in its group during this boot.
+func (s *Set) HasAnyStarted() bool {
+	return slices.ContainsFunc(s.members, func(m *member) bool { return m.stage != waiting })
+}
+
+// Tick advances the replicas, and repeats the open questions.
+func (s *Set) Tick(now time.Duration) {
+	s.coverNewReplicas()
+	s.AdvanceReplicas(now)
+	s.sendQuestions()
+	s.logProblems(now)
+}
+
+// coverNewReplicas finds the replica IDs that are still to be allocated. No lost state of this disk can have had them.
+func (s *Set) coverNewReplicas() {
+	if s.isSyncingMetadata || s.Mark.CoversNewReplicas() {
+		return
+	}
+	s.isSyncingMetadata = true
+	s.Host.SyncMetadata(func(failure *fairlogv1.Failure) {
+		if s.isSyncingMetadata = false; failure != nil {
+			return
+		}
+		var lastReplicaID uint64
+		for _, group := range s.Metadata.GetGroups() {
+			lastReplicaID = max(lastReplicaID, slices.Max(group.MemberReplicas))
+		}
+		s.Mark.CoverNewReplicas(lastReplicaID + 1)
+	})
+}
+
+// HandleTestimony follows a change of a peer's testimony.
+func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) {
+	if testimony := s.Witnesses.GetTestimony(nodeID); testimony.ProvesRollback() {
+		s.Logger.Error("the data directory is an old copy, or has lost synced writes",
+			"witness", nodeID, "boot", testimony.LostMark.BootNumber, "position", testimony.LostMark.Position)
+		s.Mark.ForgetOrigin()
+		for _, m := range s.members {
+			if m.stage == waiting && s.getVerdict(m) == continuity.Current {
+				s.setVerdict(m, continuity.Unknown)
+			}
+		}
+	}
+	s.AdvanceReplicas(now)
+}
+
+// ConfirmDisk records the operator's statement that this boot's disk is not an old copy. If the disk is known
+// to be one, it fails unless acceptsDataLoss is set.
+func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) *fairlogv1.Failure {
+	isRolledBack := func(m *member) bool { return s.getVerdict(m).IsOld() }
+	if !acceptsDataLoss && slices.ContainsFunc(s.members, isRolledBack) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"the disk of node %d is an old copy: start the other nodes of its groups, or add --accept-data-loss", s.NodeID)
+	}
+	s.Logger.Warn("an operator has confirmed the disk", "accept_data_loss", acceptsDataLoss)
+	s.isDiskConfirmed, s.acceptsDataLoss = true, s.acceptsDataLoss || acceptsDataLoss
+	s.AdvanceReplicas(now)
+	return nil
+}
+
+func (s *Set) getVerdict(m *member) continuity.Verdict {
+	return s.Mark.GetVerdict(m.groupID, m.replica.GetID())
+}
+
+func (s *Set) setVerdict(m *member, verdict continuity.Verdict) {
+	s.Mark.SetVerdict(m.groupID, m.replica.GetID(), verdict)
+}

@@ -1,0 +1,114 @@
+package clearance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+// The kinds of problem. docs/runbook.md has a procedure for each.
+const (
+	KindUnconfirmed = "disk_unconfirmed"
+	KindRolledBack  = "disk_rolled_back"
+	KindDiverged    = "replica_diverged"
+)
+
+const (
+	// A problem is logged once it has lasted for firstLogDelay, which an ordinary start does not, and then periodically.
+	firstLogDelay = time.Second
+	logPeriod     = 10 * time.Second
+	maxListedIDs  = 16
+)
+
+// ListProblems says what each replica that does not vote waits for, and what the operator can do.
+func (s *Set) ListProblems() []*fairlogv1.Problem {
+	var problems []*fairlogv1.Problem
+	groupIDsByCause := map[string][]uint32{}
+	for _, m := range s.members {
+		kind, cause := s.describeWait(m)
+		if kind == "" {
+			continue
+		}
+		if groupIDsByCause[cause] == nil {
+			problems = append(problems, &fairlogv1.Problem{Kind: kind, Severity: "critical", Message: cause})
+		}
+		groupIDsByCause[cause] = append(groupIDsByCause[cause], m.groupID)
+	}
+	for _, problem := range problems {
+		groups := formatIDs("group", groupIDsByCause[problem.Message])
+		problem.Message = fmt.Sprintf("Node %d does not vote in %s: %s.", s.NodeID, groups, problem.Message)
+	}
+	return problems
+}
+
+func (s *Set) describeWait(m *member) (kind, cause string) {
+	if divergence := m.replica.GetDivergence(); divergence != nil {
+		return KindDiverged, fmt.Sprintf("it has committed entry %d in term %d, but node %d leads with term %d there. "+
+			"Its data directory holds acknowledged writes that the group has lost. "+
+			"Stop the node, move that directory away, and start the node on an empty one",
+			divergence.Index, divergence.OwnTerm, metadata.GetNodeID(divergence.LeaderID), divergence.LeaderTerm)
+	}
+	if m.stage > catchingUp || m.replica.GetLeaderID() != 0 {
+		return "", ""
+	}
+	verdict := s.getVerdict(m)
+	if verdict == continuity.Current || s.isVouchedFor(m) {
+		return KindUnconfirmed, fmt.Sprintf("it waits for a majority, and has not heard from %s. "+
+			"If their disks are lost for good, run 'fairlog node recover %d'",
+			formatNodes(slices.DeleteFunc(s.listOtherMembers(m), s.hasReturnedMark)), s.NodeID)
+	}
+	obstacle := "it waits for a leader with the entries that it lacks"
+	if missing := s.listMissingAnswers(m); len(missing) > 0 {
+		obstacle = "it waits for an answer from " + formatNodes(missing)
+	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && verdict == continuity.RolledBack {
+		obstacle = fmt.Sprintf("node %d has lost writes too", nodeID)
+	}
+	if verdict.IsOld() {
+		return KindRolledBack, fmt.Sprintf("its disk is an old copy, and %s. "+
+			"If no current disk can return, run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
+	}
+	return KindUnconfirmed, fmt.Sprintf("it cannot prove that its disk is current, and %s. "+
+		"Start the nodes that are down or, if this disk was not restored from a copy, run 'fairlog node confirm-disk %d'",
+		obstacle, s.NodeID)
+}
+
+func formatNodes(replicaIDs []uint64) string {
+	var nodeIDs []uint32
+	for _, replicaID := range replicaIDs {
+		nodeIDs = append(nodeIDs, metadata.GetNodeID(replicaID))
+	}
+	return formatIDs("node", nodeIDs)
+}
+
+func formatIDs(noun string, ids []uint32) string {
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	var words []string
+	for _, id := range ids[:min(len(ids), maxListedIDs)] {
+		words = append(words, fmt.Sprint(id))
+	}
+	if len(ids) > maxListedIDs {
+		words = append(words, fmt.Sprintf("%d more", len(ids)-maxListedIDs))
+	}
+	return strings.TrimSpace(english.PluralWord(len(ids), noun, "") + " " + english.WordSeries(words, "and"))
+}
+
+func (s *Set) logProblems(now time.Duration) {
+	switch problems := s.ListProblems(); {
+	case len(problems) == 0:
+		s.nextLogTime = 0
+	case s.nextLogTime == 0:
+		s.nextLogTime = now + firstLogDelay
+	case now >= s.nextLogTime:
+		s.nextLogTime = now + logPeriod
+		for _, problem := range problems {
+			s.Logger.Warn("replicas do not vote", "kind", problem.Kind, "cause", problem.Message)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package clearance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/witness"
+)
+
+// minorityTimeout is how long a replica for which a majority suffices waits for the other members nevertheless.
+const minorityTimeout = 300 * time.Millisecond
+
+// AdvanceReplicas starts the replicas that may start, and extends the continuity mark to those that have caught up.
+func (s *Set) AdvanceReplicas(now time.Duration) {
+	for _, m := range s.members {
+		if m.stage == waiting && s.Host.IsMetadataCurrent() {
+			s.startIfCleared(now, m)
+		}
+		if m.stage == catchingUp {
+			s.coverIfCaughtUp(m)
+		}
+	}
+}
+
+func (s *Set) startIfCleared(now time.Duration, m *member) {
+	others := s.listOtherMembers(m)
+	s.weighTestimonies(m, others)
+	if m.quorumSince == 0 && s.hasQuorum(m, s.hasReturnedMark) {
+		m.quorumSince = max(now, 1)
+	}
+	hasMajority := m.quorumSince != 0
+	hasWaited := hasMajority && now-m.quorumSince >= minorityTimeout
+	hasAllMarks := hasMajority && len(slices.DeleteFunc(others, s.hasReturnedMark)) == 0
+	verdict := s.getVerdict(m)
+	switch {
+	case verdict == continuity.Current && (hasAllMarks || hasWaited):
+	case verdict != continuity.Current && s.hasAllAnswers(m):
+		m.replica.AbstainThrough(m.findHighestTerm())
+		m.replica.SetFloor(m.findHighestPosition())
+	case hasWaited && s.isVouchedFor(m):
+		m.replica.SkipTerms()
+	case verdict == continuity.Unknown && (hasAllMarks || hasWaited) && (s.hasLegacyMember(m) || s.isFounding(m)):
+	default:
+		return
+	}
+	m.stage = catchingUp
+	m.replica.Start()
+	s.coverIfCaughtUp(m)
+	s.Host.HandleStart(m.groupID)
+}
+
+// weighTestimonies changes the verdict of m if another member has witnessed writes that its disk lacks.
+func (s *Set) weighTestimonies(m *member, others []uint64) {
+	for _, replicaID := range others {
+		if !s.getTestimony(replicaID).ProvesRollback() {
+			continue
+		}
+		if s.getVerdict(m) == continuity.Unknown {
+			s.setVerdict(m, continuity.Disputed)
+		}
+		failedNodeID := s.findSecondFailedNode(m)
+		isWitnessSound := failedNodeID != 0 && failedNodeID != metadata.GetNodeID(replicaID) && !m.answers[replicaID].GetIsRolledBack()
+		if s.getVerdict(m) == continuity.Disputed && isWitnessSound {
+			s.setVerdict(m, continuity.RolledBack)
+		}
+	}
+}
+
+// coverIfCaughtUp gives a replica that has reached its floor the verdict Current. The floor is not persisted:
+// a node that restarts before that asks again.
+func (s *Set) coverIfCaughtUp(m *member) {
+	if s.isVouchedFor(m) {
+		m.replica.SetFloor(replica.Position{})
+	} else if floor := m.findHighestPosition(); floor.IsBefore(m.replica.GetFloor()) && s.hasAllAnswers(m) {
+		m.replica.SetFloor(floor) // The earlier floor was uncommitted, and has been truncated or lost.
+	}
+	if m.replica.IsBelowFloor() {
+		return
+	}
+	m.replica.SetFloor(replica.Position{})
+	m.stage, m.answers = syncing, nil
+	cover := func() {
+		if m.stage = cleared; s.findMember(m.groupID) == m {
+			s.setVerdict(m, continuity.Current)
+		}
+	}
+	if s.getVerdict(m) == continuity.Current {
+		cover()
+	} else {
+		s.Host.WaitUntilDurable(cover)
+	}
+}
+
+func (s *Set) isVouchedFor(m *member) bool {
+	return s.isDiskConfirmed && (s.acceptsDataLoss || !s.getVerdict(m).IsOld())
+}
+
+// hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
+func (s *Set) hasAllAnswers(m *member) bool {
+	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0
+	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed // An entry that those two committed is in no answer.
+}
+
+// listMissingAnswers returns the replicas that must answer and have not.
+func (s *Set) listMissingAnswers(m *member) []uint64 {
+	voters, members := m.listVoters(), s.Metadata.GetGroup(m.groupID).GetMemberReplicas()
+	hasLeft := func(replicaID uint64) bool {
+		return !slices.Contains(members, replicaID) && slices.ContainsFunc(members, func(id uint64) bool { return id > replicaID })
+	}
+	// The members know a newer configuration than one that is empty, or whose voters have been deleted.
+	if len(voters) == 0 || slices.ContainsFunc(voters, hasLeft) {
+		voters = append(slices.DeleteFunc(voters, hasLeft), members...)
+	}
+	return slices.DeleteFunc(voters, func(replicaID uint64) bool {
+		return replicaID == m.replica.GetID() || m.answers[replicaID] != nil || s.isLost(replicaID)
+	})
+}
+
+// findSecondFailedNode returns another node whose voter is lost or old, or 0.
+func (s *Set) findSecondFailedNode(m *member) uint32 {
+	voters := m.listVoters()
+	for _, replicaID := range s.Metadata.GetGroup(m.groupID).GetMemberReplicas() {
+		hasFailed := s.isLost(replicaID) || m.answers[replicaID].GetIsRolledBack()
+		if nodeID := metadata.GetNodeID(replicaID); hasFailed && nodeID != s.NodeID && slices.Contains(voters, replicaID) {
+			return nodeID
+		}
+	}
+	return 0
+}
+
+// isLost reports whether the metadata has given up the disk that held a replica.
+func (s *Set) isLost(replicaID uint64) bool {
+	owner := s.Metadata.GetNode(metadata.GetNodeID(replicaID))
+	return replicaID < owner.GetFirstReplicaId() || owner.GetLifecycle() == metadatapb.Node_REMOVED
+}
+
+// listOtherMembers returns the group's other replicas that are not lost.
+func (s *Set) listOtherMembers(m *member) []uint64 {
+	return slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), func(replicaID uint64) bool {
+		return replicaID == m.replica.GetID() || s.isLost(replicaID)
+	})
+}
+
+func (s *Set) getTestimony(replicaID uint64) witness.Testimony {
+	return s.Witnesses.GetTestimony(metadata.GetNodeID(replicaID))
+}
+
+// hasReturnedMark reports whether the disk that holds replicaID has returned its mark of this node. A node with
+// a new disk has forgotten what it witnessed.
+func (s *Set) hasReturnedMark(replicaID uint64) bool {
+	nodeID, diskID := metadata.GetNodeID(replicaID), s.getTestimony(replicaID).DiskID
+	owner := s.Metadata.GetNode(nodeID)
+	return nodeID == s.NodeID || diskID != 0 && diskID == owner.GetDiskId() && replicaID >= owner.GetFirstReplicaId()
+}
+
+// hasQuorum accepts a majority of the desired replicas too, because the applied voters can be gone.
+func (s *Set) hasQuorum(m *member, accept func(replicaID uint64) bool) bool {
+	desired := replica.Configuration{Voters: s.Metadata.GetGroup(m.groupID).GetDesiredReplicas()}
+	applied := m.replica.GetConfiguration()
+	return desired.HasQuorum(accept) || len(applied.Voters) > 0 && applied.HasQuorum(accept)
+}
+
+// hasLegacyMember reports whether a member may run a program of format version 1, which answers no question.
+func (s *Set) hasLegacyMember(m *member) bool {
+	others := s.listOtherMembers(m)
+	hasNewerMetadata := func(replicaID uint64) bool {
+		return s.Host.GetPeerMetadataVersion(metadata.GetNodeID(replicaID)) > s.Metadata.GetVersion()
+	}
+	mayBeLegacy := func(replicaID uint64) bool {
+		return s.getTestimony(replicaID).IsLegacy || !s.hasReturnedMark(replicaID)
+	}
+	return !s.Metadata.HasFormatVersion(metadata.FormatVersion2) &&
+		!slices.ContainsFunc(others, hasNewerMetadata) && slices.ContainsFunc(others, mayBeLegacy)
+}
+
+// isFounding reports whether this is the directory's first use, and a majority has never held an election.
+// So two of three founding nodes can start a new cluster.
+func (s *Set) isFounding(m *member) bool {
+	return s.Mark.IsFromFirstBoot() && m.findHighestTerm() == 1 && m.replica.GetTerm() == 1 &&
+		m.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+			return replicaID == m.replica.GetID() || m.answers[replicaID] != nil
+		})
+}

@@ -1,0 +1,126 @@
+// Package continuity keeps, in memory that outlives a node's process but not its machine's boot, how far the
+// node's disk has come. A disk that still reaches this mark after a restart has lost nothing that the node promised.
+//
+// The mark is an array of 64-bit words in the machine's byte order. Each store is atomic, and the stores are
+// ordered so that a process may be killed between any two. Format version 1:
+//
+//	0      magic and version
+//	1      hash of the kernel's boot ID
+//	2      disk ID
+//	3      ID of the node's last boot
+//	4      durable WAL position that covers every acknowledgment and vote of that boot
+//	5      lowest replica ID that no earlier state of the disk can have held; 0 if unknown
+//	6      1 if the mark has existed since the data directory's first boot
+//	7 + G  for group G: replica ID << 2 | Verdict
+package continuity
+
+import (
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+const (
+	magicIndex = iota
+	kernelBootIndex
+	diskIndex
+	bootIndex
+	positionIndex
+	firstNewReplicaIndex
+	firstBootIndex
+	firstGroupIndex
+
+	// WordCount is the length of a mark's memory.
+	WordCount = firstGroupIndex + metadata.MaxGroupCount + 1
+
+	magic       = 1<<32 | 'F' | 'L'<<8 | 'C'<<16 | 'M'<<24
+	verdictBits = 2
+	verdictMask = 1<<verdictBits - 1
+)
+
+// Verdict is what a mark knows about a replica's state on disk.
+type Verdict int
+
+// The verdicts.
+const (
+	Unknown    Verdict = iota
+	Current            // The disk has all that the replica has promised.
+	RolledBack         // The disk has lost writes of the replica.
+	Disputed           // A peer has witnessed writes that the disk lacks, but that peer's own disk may be the old one.
+)
+
+// IsOld reports whether there is evidence that the disk has lost writes.
+func (v Verdict) IsOld() bool { return v == RolledBack || v == Disputed }
+
+// Mark is a node's continuity mark. It is not safe for concurrent use.
+type Mark struct{ words []uint64 }
+
+// Resume compares the mark in words, which has WordCount elements, with a disk that has just been opened, and
+// continues the mark for the last of boots.
+func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *Mark {
+	m, current := &Mark{words}, boots[len(boots)-1]
+	isOwn := words[magicIndex] == magic && words[kernelBootIndex] == kernelBootID && words[diskIndex] == diskID
+	index := slices.IndexFunc(boots, func(boot storage.Boot) bool { return boot.ID == words[bootIndex] })
+	switch {
+	case !isOwn || current.Number == 1:
+		words[magicIndex] = 0
+		clear(words)
+		words[kernelBootIndex], words[diskIndex] = kernelBootID, diskID
+		if current.Number == 1 {
+			words[firstBootIndex] = 1
+		}
+	case index < 0 || words[positionIndex] > boots[index].EndPosition:
+		m.replaceCurrentVerdicts(RolledBack)
+	case index != len(boots)-2: // The disk has been used without this mark since.
+		m.replaceCurrentVerdicts(Unknown)
+	}
+	words[bootIndex] = current.ID
+	words[positionIndex] = 0
+	words[magicIndex] = magic
+	return m
+}
+
+func (m *Mark) replaceCurrentVerdicts(verdict Verdict) {
+	m.ForgetOrigin()
+	for groupID, word := range m.words[firstGroupIndex:] {
+		if Verdict(word&verdictMask) == Current {
+			m.SetVerdict(uint32(groupID), word>>verdictBits, verdict)
+		}
+	}
+}
+
+// Advance records a durable WAL position. It must precede every message and commit that relies on that position.
+func (m *Mark) Advance(position uint64) { m.words[positionIndex] = position }
+
+// GetVerdict returns what is known about a replica.
+func (m *Mark) GetVerdict(groupID uint32, replicaID uint64) Verdict {
+	switch word := m.words[firstGroupIndex+groupID]; {
+	case word>>verdictBits == replicaID:
+		return Verdict(word & verdictMask)
+	case m.CoversNewReplicas() && replicaID >= m.words[firstNewReplicaIndex]:
+		return Current
+	default:
+		return Unknown
+	}
+}
+
+// SetVerdict records what is known about a replica.
+func (m *Mark) SetVerdict(groupID uint32, replicaID uint64, verdict Verdict) {
+	m.words[firstGroupIndex+groupID] = replicaID<<verdictBits | uint64(verdict)
+}
+
+// CoversNewReplicas reports whether CoverNewReplicas is in effect.
+func (m *Mark) CoversNewReplicas() bool { return m.words[firstNewReplicaIndex] != 0 }
+
+// CoverNewReplicas makes Current the verdict of the replicas from firstReplicaID on, which must all be
+// allocated after the start of this boot.
+func (m *Mark) CoverNewReplicas(firstReplicaID uint64) {
+	m.words[firstNewReplicaIndex] = firstReplicaID
+}
+
+// IsFromFirstBoot reports whether the mark has followed the disk since its first boot.
+func (m *Mark) IsFromFirstBoot() bool { return m.words[firstBootIndex] != 0 }
+
+// ForgetOrigin ends CoversNewReplicas and IsFromFirstBoot, because the disk has had a state that the mark did not see.
+func (m *Mark) ForgetOrigin() { m.words[firstNewReplicaIndex], m.words[firstBootIndex] = 0, 0 }

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"fmt"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// clearanceHost implements clearance.Host.
+type clearanceHost struct{ *Node }
+
+func (h clearanceHost) SendEnvelope(nodeID uint32, envelope *peerpb.Envelope) {
+	h.sendEnvelope(nodeID, transport.Control, envelope)
+}
+
+func (h clearanceHost) GetPeerMetadataVersion(nodeID uint32) uint64 {
+	return h.getPeer(nodeID).status.MetadataVersion
+}
+
+func (h clearanceHost) IsMetadataCurrent() bool { return h.isMetadataCurrent() }
+
+func (h clearanceHost) WaitUntilDurable(done func()) {
+	h.writeWitnessedMarks()
+	h.store.WAL.FlushAndNotify(func() {
+		h.advanceMarks()
+		done()
+	})
+}
+
+func (h clearanceHost) HandleStart(groupID uint32) {
+	if g := h.groupsByID[groupID]; g.isFirstChoice(0) {
+		g.replica.Campaign()
+	}
+}
+
+// ConfirmDisk implements nodeapi.Engine.
+func (n *Node) ConfirmDisk(acceptsDataLoss bool) *fairlogv1.Failure {
+	return n.clearance.ConfirmDisk(n.loop.Now(), acceptsDataLoss)
+}
+
+// advanceMarks makes the continuity mark, and the mark that peers witness, cover the replicas' durable writes.
+func (n *Node) advanceMarks() {
+	position := min(n.store.WAL.GetDurablePosition(), n.raftPosition)
+	n.clearance.Mark.Advance(position)
+	n.marks.AdvanceOwnMark(position)
+}
+
+// handleWitnessChange follows a status of nodeID.
+func (n *Node) handleWitnessChange(nodeID uint32, change witness.Change) {
+	if change.HasAdmittedBoot {
+		for _, g := range n.groups {
+			for _, follower := range g.replica.GetFollowers() {
+				if metadata.GetNodeID(follower.ID) == nodeID {
+					g.replica.DiscardProgress(follower)
+				}
+			}
+		}
+	}
+	if !change.HasNewTestimony {
+		return
+	}
+	// A peer of format version 1 cannot answer an old disk, which must therefore be replaced.
+	if testimony := n.marks.GetTestimony(nodeID); testimony.ProvesRollback() && testimony.IsLegacy && !n.clearance.HasAnyStarted() {
+		n.stop(fmt.Errorf("%w: the data directory is an old copy or has lost synced writes: node %d witnessed position %d of boot %d",
+			vfs.ErrCorrupt, nodeID, testimony.LostMark.Position, testimony.LostMark.BootNumber))
+		return
+	}
+	n.clearance.HandleTestimony(n.loop.Now(), nodeID)
+}

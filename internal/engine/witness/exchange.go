@@ -1,0 +1,144 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// ErrSuperseded means that a peer has admitted another boot of this node after this one.
+var ErrSuperseded = errors.New("another process has started on a copy of this node's data directory")
+
+// Testimony is what a peer has said about this node's disk during this boot.
+type Testimony struct {
+	// DiskID is the peer's disk when it last returned its mark. Until it is set, no Raft message is exchanged.
+	DiskID uint64
+	// LostMark is the last mark outside this disk's history that the peer has returned.
+	LostMark Mark
+	// IsLegacy is set if the peer has format version 1. It admits any boot with a higher number, and no other.
+	IsLegacy bool
+
+	verifiedMark Mark
+	hasAdmitted  bool
+}
+
+// ProvesRollback reports whether the peer has witnessed writes that this disk lacks.
+func (t Testimony) ProvesRollback() bool { return t.LostMark != Mark{} }
+
+// Change describes the effect of a status.
+type Change struct {
+	HasAdmittedBoot bool // The sender has restarted, or this is the first contact of this boot.
+	HasNewTestimony bool // Its DiskID or LostMark has changed.
+	NeedsReply      bool
+}
+
+// Exchange is a node's side of the protocol: it witnesses its peers, and compares its own disk with their marks.
+type Exchange struct {
+	*Registry
+	boots       []storage.Boot
+	own         Mark
+	testimonies map[uint32]Testimony
+	// earlierLostMark is the last mark outside this disk's history that an earlier boot was shown.
+	earlierLostMark Mark
+}
+
+// lostMarkNodeID, which no node has, is the registry's key for the last mark outside this disk's history.
+// A peer that is rolled back itself can return such a mark again, long after this disk has caught up.
+const lostMarkNodeID = 0
+
+// Merge restores the registry from the disk.
+func (e *Exchange) Merge(reader *codec.Reader) {
+	e.Registry.Merge(reader)
+	e.earlierLostMark = e.GetMark(lostMarkNodeID, e.own.DiskID)
+}
+
+// isImpliedBy reports whether the loss of m follows from that of lost.
+func (m Mark) isImpliedBy(lost Mark) bool {
+	return m.BootID == lost.BootID || m.BootNumber < lost.BootNumber
+}
+
+// NewExchange returns the exchange of the last of boots.
+func NewExchange(diskID uint64, boots []storage.Boot) *Exchange {
+	boot := boots[len(boots)-1]
+	return &Exchange{
+		Registry: NewRegistry(), boots: boots, testimonies: map[uint32]Testimony{},
+		own: Mark{DiskID: diskID, BootID: boot.ID, BootNumber: boot.Number},
+	}
+}
+
+// GetOwnMark returns this node's mark.
+func (e *Exchange) GetOwnMark() Mark { return e.own }
+
+// AdvanceOwnMark sets the durable position of this node's mark.
+func (e *Exchange) AdvanceOwnMark(position uint64) { e.own.Position = position }
+
+// GetTestimony returns what a peer has said so far.
+func (e *Exchange) GetTestimony(nodeID uint32) Testimony { return e.testimonies[nodeID] }
+
+// FillStatus sets the protocol's fields of a status for nodeID, whose own last status is received.
+func (e *Exchange) FillStatus(status *peerpb.Status, nodeID uint32, received *peerpb.Status) {
+	status.DiskId, status.BootId = e.own.DiskID, e.own.BootID
+	status.WitnessedBootId, status.WitnessedMark = received.BootId, e.GetMark(nodeID, received.DiskId).Encode(nil)
+	if testimony := e.testimonies[nodeID]; testimony.DiskID != 0 {
+		status.Mark, status.VerifiedMark = e.own.Encode(nil), testimony.verifiedMark.Encode(nil)
+	} else if !testimony.ProvesRollback() {
+		status.NeedsReply = true
+	}
+}
+
+// HandleStatus processes the protocol's fields of a peer's status. An error wraps ErrSuperseded.
+func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, error) {
+	var change Change
+	if status.WitnessedBootId != e.own.BootID {
+		return change, nil // It can be older than this boot.
+	}
+	previous := e.testimonies[nodeID]
+	testimony, witnessed := previous, decodeField(status.WitnessedMark)
+	testimony.DiskID, testimony.verifiedMark = status.DiskId, witnessed
+	testimony.IsLegacy = status.MaxFormatVersion == 0
+	switch {
+	case witnessed.BootID == e.own.BootID:
+		testimony.hasAdmitted = true
+	case witnessed.IsWithin(e.boots):
+	case testimony.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
+		testimony.LostMark, testimony.DiskID = witnessed, 0
+	case witnessed.isImpliedBy(e.earlierLostMark):
+	case witnessed.isImpliedBy(e.GetMark(lostMarkNodeID, e.own.DiskID)):
+		testimony.LostMark = witnessed
+	case testimony.hasAdmitted:
+		return change, fmt.Errorf("%w: node %d has admitted its boot %d", ErrSuperseded, nodeID, witnessed.BootNumber)
+	default:
+		testimony.LostMark = witnessed
+		e.putMark(lostMarkNodeID, heldMark{Mark: witnessed})
+	}
+	e.testimonies[nodeID] = testimony
+	change.HasNewTestimony = testimony.DiskID != previous.DiskID || testimony.LostMark != previous.LostMark
+	change.NeedsReply = change.HasNewTestimony || witnessed != previous.verifiedMark && witnessed.BootID != e.own.BootID
+	change.HasAdmittedBoot = e.admitBoot(nodeID, decodeField(status.Mark), decodeField(status.VerifiedMark))
+	return change, nil
+}
+
+func decodeField(field []byte) Mark { return DecodeMark(new(codec.NewReader(field))) }
+
+// admitBoot records the mark of a boot that has compared its disk with verified, and reports whether it admits that boot.
+func (e *Exchange) admitBoot(nodeID uint32, mark, verified Mark) bool {
+	held, wasAdmitted := e.GetMark(nodeID, mark.DiskID), e.IsAdmitted(nodeID, mark.BootID)
+	isSuccessor := verified == held || e.testimonies[nodeID].IsLegacy && mark.BootNumber > held.BootNumber
+	if mark == (Mark{}) || mark.BootID != held.BootID && !isSuccessor {
+		return false
+	}
+	e.putMark(nodeID, heldMark{Mark: mark, isAdmitted: true})
+	return !wasAdmitted
+}
+
+// AcceptFrame records the mark of a Raft frame, and reports whether the frame's messages may be used.
+func (e *Exchange) AcceptFrame(nodeID uint32, mark Mark) bool {
+	if !e.IsAdmitted(nodeID, mark.BootID) {
+		return false
+	}
+	e.putMark(nodeID, heldMark{Mark: mark, isAdmitted: true})
+	return e.testimonies[nodeID].DiskID != 0
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	maxBackupCount = 4 // Of one machine.
+	// confirmationPeriod is how often the operator looks for nodes that wait for a lost disk.
+	confirmationPeriod = 3 * time.Second
+)
+
+// backup is an earlier content of a machine's disk. Nothing in it shows that it is a copy.
+type backup struct {
+	memory     *vfs.Memory
+	diskID     uint64
+	attemptIDs []uint64 // Unsynced in the original, and durable in the copy.
+}
+
+func (m *machine) takeBackup() *backup {
+	return &backup{
+		memory: m.disk.memory.Clone(), diskID: m.diskID,
+		attemptIDs: slices.Concat(slices.Collect(maps.Values(m.disk.unsyncedAttempts))...),
+	}
+}
+
+// keepBackup adds a backup to those that restoreAnyBackup draws from, and returns it. It returns nil for a directory
+// that has never been started, because two of those found a new cluster.
+func (m *machine) keepBackup() *backup {
+	if !m.hasBooted || m.diskID == 0 || m.isDamaged {
+		return nil
+	}
+	if len(m.backups) == maxBackupCount {
+		index := m.simulation.random.IntN(maxBackupCount)
+		m.backups = slices.Delete(m.backups, index, index+1)
+	}
+	b := m.takeBackup()
+	m.backups = append(m.backups, b)
+	return b
+}
+
+// rollBackDisk stops the node, and replaces its disk by b. Without a reboot, the runtime directory survives.
+func (m *machine) rollBackDisk(b *backup, isReboot bool) {
+	m.stopNode(isReboot)
+	m.disk.setMemory(b.memory.Clone())
+	m.simulation.model.recordSynced(m.id, b.attemptIDs)
+	m.simulation.model.raft.forgetCandidacies(m)
+	m.isDamaged = m.isDamaged || b.diskID != m.diskID // The node must quarantine a directory that has been replaced.
+	m.diskID, m.isRolledBack, m.hasForked = b.diskID, true, true
+	m.watchCatchUp()
+}
+
+// watchCatchUp clears isRolledBack as soon as the node is ready, after which another disk may fail.
+func (m *machine) watchCatchUp() {
+	if m.isRolledBack = m.isRolledBack && !m.isRetired && !m.isReadyInAllGroups(); m.isRolledBack {
+		m.simulation.after(10*time.Millisecond, m.watchCatchUp)
+	}
+}
+
+func (m *machine) isReadyInAllGroups() bool {
+	if !m.process.isServing() {
+		return false
+	}
+	report := m.process.engine.GetReport()
+	return report.Ready && !m.hasMember(func(replicaID uint64) bool {
+		return !slices.ContainsFunc(report.Replicas, func(r *fairlogv1.ReplicaReport) bool { return r.ReplicaId == replicaID })
+	})
+}
+
+// restoreBackup rolls m back to b and restarts it, if no other machine has lost data.
+func (s *simulation) restoreBackup(m *machine, b *backup) bool {
+	if m.isRetired || !m.mayLoseData() {
+		return false
+	}
+	isReboot := s.drawChance(0.6)
+	m.rollBackDisk(b, isReboot)
+	if isReboot {
+		s.recordEvent("rollback with a reboot", m.id)
+	} else {
+		s.recordEvent("rollback without a reboot", m.id)
+	}
+	if m.hasMember(s.isInChangingGroup) {
+		s.recordEvent("rollback during a membership change", m.id)
+	}
+	s.scheduleRepair(func() {
+		if m.restartNode(); s.drawChance(0.4) {
+			s.restartRepeatedly(m)
+		}
+	})
+	return true
+}
+
+func (s *simulation) isInChangingGroup(replicaID uint64) bool {
+	for _, group := range s.metadata.GetGroups() {
+		if slices.Contains(group.MemberReplicas, replicaID) {
+			return len(group.MemberReplicas) != len(group.DesiredReplicas)
+		}
+	}
+	return false
+}
+
+// restoreAnyBackup restores a backup of any age, which can be from a history that an earlier restore abandoned.
+func (s *simulation) restoreAnyBackup(m *machine) bool {
+	return len(m.backups) > 0 && s.restoreBackup(m, drawElement(s.random, m.backups...))
+}
+
+// backUpAllDisks gives restoreAnyBackup its backups.
+func (s *simulation) backUpAllDisks() {
+	for _, m := range s.listMachines() {
+		if s.drawChance(0.5) {
+			m.keepBackup()
+		}
+	}
+}
+
+// scheduleRollback takes a backup of m, and restores it later. Meanwhile it often cuts one other zone off, so that
+// commits and elections depend on what m will lose. It then often stops the third zone, which has witnessed them.
+func (s *simulation) scheduleRollback(m *machine) bool {
+	b := m.keepBackup()
+	if b == nil {
+		return false
+	}
+	otherZones := slices.DeleteFunc(slices.Clone(zones), func(zone string) bool { return zone == m.zone })
+	staleZone, isCutOff := drawElement(s.random, otherZones...), s.drawChance(0.8)
+	s.setZoneIsolated(staleZone, isCutOff)
+	s.scheduleRepair(func() {
+		isRestored := s.restoreBackup(m, b)
+		s.setZoneIsolated(staleZone, false)
+		for _, witness := range s.listMachines() {
+			switch {
+			case !isRestored || witness.zone == m.zone || witness.zone == staleZone || s.drawChance(0.2):
+			case s.drawChance(0.3):
+				s.isolateNode(witness)
+			default:
+				s.crashNode(witness, s.drawChance(0.5))
+			}
+		}
+	})
+	return true
+}
+
+func (s *simulation) setZoneIsolated(zone string, isCut bool) {
+	for _, m := range s.listMachines() {
+		if m.zone == zone {
+			m.setIsolated(isCut)
+		}
+	}
+}
+
+// restartRepeatedly ends several consecutive processes of m, each while its replicas are likely to wait or catch up.
+func (s *simulation) restartRepeatedly(m *machine) {
+	generation := s.injector.generation
+	s.after(s.drawDuration(0, drawElement(s.random, 20*time.Millisecond, 150*time.Millisecond, time.Second)), func() {
+		if s.injector.generation != generation {
+			return
+		}
+		if m.process != nil {
+			s.recordEvent("repeated restart", m.id)
+			m.process.crash(s.drawChance(0.3))
+		}
+		if s.drawChance(0.7) {
+			s.restartRepeatedly(m)
+		}
+	})
+}
+
+// confirmDisk runs 'fairlog node confirm-disk' for m, if the statement is true.
+func (s *simulation) confirmDisk(m *machine) bool {
+	p := m.process
+	if !p.isServing() || m.hasLostData() {
+		return false
+	}
+	p.Post(func() {
+		if p.engine.ConfirmDisk(false) == nil {
+			return
+		}
+		// An old disk of a peer can hold a mark that m lost in an earlier rollback.
+		if !m.hasForked {
+			s.fail(checkRecovery, "node %d calls its disk an old copy, although it has never been rolled back", m.id)
+		}
+		s.recordEvent("confirmation of a disputed disk", m.id)
+		p.engine.ConfirmDisk(true)
+	})
+	return true
+}
+
+// confirmWaitingDisks follows the runbook while a disk is lost. An old disk must heal without the operator.
+func (s *simulation) confirmWaitingDisks() {
+	if !slices.ContainsFunc(s.machines, (*machine).hasLostDisk) {
+		return
+	}
+	for _, m := range s.listMachines() {
+		if m.process.isServing() && len(m.process.engine.GetReport().Problems) > 0 && s.confirmDisk(m) {
+			s.recordEvent("confirmation beside a lost disk", m.id)
+		}
+	}
+}
