@@ -3,11 +3,13 @@ package clientcore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
@@ -43,6 +45,9 @@ type appendStream struct {
 	encodedID atomic.Uint64
 	// writtenID is the last request that gRPC accepted. Only the sender uses it.
 	writtenID uint64
+	// isRotating is set once the node has refused the stream's token, and the client has another one.
+	// The sender then closes its side, and the node answers every append before it ends the stream.
+	isRotating atomic.Bool
 }
 
 // openStream returns the node's stream, which it starts if there is none.
@@ -84,8 +89,11 @@ func (s *appendStream) runStream() {
 	defer cancel()
 	token := s.client.config.getCurrentToken()
 	rpc, err := s.startRPC(ctx)
-	if err != nil {
-		s.closeStream(GetFailure(err))
+	if failure := GetFailure(err); s.client.isTokenReplaced(failure, token) {
+		s.closeStream(newTokenRedirect())
+		return
+	} else if failure != nil {
+		s.closeStream(failure)
 		return
 	}
 	receiveError := make(chan error, 1)
@@ -94,8 +102,27 @@ func (s *appendStream) runStream() {
 		cancel()
 	}()
 	s.sendBatches(ctx, rpc)
-	// The status of an accepted stream says nothing about the appends on it. After a failed send, RecvMsg returns it.
-	s.closeStream(fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", GetFailure(<-receiveError).Message))
+	err = <-receiveError // After a failed send, RecvMsg returns the stream's status.
+	if s.hasEndedForToken(err) {
+		s.closeStream(newTokenRedirect())
+	} else {
+		s.closeStream(fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", GetFailure(err).Message))
+	}
+}
+
+// hasEndedForToken reports whether err is the node's orderly end of a stream whose token is no longer valid.
+// No append that is still in flight has then been stored.
+func (s *appendStream) hasEndedForToken(err error) bool {
+	if errors.Is(err, io.EOF) {
+		return s.isRotating.Load()
+	}
+	isFromNode := len(status.Convert(err).Details()) > 0
+	return isFromNode && GetFailure(err).Reason == fairlogv1.Reason_UNAUTHENTICATED
+}
+
+// newTokenRedirect returns the refusal after which a call continues its attempt on a new stream.
+func newTokenRedirect() *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the stream's token is no longer valid")
 }
 
 // startRPC waits until the node accepts the stream by sending its headers. Nothing is sent before
@@ -127,6 +154,10 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 	)
 	defer timer.Stop()
 	for ctx.Err() == nil {
+		if s.isRotating.Load() {
+			_ = rpc.CloseSend()
+			return
+		}
 		batch = s.inbox.prefetchCalls(batch)
 		c.lock()
 		s.isIdle = false
@@ -224,7 +255,8 @@ func (s *appendStream) receiveResults(rpc grpc.ClientStream, token string) error
 		}
 		for _, result := range batch.Results {
 			if c.isTokenReplaced(result.Failure, token) {
-				return NewError(result.Failure)
+				s.isRotating.Store(true)
+				s.wakeSender()
 			}
 		}
 		c.lock()
@@ -234,6 +266,9 @@ func (s *appendStream) receiveResults(rpc grpc.ClientStream, token string) error
 				for _, next := range batch.Results[index:min(index+cpucache.BatchSize, len(batch.Results))] {
 					cpucache.PrefetchValue(s.inFlight.peekCall(next.RequestId))
 				}
+			}
+			if result.Failure.GetReason() == fairlogv1.Reason_UNAUTHENTICATED && s.isRotating.Load() {
+				continue // closeStream sends the call again.
 			}
 			// The result of an attempt that has timed out has no call.
 			if call := s.inFlight.findCall(result.RequestId); call != nil && !call.isEncoding() {
