@@ -98,9 +98,6 @@ func (r *Recorder) addCounts(tenantID uint64) *Counts {
 // CountRefusal counts a failed append for the node only.
 func (r *Recorder) CountRefusal(reason fairlogv1.Reason) { r.refusals.add(reason, 1) }
 
-// GetRefusals returns the refusals of all tenants.
-func (r *Recorder) GetRefusals() RefusalCounts { return r.refusals }
-
 // FillReport sets the fields of report that describe all appends of the node.
 func (r *Recorder) FillReport(report *fairlogv1.NodeReport) {
 	report.StoredAppendCount, report.PointBytes, report.BulkBytes = r.storedCount, r.pointBytes, r.bulkBytes

@@ -36,11 +36,6 @@ func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlog
 	if s.options.GetCertificateExpireTime != nil {
 		report.CertificateExpireTime = timestamppb.New(s.options.GetCertificateExpireTime())
 	}
-	refusalCounts := s.options.Usage.GetRefusalCounts()
-	for reason, count := range report.RefusalCounts {
-		refusalCounts[reason] += count
-	}
-	report.RefusalCounts = refusalCounts
 	report.ExpiringTokens = s.expiringTokens.collectTokens(s.metadata, time.Now())
 	return report, nil
 }

@@ -3,12 +3,15 @@
 package statuspage
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +20,8 @@ import (
 	"github.com/go-rod/rod"
 	"github.com/go-rod/rod/lib/launcher"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -33,7 +38,10 @@ const (
 
 // newStatus describes six nodes. Node 6 is down, and node 3's disk is slow from the second poll on.
 func newStatus(pollCount int64) *fairlogv1.GetStatusResponse {
-	status := &fairlogv1.GetStatusResponse{Problems: []string{"node 6 is down", "tenant " + markupText + " is throttled"}}
+	status := &fairlogv1.GetStatusResponse{ProblemDetails: []*fairlogv1.Problem{
+		{Kind: "node_down", Severity: "warning", Message: "node 6 is down"},
+		{Kind: "throttled", Severity: "info", Message: "tenant " + markupText + " is throttled"},
+	}}
 	for id := uint32(1); id <= 6; id++ {
 		slow := id == 3 && pollCount > 1
 		report := &fairlogv1.NodeReport{
@@ -51,6 +59,8 @@ func newStatus(pollCount int64) *fairlogv1.GetStatusResponse {
 		status.Groups = append(status.Groups, &fairlogv1.GroupStatus{Id: id, LeaderNodeId: 2 - id%2, ReplicaNodeIds: []uint32{2 - id%2, 4 - id%2, 6 - id%2}})
 	}
 	status.Nodes[0].Report.Tenants = append(status.Nodes[0].Report.Tenants, &fairlogv1.TenantUsage{Tenant: markupText, BulkRate: 40e6, Throttled: true})
+	status.Nodes[1].Report.Tenants = append(status.Nodes[1].Report.Tenants,
+		&fairlogv1.TenantUsage{Tenant: "quiet", PointRate: 100, P99Ms: 89, MissedTarget: true})
 	status.Nodes[5].State, status.Nodes[5].Report = "down", nil
 	return status
 }
@@ -70,43 +80,130 @@ func openPage(t *testing.T, url string) *rod.Page {
 	return browser.MustPage(url).MustSetViewport(1280, 1100, 1, false).Timeout(time.Minute)
 }
 
-func TestPageShowsLiveStatusInBrowser(t *testing.T) {
-	var pollCount atomic.Int64
-	var unavailable atomic.Bool
-	mux := http.NewServeMux()
+// mockNode serves the page, with 3,000 tenants.
+type mockNode struct {
+	pollCount               atomic.Int64
+	isUnavailable, isSilent atomic.Bool
+}
+
+func writeMessage(response http.ResponseWriter, message proto.Message) {
+	fmt.Fprint(response, protojson.MarshalOptions{EmitUnpopulated: true}.Format(message))
+}
+
+func (n *mockNode) serveStatus(response http.ResponseWriter, request *http.Request) {
+	switch {
+	case request.Header.Get("Authorization") != "Bearer "+validToken:
+		http.Error(response, `{"message": "invalid signature"}`, http.StatusUnauthorized)
+	case n.isUnavailable.Load():
+		http.Error(response, `{"message": "the node is stopping"}`, http.StatusServiceUnavailable)
+	case n.isSilent.Load():
+		<-request.Context().Done()
+	default:
+		writeMessage(response, newStatus(n.pollCount.Add(1)))
+	}
+}
+
+func serveTenants(response http.ResponseWriter, request *http.Request) {
+	firstIndex, _ := strconv.Atoi(request.FormValue("pageToken"))
+	page := new(fairlogv1.ListTenantsResponse)
+	for index := range 1000 {
+		page.Tenants = append(page.Tenants, &fairlogv1.Tenant{Name: fmt.Sprint("Shop-", firstIndex+index)})
+	}
+	if firstIndex < 2000 {
+		page.NextPageToken = strconv.Itoa(firstIndex + 1000)
+	}
+	writeMessage(response, page)
+}
+
+// serveUsage returns two rows: of the requested tenant, or of two tenants for a summary.
+func serveUsage(response http.ResponseWriter, request *http.Request) {
+	name := request.FormValue("tenant")
+	to, _ := time.Parse(time.RFC3339, request.FormValue("to"))
+	writeMessage(response, &fairlogv1.GetUsageHistoryResponse{MissingNodeIds: []uint32{6}, Rows: []*fairlogv1.UsageRow{
+		{Tenant: cmp.Or(name, "flood"), StartTime: timestamppb.New(to.Add(-time.Minute)), PointCount: 9, P99Ms: 900},
+		{Tenant: cmp.Or(name, markupText), StartTime: timestamppb.New(to), PointCount: 9, P99Ms: 89, WithinShare: true, MissedTarget: true},
+	}})
+}
+
+func startMockNode(t *testing.T) (*mockNode, *rod.Page) {
+	t.Parallel()
+	node, mux := new(mockNode), http.NewServeMux()
 	mux.Handle("/", Handler())
-	mux.HandleFunc("/v1/status", func(response http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.Header.Get("Authorization") != "Bearer "+validToken:
-			http.Error(response, `{"message": "invalid signature"}`, http.StatusUnauthorized)
-		case unavailable.Load():
-			http.Error(response, `{"message": "the node is stopping"}`, http.StatusServiceUnavailable)
-		default:
-			fmt.Fprint(response, protojson.MarshalOptions{EmitUnpopulated: true}.Format(newStatus(pollCount.Add(1))))
-		}
-	})
+	mux.HandleFunc("/v1/status", node.serveStatus)
+	mux.HandleFunc("/v1/tenants", serveTenants)
+	mux.HandleFunc("/v1/usage", serveUsage)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	page := openPage(t, server.URL)
-	submitToken := func(token string) {
-		page.MustElement("#sign-in:not([hidden]) #token").MustInput(token)
-		page.MustElement("#sign-in button").MustClick()
-	}
+	return node, openPage(t, server.URL)
+}
 
-	submitToken("invalid-token")
+func submitToken(page *rod.Page, token string) {
+	page.MustElement("#sign-in:not([hidden]) #token").MustInput(token)
+	page.MustElement("#sign-in button").MustClick()
+}
+
+func TestSignInFormStaysUntilATokenIsAcceptedInBrowser(t *testing.T) {
+	_, page := startMockNode(t)
+	submitToken(page, "“"+validToken+"”")
+	page.MustElementR("#error", `contains "“"`)
+	submitToken(page, "invalid-token")
 	page.MustElementR("#error", "refused: invalid signature")
-	submitToken(validToken)
+	submitToken(page, validToken)
+	page.MustElementR("#summary", "nodes up")
+	page.MustReload().MustElementR("#summary", "nodes up")
+	page.MustElement("#sign-out").MustClick()
+	page.MustReload().MustElement("#sign-in:not([hidden])")
+}
+
+func TestSilentNodeLeavesNoStaleStatusInBrowser(t *testing.T) {
+	node, page := startMockNode(t)
+	submitToken(page, validToken)
+	for index, fault := range []*atomic.Bool{&node.isUnavailable, &node.isSilent} {
+		page.MustElementR("#summary", "nodes up")
+		fault.Store(true)
+		page.MustElementR("#summary", "Status unknown since")
+		if text := page.MustElement("body").MustText(); regexp.MustCompile(`nodes up|zone a|node 6 is down|node 2: \d`).MatchString(text) {
+			t.Errorf("visible text without a status = %q, expected nothing from the last status", text)
+		}
+		fault.Store(false)
+		page.MustElement("#error[hidden]")
+		path := page.MustEval(`() => document.querySelector("#commit-plot path").getAttribute("d")`).Str()
+		if actual := strings.Count(path, "M"); actual < index+2 {
+			t.Errorf("segment count of %q = %d, expected a gap for each of %d outages", path, actual, index+1)
+		}
+	}
+}
+
+func TestSearchLeadsToATenantsMinutesInBrowser(t *testing.T) {
+	_, page := startMockNode(t)
+	submitToken(page, validToken)
+	page.MustElementR("#history tr:nth-child(2)", `bold.*within.*89.0 ms.*missed`)
+	page.MustElementR("#history .warning", "node 6 led may be missing")
+	page.MustElement("#search").MustInput("shop-299")
+	page.MustElementR("#matches", "11 of 3000 tenants match")
+	page.MustElementR("#matches a", "Shop-2991").MustClick()
+	page.MustElementR("#history h3", "^Shop-2991, ")
+	page.MustElement("#history-end").MustInputTime(time.Date(2027, 1, 8, 14, 2, 0, 0, time.Local))
+	page.MustElementR("#history tr:nth-child(2)", `14:02.*within.*89.0 ms.*missed`)
+	page.MustElement("#all-tenants").MustClick()
+	page.MustElementR("#history h3", "^Worst tenants, ")
+}
+
+func TestPageShowsLiveStatusInBrowser(t *testing.T) {
+	_, page := startMockNode(t)
+	submitToken(page, validToken)
 	page.MustElementR("#fsync-plot .legend", "node 3: 150 ms")
 	for selector, expected := range map[string]string{
-		"#summary":        "5 of 6 nodes up",
-		"#problems":       markupText,
-		"#zones":          "zone " + markupText,
-		"#zones .warning": "slow disk",
-		"#zones .failure": "node 6",
-		"#commit-plot":    "node 2: 5.0 ms",
-		"#windows":        "240.0 kB of 500.0 kB, slow",
-		"#leaders":        "3 of 3",
-		"#tenants .label": markupText,
+		"#summary":                       "5 of 6 nodes up",
+		"#problems":                      markupText,
+		"#zones":                         "zone " + markupText,
+		"#zones .warning":                "slow disk",
+		"#zones .failure":                "node 6",
+		"#commit-plot":                   "node 2: 5.0 ms",
+		"#windows":                       "240.0 kB of 500.0 kB, slow",
+		"#worst-tenants tr:nth-child(2)": "quiet\t89.0 ms",
+		"#leaders":                       "3 of 3",
+		"#tenants .label":                markupText,
 	} {
 		if actual := page.MustElement(selector).MustText(); !strings.Contains(actual, expected) {
 			t.Errorf("text of %s = %q, expected to contain %q", selector, actual, expected)
@@ -121,13 +218,4 @@ func TestPageShowsLiveStatusInBrowser(t *testing.T) {
 	if *screenshotPath != "" {
 		page.MustScreenshot(*screenshotPath)
 	}
-
-	unavailable.Store(true)
-	page.MustElementR("#error", "retrying: the node is stopping")
-	unavailable.Store(false)
-	page.MustElement("#error[hidden]")
-
-	page.MustReload().MustElementR("#summary", "nodes up")
-	page.MustElement("#sign-out").MustClick()
-	page.MustReload().MustElement("#sign-in:not([hidden])")
 }

@@ -1,49 +1,32 @@
-// Polls /v1/status and plots it. Strings from the response reach the document only as text nodes.
-// Protobuf JSON has 64-bit integers as strings and may omit zero values; toNumber accepts both.
+// Signs in, polls /v1/status and plots it.
+
+import { fetchJson, tokenStorageKey } from "./api.js";
+import { createElement, createSvgElement, formatBytes, formatMs, getElement, toNumber } from "./elements.js";
+import { loadHistory, renderWorstTenants } from "./tenants.js";
 
 const pollIntervalMs = 1000;
-const requestTimeoutMs = 10000;
+// A node answers within a second, even if other nodes do not.
+const requestTimeoutMs = 3000;
 const historyMs = 120000;
 const minPlotSpanMs = 10000;
-const latencyTargetMs = 20;
 const maxSeriesCount = 12;
 const maxTenantCount = 12;
-const tokenStorageKey = "fairlog-token";
+const classesBySeverity = { critical: "failure", warning: "warning", info: "note" };
 
-// One element per successful poll within historyMs: {time, reports: Map of node ID to latencies}.
+// One element per poll within historyMs: {time, reports: Map of node ID to latencies}.
 let samples = [];
 // Incremented at each sign-in and sign-out, which ends the previous polling loop.
 let pollGeneration = 0;
+let latencyTargetMs = 0;
+let lastStatusTime = null;
 
-const getElement = (id) => document.getElementById(id);
-const toNumber = (value) => Number(value ?? 0);
 const sumValues = (values) => values.reduce((total, value) => total + value, 0);
-const formatMs = (value) => `${value.toFixed(value < 10 ? 1 : 0)} ms`;
 // The golden angle keeps the hues of consecutive node IDs far apart.
 const getNodeColor = (nodeId) => `hsl(${(nodeId * 137.5 + 75) % 360} 65% 45%)`;
 
-function formatBytes(byteCount) {
-  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
-  const exponent = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(byteCount, 1)) / 3));
-  return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
-}
-
-function createElement(tagName, className, ...children) {
-  const element = document.createElement(tagName);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-function createSvgElement(tagName, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tagName);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
-}
-
 function renderProblems(problems) {
-  const items = problems.map((problem) => createElement("li", "failure", problem));
+  const items = problems.map(({ kind, severity, message }) =>
+    createElement("li", classesBySeverity[severity] ?? "failure", message, " ", createElement("code", "note", kind)));
   getElement("problems").replaceChildren(...(items.length ? items : [createElement("li", "healthy", "None")]));
 }
 
@@ -88,12 +71,13 @@ function renderLatencyPlot(id, field, targetMs) {
 
   const legend = createElement("div", "legend");
   for (const nodeId of nodeIds) {
-    // A sample without a measurement leaves a gap. "h0" draws an isolated sample as a dot.
-    let path = "", connected = false;
+    // A missing measurement leaves a gap, and so does a time without polls. "h0" draws an isolated sample as a dot.
+    let path = "", previousTime = -Infinity;
     for (const { time, reports } of samples) {
       const value = reports.get(nodeId)?.[field];
-      if (value) path += `${connected ? "L" : "M"}${getX(time).toFixed(1)} ${getY(value).toFixed(1)}h0`;
-      connected = Boolean(value);
+      const isConnected = time - previousTime <= pollIntervalMs + requestTimeoutMs;
+      if (value) path += `${isConnected ? "L" : "M"}${getX(time).toFixed(1)} ${getY(value).toFixed(1)}h0`;
+      previousTime = value ? time : -Infinity;
     }
     svg.append(createSvgElement("path", { d: path, stroke: getNodeColor(nodeId) }));
     const value = latest.reports.get(nodeId)?.[field];
@@ -156,8 +140,9 @@ function renderTenants(nodes) {
   const getRate = (usage) => toNumber(usage.pointRate) + toNumber(usage.bulkRate);
   // A tenant is reported twice after a leader change; the higher rate is kept.
   const usages = nodes.flatMap((node) => node.report?.tenants ?? []).sort((a, b) => getRate(a) - getRate(b));
-  const busiest = [...new Map(usages.map((usage) => [usage.tenant, usage])).values()]
-    .sort((a, b) => getRate(b) - getRate(a)).slice(0, maxTenantCount);
+  const distinctUsages = [...new Map(usages.map((usage) => [usage.tenant, usage])).values()];
+  renderWorstTenants(distinctUsages);
+  const busiest = distinctUsages.sort((a, b) => getRate(b) - getRate(a)).slice(0, maxTenantCount);
   renderBars("tenants", busiest.map((usage) => ({
     label: usage.tenant,
     fractions: [usage.pointRate, usage.bulkRate].map((rate) => toNumber(rate) / getRate(busiest[0])),
@@ -166,7 +151,8 @@ function renderTenants(nodes) {
   })));
 }
 
-function renderStatus({ nodes = [], groups = [], problems = [] }) {
+// plotSample adds the latencies of nodes to the plots.
+function plotSample(nodes) {
   const time = Date.now();
   const reports = new Map(nodes.filter((node) => node.report).map(({ id, report }) => [id, {
     // A stalled fsync has not completed, so only its age shows it.
@@ -174,18 +160,35 @@ function renderStatus({ nodes = [], groups = [], problems = [] }) {
     commitMs: toNumber(report.inShareP99Ms),
   }]));
   samples = [...samples.filter((sample) => time - sample.time <= historyMs), { time, reports }];
+  renderLatencyPlot("fsync-plot", "fsyncMs");
+  renderLatencyPlot("commit-plot", "commitMs", latencyTargetMs);
+}
+
+function renderStatus({ nodes = [], groups = [], problemDetails = [] }) {
+  lastStatusTime = new Date();
+  const targetSeconds = Math.max(0, ...nodes.map((node) => toNumber(node.report?.inShareLatency?.targetSeconds)));
+  latencyTargetMs = Math.round(targetSeconds * 1e6) / 1000;
   const upCount = nodes.filter((node) => node.state === "up").length;
   const ledCount = groups.filter((group) => group.leaderNodeId).length;
   getElement("summary").textContent = `${upCount} of ${nodes.length} nodes up · ${ledCount} of ${groups.length} groups with a leader · ` +
-    `updated ${new Date(time).toLocaleTimeString()}`;
-  renderProblems(problems);
+    `updated ${lastStatusTime.toLocaleTimeString()}`;
+  renderProblems(problemDetails);
   renderZones(nodes);
-  renderLatencyPlot("fsync-plot", "fsyncMs");
-  renderLatencyPlot("commit-plot", "commitMs", latencyTargetMs);
+  plotSample(nodes);
   renderWindows(nodes);
   renderLeaders(nodes, groups);
   renderTenants(nodes);
+  showError("");
+  if (getElement("dashboard").hidden) loadHistory();
   getElement("dashboard").hidden = false;
+}
+
+// renderUnknownStatus removes all that describes the present, because the last status may no longer be true.
+function renderUnknownStatus(error) {
+  getElement("summary").textContent = `Status unknown${lastStatusTime ? ` since ${lastStatusTime.toLocaleTimeString()}` : ""}`;
+  showError(`The node at ${location.host} gives no status, retrying: ${error.message}. Open this page on another node.`);
+  getElement("problems").replaceChildren(createElement("li", "failure", "Unknown"));
+  plotSample([]);
 }
 
 function showError(message) {
@@ -197,6 +200,7 @@ function showError(message) {
 function showSignIn(message) {
   pollGeneration++;
   samples = [];
+  lastStatusTime = null;
   sessionStorage.removeItem(tokenStorageKey);
   getElement("summary").textContent = "";
   getElement("dashboard").hidden = getElement("sign-out").hidden = true;
@@ -205,31 +209,19 @@ function showSignIn(message) {
   showError(message);
 }
 
-async function fetchStatus(token) {
-  const response = await fetch("/v1/status", {
-    headers: { Authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(requestTimeoutMs),
-  });
-  if (response.ok) return response.json();
-  const failure = await response.json().catch(() => ({}));
-  throw Object.assign(new Error(failure.message ?? `HTTP ${response.status}`), { httpStatus: response.status });
-}
-
-async function pollStatus(token) {
+async function pollStatus() {
   const generation = ++pollGeneration;
-  sessionStorage.setItem(tokenStorageKey, token);
   getElement("sign-in").hidden = true;
   getElement("sign-out").hidden = false;
   while (generation === pollGeneration) {
     try {
-      const status = await fetchStatus(token);
+      const status = await fetchJson("/v1/status", requestTimeoutMs);
       if (generation !== pollGeneration) return;
       renderStatus(status);
-      showError("");
     } catch (error) {
       if (generation !== pollGeneration) return;
       if (error.httpStatus === 401 || error.httpStatus === 403) showSignIn(`The token was refused: ${error.message}`);
-      else showError(`GET /v1/status failed, retrying: ${error.message}`);
+      else renderUnknownStatus(error);
     }
     await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
   }
@@ -237,11 +229,18 @@ async function pollStatus(token) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  pollStatus(getElement("token").value.trim());
+  const token = getElement("token").value.trim();
   getElement("token").value = "";
+  const invalidCharacter = token.match(/[^\w.-]/u)?.[0];
+  if (invalidCharacter) {
+    showSignIn(`The token contains ${JSON.stringify(invalidCharacter)}. A token has only letters, digits, ".", "-" and "_": ` +
+      "paste it without quotes or spaces.");
+    return;
+  }
+  sessionStorage.setItem(tokenStorageKey, token);
+  pollStatus();
 });
 getElement("sign-out").addEventListener("click", () => showSignIn(""));
 
-const storedToken = sessionStorage.getItem(tokenStorageKey);
-if (storedToken) pollStatus(storedToken);
+if (sessionStorage.getItem(tokenStorageKey)) pollStatus();
 else showSignIn("");

@@ -7,14 +7,14 @@ import (
 	"net/http"
 )
 
-//go:embed index.html status.css status.js
+//go:embed index.html status.css *.js
 var files embed.FS
 
 // contentSecurityPolicy allows only the page's own files and requests to its own origin.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
 	"img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// Handler serves the page at "/", and "/status.css" and "/status.js". Other paths get 404.
+// Handler serves the page at "/", and its style sheet and scripts. Other paths get 404.
 func Handler() http.Handler {
 	mux := http.NewServeMux()
 	fileServer := http.FileServerFS(files)

@@ -55,11 +55,6 @@ type History struct {
 	periods           chan usage.Period
 	scanSlots         chan struct{}
 
-	refusals struct {
-		sync.Mutex
-		usage.Recorder
-	}
-
 	// Only Run's goroutine uses these.
 	openMinute  int64
 	openBlocks  []*openBlock
@@ -88,8 +83,6 @@ func Open(options Options) (*History, error) {
 		openTenants: map[uint64]*usage.Counts{},
 	}
 	h.unsaved.deliver = h.directory.saveBlock
-	h.refusals.OnPeriod = h.AddPeriod
-	h.tickRefusals(time.Now())
 	if err := h.directory.loadNames(); err != nil {
 		return nil, fmt.Errorf("open the usage history in %q: %w", options.Directory, err)
 	}
@@ -102,28 +95,6 @@ func (h *History) AddPeriod(period usage.Period) {
 	case h.periods <- period:
 	default:
 	}
-}
-
-// CountRefusal counts an append that was refused before it reached an event loop. h may be nil.
-func (h *History) CountRefusal(tenantID uint64, reason fairlogv1.Reason) {
-	if h != nil {
-		h.refusals.Lock()
-		defer h.refusals.Unlock()
-		h.refusals.CountTenantRefusals(tenantID, reason, 1)
-	}
-}
-
-// GetRefusalCounts returns the totals of CountRefusal, by Reason name.
-func (h *History) GetRefusalCounts() map[string]uint64 {
-	h.refusals.Lock()
-	defer h.refusals.Unlock()
-	return h.refusals.GetRefusals().GetByName()
-}
-
-func (h *History) tickRefusals(now time.Time) {
-	h.refusals.Lock()
-	defer h.refusals.Unlock()
-	h.refusals.Tick(now.UnixNano(), 0)
 }
 
 // AddCopy stores a block of another node.
@@ -140,16 +111,13 @@ func (h *History) Run(ctx context.Context, peers Peers) {
 	defer stopDeliveries()
 	deliveries.Go(func() { h.unsaved.runDeliveries(deliveryContext) })
 	deliveries.Go(func() { h.uncopied.runDeliveries(deliveryContext) })
-	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		select {
 		case period := <-h.periods:
 			h.mergePeriod(period, peers)
-		case now := <-ticks:
-			h.tickRefusals(now)
 		case <-ctx.Done():
 		}
 	}
-	h.tickRefusals(time.Now().Add(usage.PeriodDuration))
 	for len(h.periods) > 0 {
 		h.mergePeriod(<-h.periods, peers)
 	}
