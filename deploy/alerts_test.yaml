@@ -6,6 +6,7 @@ tests:
     input_series:
       - {series: 'up{job="fairlog", instance="impaired"}', values: 0+0x10}
       - {series: 'up{job="fairlog", instance="healthy"}', values: 1x10}
+      - {series: 'up{job="fairlog", instance="third"}', values: 1x10}
       - {series: 'fairlog_group_has_leader{instance="impaired", group="1"}', values: 0+0x10}
       - {series: 'fairlog_group_has_leader{instance="impaired", group="2"}', values: 0+0x10}
       - {series: 'fairlog_group_has_leader{instance="healthy", group="2"}', values: 1x10}
@@ -13,8 +14,19 @@ tests:
       - {series: 'fairlog_disk_slow{instance="healthy"}', values: 0+0x10}
       - {series: 'fairlog_lagging_replicas{peer="3"}', values: 2x10}
       - {series: 'fairlog_lagging_replicas{peer="2"}', values: 0+0x10}
-      - {series: 'fairlog_in_share_latency_seconds{instance="impaired", quantile="0.99"}', values: 0.03x10}
-      - {series: 'fairlog_in_share_latency_seconds{instance="healthy", quantile="0.99"}', values: 0.01x10}
+      - {series: 'fairlog_group_can_commit{instance="impaired", group="3"}', values: 0+0x10}
+      - {series: 'fairlog_group_can_commit{instance="healthy", group="2"}', values: 1x10}
+      - {series: 'fairlog_tenants{instance="impaired", condition="latency_target_missed"}', values: 1x10}
+      - {series: 'fairlog_tenants{instance="healthy", condition="quota_exceeded"}', values: 0+0x10}
+      - {series: 'fairlog_tenants{instance="healthy", condition="throttled"}', values: 50x10}
+      - {series: 'fairlog_damaged_appends{instance="impaired"}', values: 1x10}
+      - {series: 'fairlog_damaged_appends{instance="healthy"}', values: 0+0x10}
+      - {series: 'fairlog_repaired_appends_total{instance="impaired"}', values: 0+1x10}
+      - {series: 'fairlog_repaired_appends_total{instance="healthy"}', values: 5x10}
+      - {series: 'fairlog_node_problems{instance="impaired", kind="clock_skew", severity="warning"}', values: 1x10}
+      - {series: 'fairlog_certificate_expiry_timestamp_seconds{job="fairlog", instance="impaired"}', values: 60 stale}
+      - {series: 'fairlog_certificate_expiry_timestamp_seconds{job="fairlog", instance="removed"}', values: 60 stale}
+      - {series: 'fairlog_certificate_expiry_timestamp_seconds{job="fairlog", instance="healthy"}', values: 3000000x10}
       - {series: 'fairlog_disk_free_bytes{instance="impaired"}', values: 5x10}
       - {series: 'fairlog_disk_free_bytes{instance="healthy"}', values: 50x10}
       - {series: 'fairlog_disk_total_bytes{instance="impaired"}', values: 100x10}
@@ -29,3 +41,8 @@ tests:
           - {labels: '{alertname="FairlogLaggingReplica"}', value: 1}
           - {labels: '{alertname="FairlogLatencyTargetMissed"}', value: 1}
           - {labels: '{alertname="FairlogDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="FairlogCommitsStalled"}', value: 1}
+          - {labels: '{alertname="FairlogUnrepairedDamage"}', value: 1}
+          - {labels: '{alertname="FairlogDiskDamagesData"}', value: 1}
+          - {labels: '{alertname="FairlogNodeProblem"}', value: 1}
+          - {labels: '{alertname="FairlogCertificateExpired"}', value: 1}

@@ -67,14 +67,16 @@ func (g deletionGuard) promptForName(effect, name string) error {
 	}
 }
 
-// confirmTrim confirms the deletion of the records below offset. A tenant with a hold needs no confirmation,
-// because the cluster refuses the deletion.
-func (g deletionGuard) confirmTrim(connection *client.Client, name string, offset uint64) error {
+// confirmTrim confirms the deletion of the records below offset, and returns the ID of the tenant that it applies to.
+func (g deletionGuard) confirmTrim(connection *client.Client, name string, offset uint64) (tenantID uint64, err error) {
 	tenant, err := fetchTenant(g.command, connection, name)
-	if err != nil || tenant.Hold {
-		return err
+	if err != nil {
+		return 0, err
 	}
-	return g.confirmDeletion(connection, &fairlogv1.CheckDeletionRequest{Name: name, TrimOffset: offset})
+	if tenant.Hold {
+		return 0, fmt.Errorf("tenant %q has a hold, so its records cannot be deleted", name)
+	}
+	return tenant.TenantId, g.confirmDeletion(connection, &fairlogv1.CheckDeletionRequest{Name: name, TrimOffset: offset})
 }
 
 // confirmUpdate confirms what retention deletes once request has been applied.

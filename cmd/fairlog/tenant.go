@@ -212,10 +212,12 @@ func newTenantDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete NAME", Short: "Delete a tenant and all its records, permanently", Args: cobra.ExactArgs(1)}
 	guard := addDeletionGuard(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
-		if err := guard.confirmTrim(connection, arguments[0], math.MaxUint64); err != nil {
+		tenantID, err := guard.confirmTrim(connection, arguments[0], math.MaxUint64)
+		if err != nil {
 			return err
 		}
-		response, err := connection.Cluster().DeleteTenant(command.Context(), &fairlogv1.DeleteTenantRequest{Name: arguments[0]})
+		request := &fairlogv1.DeleteTenantRequest{Name: arguments[0], TenantId: tenantID}
+		response, err := connection.Cluster().DeleteTenant(command.Context(), request)
 		if err != nil {
 			return err
 		}

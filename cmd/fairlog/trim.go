@@ -25,7 +25,7 @@ func newTrimCommand() *cobra.Command {
 		if err != nil && position.UnmarshalText([]byte(arguments[1])) != nil {
 			return newUsageError("OFFSET is %q, expected an unsigned integer or a position", arguments[1])
 		}
-		if err := guard.confirmTrim(connection, arguments[0], position.Offset); err != nil {
+		if _, err := guard.confirmTrim(connection, arguments[0], position.Offset); err != nil {
 			return err
 		}
 		startOffset, err := connection.TrimToPosition(command.Context(), arguments[0], position)

@@ -93,6 +93,7 @@ type metricWriter struct{ output chan<- prometheus.Metric }
 
 func (m metricWriter) addNode(report *fairlogv1.NodeReport) {
 	m.addGauge("metadata_version", "Index of the last applied metadata command.", float64(report.MetadataVersion))
+	m.addGauge("clock_skew_seconds", "This node's wall clock minus the cluster's time.", report.ClockSkewSeconds)
 	m.addGauge("queued_bytes", "Cost of the requests that wait for admission.", float64(report.QueuedBytes))
 	m.addCounter("appends_total", "Appends stored by this node's leaders.", float64(report.StoredAppendCount))
 	m.addCounter("append_bytes_total", "Bytes stored by this node's leaders.", float64(report.PointBytes), "class", "point")
