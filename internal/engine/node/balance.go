@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -39,8 +40,8 @@ type balancer struct {
 }
 
 func (n *Node) isUnfitToLead() bool {
-	return n.self.status.Stopping || n.store.WAL.GetSlowDuration() > slowHandoffTime || n.isDiskFallingBehind() ||
-		n.self.getSpaceLevel() == storage.SpaceFull
+	return n.self.Status.Stopping || n.store.WAL.GetSlowDuration() > slowHandoffTime || n.isDiskFallingBehind() ||
+		n.self.GetSpaceLevel() == storage.SpaceFull
 }
 
 func (n *Node) listLeaderships() []*leadership {
@@ -54,7 +55,7 @@ func (n *Node) listLeaderships() []*leadership {
 }
 
 func (n *Node) tickBalance(now time.Duration) {
-	b, status := &n.balance, n.self.status
+	b, status := &n.balance, n.self.Status
 	leaderships := n.listLeaderships()
 	status.Load, status.LeaderCount = 0, uint32(len(leaderships))
 	for _, l := range leaderships {
@@ -77,12 +78,12 @@ func (n *Node) tickBalance(now time.Duration) {
 		b.plannedTransfers = nil
 	case len(b.plannedTransfers) > 0:
 	case isSlow:
-		b.plannedTransfers = placement.PlanEvacuation(n.describeGroups(now, leaderships, func(_ *leadership, p *peer) bool {
-			return p.getCommitDelay() > 0 && placement.IsMuchSlower(n.self.getCommitDelay(), p.getCommitDelay())
+		b.plannedTransfers = placement.PlanEvacuation(n.describeGroups(now, leaderships, func(_ *leadership, p *peers.Peer) bool {
+			return getCommitDelay(p) > 0 && placement.IsMuchSlower(getCommitDelay(n.self), getCommitDelay(p))
 		}))
 	case (b.hasNewStablePeer || n.isTickDue(ticksPerSecond, n.id)) && now-b.changedAt > settleTime:
-		b.plannedTransfers = placement.PlanLeaderTransfers(n.self.describeLoad(), n.describeGroups(now, leaderships, func(l *leadership, p *peer) bool {
-			return p.status.Stable && now-l.startedAt > returnTime && !b.delays.isAcknowledgingLate(now, p)
+		b.plannedTransfers = placement.PlanLeaderTransfers(describeLoad(n.self), n.describeGroups(now, leaderships, func(l *leadership, p *peers.Peer) bool {
+			return p.Status.Stable && now-l.startedAt > returnTime && !b.delays.isAcknowledgingLate(now, p)
 		}))
 	}
 	b.hasNewStablePeer = false
@@ -95,7 +96,7 @@ func (n *Node) tickBalance(now time.Duration) {
 				p := n.getPeer(metadata.GetNodeID(replicaID))
 				follower := l.group.replica.GetFollower(replicaID)
 				// A stalled disk cannot supply a snapshot or old entries, so a follower that needs them is better off with another leader.
-				return !p.status.Slow && p.getSpaceLevel() != storage.SpaceFull && follower != nil &&
+				return !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull && follower != nil &&
 					(l.group.replica.IsCurrent(replicaID) || follower.IsReachable() && (follower.IsAwaitingSnapshot() || follower.IsFedFromDisk()))
 			})
 			if (isUnfit || isLeaving) && isUseful && l.transferToBest(nil) && !status.Stopping {
@@ -110,17 +111,17 @@ func (n *Node) tickBalance(now time.Duration) {
 	n.finishShutdown(now, leaderships)
 }
 
-func (p *peer) describeLoad() placement.NodeLoad {
-	return placement.NodeLoad{NodeID: p.id, Load: p.status.Load, LeaderCount: int(p.status.LeaderCount)}
+func describeLoad(p *peers.Peer) placement.NodeLoad {
+	return placement.NodeLoad{NodeID: p.ID, Load: p.Status.Load, LeaderCount: int(p.Status.LeaderCount)}
 }
 
 // describeGroups returns the load of each leadership, with the successors that satisfy isCandidate.
-func (n *Node) describeGroups(now time.Duration, leaderships []*leadership, isCandidate func(*leadership, *peer) bool) (groups []placement.GroupLoad) {
+func (n *Node) describeGroups(now time.Duration, leaderships []*leadership, isCandidate func(*leadership, *peers.Peer) bool) (groups []placement.GroupLoad) {
 	for _, l := range leaderships {
 		group := placement.GroupLoad{GroupID: l.group.id, Load: uint64(l.GetPointRate(now))}
 		for _, follower := range l.listSuccessors() {
 			if p := n.getPeer(metadata.GetNodeID(follower.ID)); isCandidate(l, p) {
-				group.Candidates = append(group.Candidates, p.describeLoad())
+				group.Candidates = append(group.Candidates, describeLoad(p))
 			}
 		}
 		groups = append(groups, group)
@@ -138,6 +139,6 @@ func (n *Node) startPlannedTransfer(now time.Duration) {
 	b.plannedTransfers = b.plannedTransfers[1:]
 	if g := n.groupsByID[next.GroupID]; g != nil && g.leadership != nil && g.leadership.transferToNode(next.NodeID, nil) {
 		n.logger.Info("handing off leadership for balance", "group", next.GroupID, "to", next.NodeID,
-			"slow_commits", b.slowness.IsExcluded(now), "commit_delay", n.self.getCommitDelay())
+			"slow_commits", b.slowness.IsExcluded(now), "commit_delay", getCommitDelay(n.self))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 )
@@ -34,8 +35,8 @@ type acknowledgmentDelay struct {
 	lateUntil time.Duration
 }
 
-func (p *peer) getCommitDelay() time.Duration {
-	return time.Duration(p.status.CommitDelayMicroseconds) * time.Microsecond
+func getCommitDelay(p *peers.Peer) time.Duration {
+	return time.Duration(p.Status.CommitDelayMicroseconds) * time.Microsecond
 }
 
 // RecordCommitDelay implements leader.Group. An append's own latency would include waits that its client controls.
@@ -48,24 +49,24 @@ func (l *leadership) RecordCommitDelay(delay time.Duration, operationCount int) 
 // tickDelays updates the measurements, and reports whether this node should give leaderships away because it is slow.
 func (n *Node) tickDelays(now time.Duration) bool {
 	meter := &n.balance.delays
-	if n.self.getCommitDelay() > 0 { // Otherwise the windows' delays are stale.
+	if getCommitDelay(n.self) > 0 { // Otherwise the windows' delays are stale.
 		n.sampleAcknowledgmentDelays(now)
 	}
 	if !n.isTickDue(delayIntervalTicks, 0) {
 		return false
 	}
-	n.self.status.CommitDelayMicroseconds = 0
+	n.self.Status.CommitDelayMicroseconds = 0
 	if meter.commitSampleCount >= minCommitSamples {
-		n.self.status.CommitDelayMicroseconds = uint64(meter.commitDelaySum.Microseconds()) / uint64(meter.commitSampleCount)
+		n.self.Status.CommitDelayMicroseconds = uint64(meter.commitDelaySum.Microseconds()) / uint64(meter.commitSampleCount)
 	}
 	meter.commitDelaySum, meter.commitSampleCount = 0, 0
 	var peerDelays []time.Duration
-	for _, p := range n.peers {
-		if p != n.self && p.sharesGroup && p.isHeard(now, delayIntervalTicks*tickPeriod) {
-			peerDelays = append(peerDelays, p.getCommitDelay())
+	for _, p := range n.peers.ListPeers() {
+		if p != n.self && p.SharesGroup && p.IsHeard(now, delayIntervalTicks*tickPeriod) {
+			peerDelays = append(peerDelays, getCommitDelay(p))
 		}
 	}
-	return n.balance.slowness.RecordInterval(now, n.self.getCommitDelay(), peerDelays)
+	return n.balance.slowness.RecordInterval(now, getCommitDelay(n.self), peerDelays)
 }
 
 // sampleAcknowledgmentDelays marks the current followers' nodes that acknowledge much later than the fastest one.
@@ -74,27 +75,27 @@ func (n *Node) sampleAcknowledgmentDelays(now time.Duration) {
 	if meter.acknowledgments == nil {
 		meter.acknowledgments = map[uint32]acknowledgmentDelay{}
 	}
-	var followers []*peer
-	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+	var followers []*peers.Peer
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
 		if g.replica.IsCurrent(follower.ID) && !slices.Contains(followers, p) {
 			followers = append(followers, p)
 		}
 	})
 	lowest := time.Duration(math.MaxInt64)
 	for _, p := range followers {
-		measured := meter.acknowledgments[p.id]
-		delay, _ := p.window.GetDelays()
+		measured := meter.acknowledgments[p.ID]
+		delay, _ := p.Window.GetDelays()
 		// The limit keeps one stall, or the end of a catch-up, from dominating the average.
 		measured.average += min(delay-measured.average, measured.average+time.Millisecond) / acknowledgmentSmoothingTicks
-		meter.acknowledgments[p.id], lowest = measured, min(lowest, measured.average)
+		meter.acknowledgments[p.ID], lowest = measured, min(lowest, measured.average)
 	}
 	for _, p := range followers {
-		if measured := meter.acknowledgments[p.id]; placement.IsMuchSlower(measured.average, lowest) {
-			meter.acknowledgments[p.id] = acknowledgmentDelay{average: measured.average, lateUntil: now + lateHoldTime}
+		if measured := meter.acknowledgments[p.ID]; placement.IsMuchSlower(measured.average, lowest) {
+			meter.acknowledgments[p.ID] = acknowledgmentDelay{average: measured.average, lateUntil: now + lateHoldTime}
 		}
 	}
 }
 
-func (m *delayMeter) isAcknowledgingLate(now time.Duration, p *peer) bool {
-	return now < m.acknowledgments[p.id].lateUntil
+func (m *delayMeter) isAcknowledgingLate(now time.Duration, p *peers.Peer) bool {
+	return now < m.acknowledgments[p.ID].lateUntil
 }

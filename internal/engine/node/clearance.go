@@ -15,11 +15,11 @@ import (
 type clearanceHost struct{ *Node }
 
 func (h clearanceHost) SendEnvelope(nodeID uint32, envelope *peerpb.Envelope) {
-	h.sendEnvelope(nodeID, transport.Control, envelope)
+	h.peers.SendEnvelope(nodeID, transport.Control, envelope)
 }
 
 func (h clearanceHost) GetPeerMetadataVersion(nodeID uint32) uint64 {
-	return h.getPeer(nodeID).status.MetadataVersion
+	return h.getPeer(nodeID).Status.MetadataVersion
 }
 
 func (h clearanceHost) IsMetadataCurrent() bool { return h.isMetadataCurrent() }

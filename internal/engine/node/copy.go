@@ -8,6 +8,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -65,7 +66,7 @@ func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.
 			handle(source, response)
 		}
 	}
-	c.node.Call(metadata.GetNodeID(c.replicaID), request, fetchTimeout, func(response *peerpb.Response) {
+	c.node.peers.Call(metadata.GetNodeID(c.replicaID), request, fetchTimeout, func(response *peerpb.Response) {
 		if c.isStoring {
 			c.deferredResponse = func() { handleResponse(response) }
 		} else {
@@ -165,7 +166,7 @@ func (n *Node) refuseAsMissingReplica(request *peerpb.Request) *fairlogv1.Failur
 }
 
 // serveFetch answers a logCopy. The response describes the log as it is when the read has ended.
-func (n *Node) serveFetch(request *peerpb.Request, respond responder) {
+func (n *Node) serveFetch(request *peerpb.Request, respond peers.Responder) {
 	finish := func(response *peerpb.Response, err error) {
 		g := n.findStartedReplica(request)
 		switch err = n.CheckStorageError(err); {

@@ -6,6 +6,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 )
 
 // raiseFormatVersionIfSupported makes the metadata leader raise the cluster's format version once
@@ -22,10 +23,10 @@ func (n *Node) raiseFormatVersionIfSupported(now time.Duration) {
 			continue
 		}
 		p := n.getPeer(record.Id)
-		isSupported := p.isHeard(now, contactTimeout) && p.status.MaxFormatVersion >= request.FormatVersion
+		isSupported := p.IsHeard(now, peers.ContactTimeout) && p.Status.MaxFormatVersion >= request.FormatVersion
 		if p != n.self && !isSupported {
 			isSupportedByAll = false
-			n.sendStatus(p, true) // An idle node that shares no group with this one sends no status by itself.
+			n.peers.SendStatus(p, true) // An idle node that shares no group with this one sends no status by itself.
 		}
 		request.NodeIds = append(request.NodeIds, record.Id)
 	}

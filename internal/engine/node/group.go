@@ -194,14 +194,7 @@ func (n *Node) CheckStorageError(err error) error {
 }
 
 // SendMessage implements replica.Host.
-func (g *group) SendMessage(message *replica.Message) {
-	p := g.node.getPeer(metadata.GetNodeID(message.To))
-	if message.Type == raftpb.MsgHeartbeatResp && len(message.Context) == 0 { // No read round waits for it.
-		p.heartbeatResponses = append(p.heartbeatResponses, *message)
-		return
-	}
-	p.queueMessage(message)
-}
+func (g *group) SendMessage(message *replica.Message) { g.node.peers.SendMessage(message) }
 
 // ApplyEntry implements replica.Host.
 func (g *group) ApplyEntry(index, term uint64, payload []byte, location wal.Location) {
@@ -252,7 +245,7 @@ func (g *group) restoreHorizons() {
 // HandleProgress implements replica.Host.
 func (g *group) HandleProgress(replicaID, previousIndex, durableIndex uint64) {
 	if g.leadership != nil {
-		window := g.node.getPeer(metadata.GetNodeID(replicaID)).window
+		window := g.node.getPeer(metadata.GetNodeID(replicaID)).Window
 		g.leadership.GetCredits().RecordProgress(g.node.loop.Now(), window, previousIndex, durableIndex)
 	}
 }

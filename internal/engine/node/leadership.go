@@ -54,17 +54,17 @@ func (l *leadership) IsWriteBacklogged() bool { return l.node.isWriteBacklogged(
 func (l *leadership) AppendMembers(members []admission.Member) []admission.Member {
 	r := l.group.replica
 	configuration := r.GetConfiguration()
-	self := admission.Member{Window: l.node.self.window, IsVoter: true, DurableIndex: r.GetDurableIndex()}
+	self := admission.Member{Window: l.node.self.Window, IsVoter: true, DurableIndex: r.GetDurableIndex()}
 	if l.node.isDiskFallingBehind() {
 		self.State = admission.Behind
 	}
 	members = append(members, self)
 	for _, follower := range r.GetFollowers() {
 		p := l.node.getPeer(metadata.GetNodeID(follower.ID))
-		member := admission.Member{Window: p.window, IsVoter: configuration.IsVoter(follower.ID), DurableIndex: follower.GetDurableIndex()}
+		member := admission.Member{Window: p.Window, IsVoter: configuration.IsVoter(follower.ID), DurableIndex: follower.GetDurableIndex()}
 		switch {
 		case r.IsCurrent(follower.ID):
-		case follower.IsReachable() && p.getSpaceLevel() != storage.SpaceFull:
+		case follower.IsReachable() && p.GetSpaceLevel() != storage.SpaceFull:
 			member.State = admission.Behind
 		default:
 			member.State = admission.Unreachable
@@ -77,7 +77,7 @@ func (l *leadership) AppendMembers(members []admission.Member) []admission.Membe
 func (l *leadership) tick(now time.Duration) {
 	n := l.node
 	l.SetSpaceLevel(l.group.findSpaceLevel())
-	if n.self.getSpaceLevel() == storage.SpaceFull && now-n.balance.fitAt > time.Second {
+	if n.self.GetSpaceLevel() == storage.SpaceFull && now-n.balance.fitAt > time.Second {
 		l.SetSpaceLevel(storage.SpaceFull) // The leadership could not be handed off, and the reserve must last.
 	}
 	l.ExpireRequests(now)

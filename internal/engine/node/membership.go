@@ -135,12 +135,12 @@ func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
 
 // findGroupPeers marks the nodes that share a group with this one.
 func (n *Node) findGroupPeers() {
-	for _, p := range n.peers {
-		p.sharesGroup = false
+	for _, p := range n.peers.ListPeers() {
+		p.SharesGroup = false
 	}
 	for _, g := range n.groups {
 		for _, replicaID := range n.metadata.GetGroup(g.id).GetMemberReplicas() {
-			n.getPeer(metadata.GetNodeID(replicaID)).sharesGroup = true
+			n.getPeer(metadata.GetNodeID(replicaID)).SharesGroup = true
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/move"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 )
 
 // CopyLog implements move.Host.
@@ -16,7 +17,7 @@ func (n *Node) CopyLog(round move.Copy, sink move.Sink, done func(ok bool)) {
 }
 
 // servePrepareMove runs at the source. It answers with the log's state once a checkpoint holds its keys.
-func (l *leadership) servePrepareMove(request *peerpb.Request, respond responder) {
+func (l *leadership) servePrepareMove(request *peerpb.Request, respond peers.Responder) {
 	n, g := l.node, l.group
 	record := n.metadata.GetTenant(request.TenantId)
 	if record.GetLogId() != request.LogId || record.GetGroupId() != g.id {

@@ -20,7 +20,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metasync"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -81,16 +81,13 @@ type Node struct {
 	scheduler *admission.Scheduler
 	clock     *clock.Clock
 
-	peers     []*peer // Sorted by ID; includes self.
-	peersByID map[uint32]*peer
-	self      *peer
-	incoming  replica.Message // Scratch space of HandleFrame.
+	peers *peers.Set
+	self  *peers.Peer
 
 	marks        *witness.Exchange
 	clearance    *clearance.Set
 	raftPosition uint64 // End of the last WAL record that a mark must cover.
 
-	calls         callTable
 	metadataCache *metasync.Cache
 	membership    membership
 	persistence   persistence
@@ -107,12 +104,16 @@ func New(config Config) (*Node, error) {
 	n := &Node{
 		id: config.NodeID, loop: config.Loop, store: config.Store, transport: config.Transport, metadata: config.Metadata,
 		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
-		groupsByID: map[uint32]*group{}, peersByID: map[uint32]*peer{},
-		scheduler: admission.NewScheduler(config.Admission),
-		marks:     witness.NewExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
-		calls:     callTable{nextID: config.Random.Uint64() >> 1, pending: map[uint64]*call{}, leaderHints: map[uint32]uint32{}},
+		groupsByID: map[uint32]*group{},
+		scheduler:  admission.NewScheduler(config.Admission),
+		marks:      witness.NewExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}
-	n.metadataCache = metasync.NewCache(n.id, n.loop, n.metadata, n)
+	n.peers = peers.NewSet(peers.Config{
+		NodeID: n.id, Host: peerHost{n}, Loop: n.loop, Transport: n.transport, Marks: n.marks, Metadata: n.metadata,
+		Random: n.random, Logger: n.logger,
+	})
+	n.self = n.peers.GetSelf()
+	n.metadataCache = metasync.NewCache(n.id, n.loop, n.metadata, n.peers)
 	n.indexes = groupstate.Indexes{
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.metadataCache.ApplyCommand,
 	}
@@ -126,14 +127,13 @@ func New(config Config) (*Node, error) {
 		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback,
 	})
 	n.setObserver(config.Observer)
-	n.self = n.getPeer(n.id)
 	if err := n.recoverState(); err != nil {
 		return nil, err
 	}
 	n.startedAt = n.loop.Now()
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
-	n.transport.SetHandler(n)
+	n.transport.SetHandler(n.peers)
 	n.loop.Post(n.runTick)
 	return n, nil
 }
@@ -142,6 +142,7 @@ func New(config Config) (*Node, error) {
 func (n *Node) stop(err error) {
 	if !n.failed {
 		n.failed = true
+		n.peers.Stop()
 		n.RefuseRequests()
 		n.onFatal(err)
 	}
@@ -165,7 +166,7 @@ func (n *Node) finishBatch() {
 	n.scheduler.Refresh(now)
 	n.store.WAL.Flush()
 	n.announceChanges(now)
-	n.flushOutboxes()
+	n.peers.FlushOutboxes()
 }
 
 // releaseDurable sends the messages that were waiting for the WAL.
@@ -188,7 +189,7 @@ func (n *Node) runTick() {
 	now := n.loop.Now()
 	n.tickCount++
 	n.tickClock()
-	n.tickCalls(now)
+	n.peers.ExpireCalls(now)
 	n.metadataCache.Tick(now)
 	n.tickMembership(now)
 	n.clearance.Tick(now)
@@ -198,7 +199,7 @@ func (n *Node) runTick() {
 	n.TickUploads(now)
 	n.tickSnapshotCopies()
 	n.startNextRepair()
-	n.self.status.BackloggedWeight = n.scheduler.Tick(now, tickPeriod)
+	n.self.Status.BackloggedWeight = n.scheduler.Tick(now, tickPeriod)
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()

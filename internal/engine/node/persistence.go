@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -86,10 +87,10 @@ func (n *Node) GetPinnedPosition() uint64 {
 func (n *Node) findPinnedPositions() (diskPosition, cachePosition uint64) {
 	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
 	now, minPosition := n.loop.Now(), max(n.store.WAL.GetEndPosition(), maxPinnedBytes)-maxPinnedBytes
-	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
 		position := g.replica.GetPinnedPosition(follower, minPosition)
 		diskPosition = min(diskPosition, position)
-		if isBuffering := follower.IsLive() && p.status.Slow && p.isHeard(now, maxStatusAge); !isBuffering {
+		if isBuffering := follower.IsLive() && p.Status.Slow && p.IsHeard(now, maxStatusAge); !isBuffering {
 			cachePosition = min(cachePosition, position)
 		}
 	})

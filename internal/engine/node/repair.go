@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -41,7 +42,7 @@ func (r *appendRepair) findSources() {
 		r.groupID = g.id
 		members := n.metadata.GetGroup(g.id).GetMemberReplicas()
 		for _, index := range n.random.Perm(len(members)) {
-			if p := n.getPeer(metadata.GetNodeID(members[index])); p != n.self && p.isHeard(n.loop.Now(), contactTimeout) {
+			if p := n.getPeer(metadata.GetNodeID(members[index])); p != n.self && p.IsHeard(n.loop.Now(), peers.ContactTimeout) {
 				r.sourceIDs = append(r.sourceIDs, members[index])
 			}
 		}
@@ -72,7 +73,7 @@ func (r *appendRepair) fetchFromNextSource() {
 		r.err = errors.Join(r.err, fmt.Errorf("repair from node %d: %w", nodeID, err))
 		r.fetchFromNextSource()
 	}
-	n.Call(nodeID, request, fetchTimeout, func(response *peerpb.Response) {
+	n.peers.Call(nodeID, request, fetchTimeout, func(response *peerpb.Response) {
 		switch {
 		case response.Failure != nil:
 			handleResult(errors.New(response.Failure.GetMessage()))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -27,7 +28,7 @@ func (n *Node) isDiskFallingBehind() bool {
 }
 
 // forEachFollower calls visit for each follower of each group that this node leads.
-func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, p *peer)) {
+func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, p *peers.Peer)) {
 	for _, g := range n.groups {
 		for _, follower := range g.replica.GetFollowers() {
 			visit(g, follower, n.getPeer(metadata.GetNodeID(follower.ID)))
@@ -38,37 +39,37 @@ func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, 
 // sendEntries sends each follower what its disk's send window allows. What does not fit stays an
 // index range, and is read from the WAL later, so memory does not depend on the lag.
 func (n *Node) sendEntries() {
-	for _, p := range n.peers {
-		p.inFlightBytes, p.catchUpBytes, p.diskReaderCount = 0, 0, 0
+	for _, p := range n.peers.ListPeers() {
+		p.InFlightBytes, p.CatchUpBytes, p.DiskReaderCount = 0, 0, 0
 	}
-	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
 		inFlightBytes := g.replica.CountInFlightBytes(follower)
-		p.inFlightBytes += inFlightBytes
+		p.InFlightBytes += inFlightBytes
 		if !follower.IsLive() {
-			p.catchUpBytes += inFlightBytes
+			p.CatchUpBytes += inFlightBytes
 		}
 		if follower.IsFedFromDisk() {
-			p.diskReaderCount++
+			p.DiskReaderCount++
 		}
 	})
-	n.forEachFollower(func(g *group, follower *replica.Follower, p *peer) {
-		budgetBytes := int(max(p.status.SendWindowBytes, minCatchUpBytes)) - p.inFlightBytes
+	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
+		budgetBytes := int(max(p.Status.SendWindowBytes, minCatchUpBytes)) - p.InFlightBytes
 		isCatchUp := !follower.IsLive()
 		isUrgent := isCatchUp && g.needsCatchUpForQuorum()
-		if isCatchUp && !p.status.Slow && !isUrgent {
-			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.window.GetSize())-p.catchUpBytes)
+		if isCatchUp && !p.Status.Slow && !isUrgent {
+			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.Window.GetSize())-p.CatchUpBytes)
 		}
-		if p.getSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull) {
+		if p.GetSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull) {
 			budgetBytes = 0
 		}
 		wasFedFromDisk := follower.IsFedFromDisk()
-		sentBytes := g.replica.SendEntries(follower, budgetBytes, wasFedFromDisk || isUrgent || p.diskReaderCount < maxDiskReaders)
+		sentBytes := g.replica.SendEntries(follower, budgetBytes, wasFedFromDisk || isUrgent || p.DiskReaderCount < maxDiskReaders)
 		if follower.IsFedFromDisk() && !wasFedFromDisk {
-			p.diskReaderCount++
+			p.DiskReaderCount++
 		}
-		p.inFlightBytes += sentBytes
+		p.InFlightBytes += sentBytes
 		if isCatchUp {
-			p.catchUpBytes += sentBytes
+			p.CatchUpBytes += sentBytes
 		}
 	})
 }
@@ -82,16 +83,16 @@ func (g *group) needsCatchUpForQuorum() bool {
 func (g *group) hasQuorumWithSpace(level storage.SpaceLevel) bool {
 	return g.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
 		follower := g.replica.GetFollower(replicaID)
-		return (follower == nil || follower.IsReachable()) && g.node.getPeer(metadata.GetNodeID(replicaID)).getSpaceLevel() < level
+		return (follower == nil || follower.IsReachable()) && g.node.getPeer(metadata.GetNodeID(replicaID)).GetSpaceLevel() < level
 	})
 }
 
 // findSpaceLevel returns the level at which the group refuses writes: that of the disks which a commit needs.
 func (g *group) findSpaceLevel() storage.SpaceLevel {
-	worst := g.node.self.getSpaceLevel()
+	worst := g.node.self.GetSpaceLevel()
 	for _, follower := range g.replica.GetFollowers() {
 		if follower.IsReachable() {
-			worst = max(worst, g.node.getPeer(metadata.GetNodeID(follower.ID)).getSpaceLevel())
+			worst = max(worst, g.node.getPeer(metadata.GetNodeID(follower.ID)).GetSpaceLevel())
 		}
 	}
 	for worst > storage.SpaceAvailable && g.hasQuorumWithSpace(worst) {

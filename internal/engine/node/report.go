@@ -21,7 +21,7 @@ func convertToMilliseconds(duration time.Duration) float64 {
 func (n *Node) GetReport() *fairlogv1.NodeReport {
 	health, space, keys, logs := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats(), n.store.Logs.GetStats()
 	report := &fairlogv1.NodeReport{
-		NodeId: n.id, Ready: n.isReady() && !n.failed && !n.self.status.Stopping, MetadataVersion: n.metadata.GetVersion(),
+		NodeId: n.id, Ready: n.isReady() && !n.failed && !n.self.Status.Stopping, MetadataVersion: n.metadata.GetVersion(),
 		Disk: &fairlogv1.DiskReport{
 			Slow: health.Slow, FsyncP50Ms: convertToMilliseconds(health.FlushP50), FsyncP99Ms: convertToMilliseconds(health.FlushP99),
 			OldestFsyncAgeMs: convertToMilliseconds(health.OldestFlushAge), FsyncCount: health.FlushCount, UnsyncedBytes: health.UnsyncedBytes,
@@ -43,12 +43,12 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			}
 		}
 	}
-	for _, p := range n.peers {
-		if outstandingBytes, isFed := outstandingByNode[p.id]; isFed {
-			delay, baseline := p.window.GetDelays()
+	for _, p := range n.peers.ListPeers() {
+		if outstandingBytes, isFed := outstandingByNode[p.ID]; isFed {
+			delay, baseline := p.Window.GetDelays()
 			report.Windows = append(report.Windows, &fairlogv1.WindowReport{
-				NodeId: p.id, WindowBytes: uint64(p.window.GetSize()), OutstandingBytes: outstandingBytes,
-				DelayMs: convertToMilliseconds(delay), BaselineMs: convertToMilliseconds(baseline), Slow: p.window.Slow,
+				NodeId: p.ID, WindowBytes: uint64(p.Window.GetSize()), OutstandingBytes: outstandingBytes,
+				DelayMs: convertToMilliseconds(delay), BaselineMs: convertToMilliseconds(baseline), Slow: p.Window.Slow,
 			})
 		}
 	}

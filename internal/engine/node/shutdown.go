@@ -19,7 +19,7 @@ func (n *Node) Shutdown(done func()) {
 		done()
 		return
 	}
-	n.self.status.Stopping = true
+	n.self.Status.Stopping = true
 	n.balance.shutdownDeadline = n.loop.Now() + shutdownTimeout
 	n.balance.shutdownDone = append(n.balance.shutdownDone, done)
 }
@@ -29,7 +29,7 @@ func (n *Node) finishShutdown(now time.Duration, leaderships []*leadership) {
 	// A group whose followers are gone or stopping too has nobody to hand off to.
 	canHandOff := slices.ContainsFunc(leaderships, func(l *leadership) bool {
 		for _, follower := range l.group.replica.GetFollowers() {
-			if follower.IsReachable() && !n.getPeer(metadata.GetNodeID(follower.ID)).status.Stopping {
+			if follower.IsReachable() && !n.getPeer(metadata.GetNodeID(follower.ID)).Status.Stopping {
 				return true
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -27,7 +28,7 @@ func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 	for _, chunk := range requested {
 		request.Data, sizeBytes = chunk.Encode(request.Data), sizeBytes+int(chunk.Length)
 	}
-	n.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+	n.peers.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		if !s.isActive() {
 			return
 		}
@@ -46,7 +47,7 @@ func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 }
 
 // serveFetchChunks answers copyChunks. If the WAL no longer has the chunks, the caller gets a newer snapshot.
-func (n *Node) serveFetchChunks(callerID uint32, request *peerpb.Request, respond responder) {
+func (n *Node) serveFetchChunks(callerID uint32, request *peerpb.Request, respond peers.Responder) {
 	g := n.findStartedReplica(request)
 	if g == nil {
 		respond(nil, n.refuseAsMissingReplica(request))

@@ -6,6 +6,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -34,7 +35,7 @@ func (s *incomingSnapshot) copyInterleaved(logIDs []uint64) {
 		ranges[index] = logstore.Range{LogID: logID, Offset: n.store.Logs.GetEndOffset(logID), EndOffset: s.state.Logs[logID].EndOffset}
 	}
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID, Data: encodeRanges(ranges)}
-	n.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+	n.peers.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		if !s.isActive() {
 			return
 		}
@@ -91,7 +92,7 @@ func splitInterleaved(ranges []logstore.Range, response *peerpb.Response) (logs 
 }
 
 // serveInterleavedFetch answers copyInterleaved. A range starts later than requested if its log is trimmed there.
-func (n *Node) serveInterleavedFetch(request *peerpb.Request, respond responder) {
+func (n *Node) serveInterleavedFetch(request *peerpb.Request, respond peers.Responder) {
 	g := n.findStartedReplica(request)
 	if g == nil {
 		respond(nil, n.refuseAsMissingReplica(request))

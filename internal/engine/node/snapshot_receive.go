@@ -88,7 +88,7 @@ func (n *Node) tickSnapshotCopies() {
 			limit *= 2
 		}
 		// The metadata group's snapshot names a metadata version, which arrives like any other.
-		if s == nil || s.started || runningCount >= limit || n.self.getSpaceLevel() == storage.SpaceFull ||
+		if s == nil || s.started || runningCount >= limit || n.self.GetSpaceLevel() == storage.SpaceFull ||
 			g.id == metadata.GroupID && n.metadata.GetVersion() < s.state.MetadataVersion {
 			continue
 		}
@@ -113,7 +113,7 @@ func (s *incomingSnapshot) copyLogs() {
 }
 
 func (s *incomingSnapshot) isActive() bool {
-	if s.group.incoming == s && s.group.node.self.getSpaceLevel() == storage.SpaceFull {
+	if s.group.incoming == s && s.group.node.self.GetSpaceLevel() == storage.SpaceFull {
 		s.group.incoming = nil
 	}
 	return s.group.incoming == s

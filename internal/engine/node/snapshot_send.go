@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -45,7 +46,7 @@ func (g *group) advanceSnapshot(now time.Duration) {
 	}
 	if now-out.offeredAt > fullDiskSnapshotPeriod {
 		for _, follower := range g.replica.GetFollowers() {
-			isFull := n.getPeer(metadata.GetNodeID(follower.ID)).getSpaceLevel() == storage.SpaceFull
+			isFull := n.getPeer(metadata.GetNodeID(follower.ID)).GetSpaceLevel() == storage.SpaceFull
 			if isFull && follower.IsReachable() && !follower.IsLive() && g.hasQuorumWithSpace(storage.SpaceFull) {
 				g.replica.RequireSnapshot(follower)
 			}
@@ -72,7 +73,7 @@ func (g *group) shouldDeferSnapshot(now time.Duration, follower *replica.Followe
 	if !follower.IsReplayAbandoned() || g.id == metadata.GroupID || g.needsCatchUpForQuorum() {
 		return false
 	}
-	g.node.forEachFollower(func(other *group, f *replica.Follower, p *peer) {
+	g.node.forEachFollower(func(other *group, f *replica.Follower, p *peers.Peer) {
 		if out := &other.outgoing; p == receiver && f.IsAwaitingSnapshot() {
 			isBusy = isBusy || out.flushing || !f.NeedsSnapshot() && now-out.offeredAt < snapshotWaitTimeout
 		}

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -57,8 +58,8 @@ func (l *leadership) listSuccessors() []*replica.Follower {
 	desired := n.metadata.GetGroup(l.group.id).GetDesiredReplicas()
 	return slices.DeleteFunc(slices.Clone(r.GetFollowers()), func(follower *replica.Follower) bool {
 		p := n.getPeer(metadata.GetNodeID(follower.ID))
-		isHealthy := p.isHeard(now, maxStatusAge) && !p.status.Slow && !p.status.Stopping && p.getSpaceLevel() != storage.SpaceFull &&
-			(p.lastSlowAt == 0 || now-p.lastSlowAt > minHealthyTime || n.self.status.Stopping)
+		isHealthy := p.IsHeard(now, maxStatusAge) && !p.Status.Slow && !p.Status.Stopping && p.GetSpaceLevel() != storage.SpaceFull &&
+			(p.LastSlowAt == 0 || now-p.LastSlowAt > minHealthyTime || n.self.Status.Stopping)
 		// A stalled disk also hands off to a replica that is being removed, since the other follower may need entries from it.
 		isAcceptable := slices.Contains(desired, follower.ID) || n.isDiskStalled()
 		return !isHealthy || !r.IsCurrent(follower.ID) || !slices.Contains(r.GetConfiguration().Voters, follower.ID) ||
@@ -68,13 +69,13 @@ func (l *leadership) listSuccessors() []*replica.Follower {
 
 // transferToBest starts a transfer to the successor with the fewest leaderships, and reports whether there is one.
 func (l *leadership) transferToBest(done func(*fairlogv1.Failure)) bool {
-	var best *peer
+	var best *peers.Peer
 	for _, follower := range l.listSuccessors() {
-		if p := l.node.getPeer(metadata.GetNodeID(follower.ID)); best == nil || p.status.LeaderCount < best.status.LeaderCount {
+		if p := l.node.getPeer(metadata.GetNodeID(follower.ID)); best == nil || p.Status.LeaderCount < best.Status.LeaderCount {
 			best = p
 		}
 	}
-	return best != nil && l.transferToNode(best.id, done)
+	return best != nil && l.transferToNode(best.ID, done)
 }
 
 // transferToNode starts a transfer, and reports whether nodeID is a possible successor.
@@ -83,7 +84,7 @@ func (l *leadership) transferToNode(nodeID uint32, done func(*fairlogv1.Failure)
 		if metadata.GetNodeID(follower.ID) == nodeID && l.transfer == nil {
 			l.Hold()
 			l.transfer = &transfer{targetID: follower.ID, deadline: l.node.loop.Now() + transferTimeout, done: done}
-			l.node.getPeer(nodeID).status.LeaderCount++ // Until its next status says so.
+			l.node.getPeer(nodeID).Status.LeaderCount++ // Until its next status says so.
 			return true
 		}
 	}

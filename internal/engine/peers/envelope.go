@@ -1,4 +1,4 @@
-package node
+package peers
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"

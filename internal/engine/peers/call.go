@@ -1,0 +1,136 @@
+package peers
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+const (
+	// leaderRetryDelay is the wait before a call tries a group's next replica.
+	leaderRetryDelay = 20 * time.Millisecond
+	// calleeSilenceTimeout ends a repeatable call to a node whose periodic statuses have stopped.
+	calleeSilenceTimeout = time.Second
+)
+
+// callTable holds this node's requests to other nodes.
+type callTable struct {
+	nextID      uint64
+	pending     map[uint64]*call
+	leaderHints map[uint32]uint32 // By group ID, for the groups that have no replica here.
+}
+
+type call struct {
+	deadline time.Duration
+	done     func(*peerpb.Response)
+
+	callee       *Peer
+	calleeBootID uint64 // 0 if it was unknown when the call started.
+	isRepeatable bool
+}
+
+// isLost reports whether the call should end before its deadline, which allows for a slow disk. A
+// group can lack a quorum until a copy ends, so the copy must not wait for a node that has gone.
+func (c *call) isLost(now time.Duration) bool {
+	hasRestarted := c.calleeBootID != 0 && c.callee.Status.BootId != c.calleeBootID
+	return c.isRepeatable && (hasRestarted || c.callee.SharesGroup && !c.callee.IsHeard(now, calleeSilenceTimeout))
+}
+
+func getTransportClass(method peerpb.Request_Method) transport.Class {
+	switch method {
+	case peerpb.Request_GET_METADATA, peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
+		return transport.Bulk
+	default:
+		return transport.Control
+	}
+}
+
+// Call sends request to a node, possibly this one. A timeout is a response with an UNKNOWN failure.
+func (s *Set) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
+	s.calls.nextID++
+	request = request.CloneVT()
+	request.Id = s.calls.nextID
+	callee := s.GetPeer(nodeID)
+	s.calls.pending[request.Id] = &call{
+		deadline: s.config.Loop.Now() + timeout, done: done, callee: callee, calleeBootID: callee.Status.BootId,
+		isRepeatable: getTransportClass(request.Method) == transport.Bulk || request.Method == peerpb.Request_PREPARE_MOVE,
+	}
+	s.SendEnvelope(nodeID, getTransportClass(request.Method), &peerpb.Envelope{Request: request})
+}
+
+// CallLeader sends request to the leader of request.GroupId. It tries other replicas until deadline
+// while they answer NOT_LEADER, but never repeats a request that may have taken effect.
+func (s *Set) CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response)) {
+	now := s.config.Loop.Now()
+	nodeID := s.chooseLeaderCandidate(request.GroupId, now)
+	if nodeID == 0 || now >= deadline {
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d has no reachable leader", request.GroupId)
+		done(0, &peerpb.Response{Failure: failure.WithRetryAfter(eventloop.AddJitter(s.config.Random, 200*time.Millisecond))})
+		return
+	}
+	s.Call(nodeID, request, deadline-now, func(response *peerpb.Response) {
+		switch failure := response.Failure; {
+		case failure.GetReason() == fairlogv1.Reason_NOT_LEADER:
+			s.calls.leaderHints[request.GroupId] = failure.LeaderNodeId
+			s.config.Loop.After(leaderRetryDelay, func() { s.CallLeader(request, deadline, done) })
+			return
+		case failure.GetOutcome() == fairlogv1.Outcome_UNKNOWN:
+			delete(s.calls.leaderHints, request.GroupId)
+		default:
+			s.calls.leaderHints[request.GroupId] = nodeID
+		}
+		done(nodeID, response)
+	})
+}
+
+// chooseLeaderCandidate returns the known leader of a group, or else one of its replicas, preferring those that answer.
+func (s *Set) chooseLeaderCandidate(groupID uint32, now time.Duration) uint32 {
+	if nodeID := s.config.Host.GetLeader(groupID); nodeID != 0 {
+		return nodeID
+	}
+	hint := s.calls.leaderHints[groupID]
+	if hint != 0 && (groupID != metadata.GroupID || s.GetPeer(hint).IsHeard(now, ContactTimeout/2)) {
+		return hint
+	}
+	var nodeID uint32
+	members := s.config.Metadata.GetGroup(groupID).GetMemberReplicas()
+	for _, index := range s.config.Random.Perm(len(members)) {
+		if nodeID = metadata.GetNodeID(members[index]); s.GetPeer(nodeID).IsHeard(now, ContactTimeout/2) {
+			break
+		}
+	}
+	return nodeID
+}
+
+func (s *Set) handleResponse(response *peerpb.Response) {
+	if pending := s.calls.pending[response.Id]; pending != nil {
+		delete(s.calls.pending, response.Id)
+		pending.done(response)
+	}
+}
+
+// ExpireCalls ends the calls that have reached their deadline or are lost.
+func (s *Set) ExpireCalls(now time.Duration) {
+	for _, id := range slices.Sorted(maps.Keys(s.calls.pending)) {
+		if pending := s.calls.pending[id]; now >= pending.deadline || pending.isLost(now) {
+			s.handleResponse(&peerpb.Response{Id: id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the node that was called did not answer in time")})
+		}
+	}
+}
+
+func (s *Set) handleRequest(callerID uint32, request *peerpb.Request) {
+	respond := func(response *peerpb.Response, failure *fairlogv1.Failure) {
+		if response == nil {
+			response = &peerpb.Response{}
+		}
+		response.Id, response.Failure = request.Id, failure
+		s.SendEnvelope(callerID, getTransportClass(request.Method), &peerpb.Envelope{Response: response})
+	}
+	s.config.Host.HandleRequest(callerID, request, respond)
+}

@@ -1,0 +1,162 @@
+package peers
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// testNetwork connects nodes 1 to 3. Group 1 has one replica, on node 2. A replica's ID is that of its node.
+type testNetwork struct {
+	t     *testing.T
+	loop  *eventloop.Manual
+	nodes map[uint32]*testNode
+}
+
+// testNode is the Host and Transport of a Set.
+type testNode struct {
+	transport.Transport
+	network *testNetwork
+	id      uint32
+	set     *Set
+
+	sentFrames [][]byte
+	payloads   []string
+	// respond answers each request. Without it, none is answered.
+	respond func(Responder)
+}
+
+func startNetwork(t *testing.T) *testNetwork {
+	network := &testNetwork{t: t, loop: eventloop.NewManual(), nodes: map[uint32]*testNode{}}
+	for nodeID := range uint32(3) {
+		network.startNode(nodeID+1, storage.Boot{ID: uint64(nodeID + 10), Number: 1})
+	}
+	return network
+}
+
+func (network *testNetwork) startNode(nodeID uint32, boots ...storage.Boot) {
+	n, state := &testNode{network: network, id: nodeID}, metadata.NewState()
+	state.Restore(&metadatapb.Cluster{Groups: []*metadatapb.Group{{}, {Id: 1, MemberReplicas: []uint64{2}}}})
+	n.set = NewSet(Config{
+		NodeID: nodeID, Host: n, Loop: network.loop, Transport: n, Marks: witness.NewExchange(1, boots), Metadata: state,
+		Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler),
+	})
+	network.nodes[nodeID] = n
+}
+
+func (network *testNetwork) connectNodes(dialerID, acceptorID uint32) {
+	network.nodes[dialerID].set.HandleConnect(acceptorID)
+	network.loop.Advance(time.Millisecond)
+}
+
+func (n *testNode) Send(nodeID uint32, _ transport.Class, parts [][]byte) {
+	frame := bytes.Join(parts, nil)
+	n.sentFrames = append(n.sentFrames, frame)
+	n.network.loop.Post(func() { n.network.nodes[nodeID].set.HandleFrame(n.id, frame) })
+}
+
+func (n *testNode) HandleMessage(message *replica.Message) {
+	n.payloads = append(n.payloads, string(message.Entries[0].Data))
+}
+
+func (n *testNode) HandleRequest(_ uint32, _ *peerpb.Request, respond Responder) {
+	if n.respond != nil {
+		n.respond(respond)
+	}
+}
+
+func (n *testNode) HandleStatus(*Peer, *peerpb.Status, witness.Change) {}
+func (n *testNode) HandleEnvelope(uint32, *peerpb.Envelope)            {}
+func (n *testNode) HandleDisconnect(uint32)                            {}
+func (n *testNode) CompleteStatus(*peerpb.Status)                      {}
+func (n *testNode) GetLeader(uint32) uint32                            { return 0 }
+func (n *testNode) HasMetadataReplica() bool                           { return false }
+func (n *testNode) HandleFatalError(err error)                         { n.network.t.Fatal(err) }
+
+// sendPayloads sends each payload in its own message to node 2, and returns the frames.
+func (n *testNode) sendPayloads(payloads ...string) [][]byte {
+	n.sentFrames = nil
+	for _, payload := range payloads {
+		n.set.SendMessage(&replica.Message{Type: raftpb.MsgApp, To: 2, Term: 1, Entries: []replica.Entry{{Data: []byte(payload)}}})
+	}
+	n.set.FlushOutboxes()
+	n.network.loop.Advance(time.Millisecond)
+	return n.sentFrames
+}
+
+func TestMessagesOfOneBatchShareAFrame(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	expected := []string{"small", string(make([]byte, 2*maxInlineBytes)), "last"}
+	if frames := network.nodes[1].sendPayloads(expected...); len(frames) != 1 || !slices.Equal(network.nodes[2].payloads, expected) {
+		t.Fatalf("%d frames carried %q, expected one with %q", len(frames), network.nodes[2].payloads, expected)
+	}
+}
+
+func TestMessagesPassOnlyBetweenAdmittedBoots(t *testing.T) {
+	network := startNetwork(t)
+	if frames := network.nodes[1].sendPayloads("early"); len(frames) > 0 {
+		t.Fatal("a Raft frame was sent before the receiver had returned its mark")
+	}
+	network.connectNodes(1, 2)
+	delayed := network.nodes[1].sendPayloads("first boot")[0]
+	network.startNode(1, storage.Boot{ID: 10, Number: 1}, storage.Boot{ID: 20, Number: 2})
+	network.connectNodes(1, 2)
+	network.nodes[2].set.HandleFrame(1, delayed)
+	network.nodes[1].sendPayloads("second boot")
+	if actual, expected := network.nodes[2].payloads, []string{"first boot", "second boot"}; !slices.Equal(actual, expected) {
+		t.Fatalf("payloads = %q, expected %q", actual, expected)
+	}
+}
+
+func TestCallLeaderFollowsARedirect(t *testing.T) {
+	network := startNetwork(t)
+	network.nodes[2].respond = func(respond Responder) {
+		respond(nil, &fairlogv1.Failure{Reason: fairlogv1.Reason_NOT_LEADER, LeaderNodeId: 3})
+	}
+	network.nodes[3].respond = func(respond Responder) { respond(&peerpb.Response{Version: 7}, nil) }
+	var leaderNodeID uint32
+	var version uint64
+	network.nodes[1].set.CallLeader(&peerpb.Request{GroupId: 1}, time.Second, func(nodeID uint32, response *peerpb.Response) {
+		leaderNodeID, version = nodeID, response.Version
+	})
+	if network.loop.Advance(time.Second); leaderNodeID != 3 || version != 7 {
+		t.Fatalf("node %d answered with version %d, expected node 3 and version 7", leaderNodeID, version)
+	}
+}
+
+func TestOnlyARepeatableCallEndsWhenItsCalleeRestarts(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	set, methods := network.nodes[1].set, []peerpb.Request_Method{peerpb.Request_FETCH_RECORDS, peerpb.Request_CHANGE_METADATA}
+	var timedOut []peerpb.Request_Method
+	for _, method := range methods {
+		set.Call(2, &peerpb.Request{Method: method}, time.Minute, func(response *peerpb.Response) {
+			if response.Failure.GetOutcome() == fairlogv1.Outcome_UNKNOWN {
+				timedOut = append(timedOut, method)
+			}
+		})
+	}
+	network.startNode(2, storage.Boot{ID: 11, Number: 1}, storage.Boot{ID: 21, Number: 2})
+	network.connectNodes(2, 1)
+	for index, now := range []time.Duration{time.Second, 2 * time.Minute} {
+		if set.ExpireCalls(now); !slices.Equal(timedOut, methods[:index+1]) {
+			t.Fatalf("ended calls at %v = %v, expected %v", now, timedOut, methods[:index+1])
+		}
+	}
+}
