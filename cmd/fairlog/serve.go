@@ -94,6 +94,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.Var((*byteCountValue)(&config.DiskModel.BandwidthBytes), "model-disk-bandwidth", "modelled disk bandwidth per second")
 	flags.Uint32Var(&config.DiskModel.OperationsPerSecond, "model-disk-iops", 0, "modelled disk operations per second")
 	flags.DurationVar(&config.ZoneRoundTrip, "model-zone-rtt", 0, "modelled round-trip time between zones")
+	flags.DurationVar(&config.ClockOffset, "inject-clock-offset", 0, "error of the wall clock, until SetFaults replaces it")
 	return command
 }
 

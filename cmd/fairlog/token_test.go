@@ -6,9 +6,7 @@ import (
 )
 
 func TestRevokeRefusesAnIDThatTheClusterDidNotIssue(t *testing.T) {
-	cluster := startLocalCluster(t)
-	runner := newCommandRunner(t,
-		"FAIRLOG_ENDPOINTS="+cluster.GetEndpoints()[0], "FAIRLOG_TOKEN="+cluster.GetAdminToken())
+	runner := newClusterRunner(t, startLocalCluster(t))
 	var created struct{ Token, TokenID string }
 	runner.requireNoError(json.Unmarshal([]byte(runner.checkCommand("token create --all-tenants --json", "", 0, "")), &created))
 	for _, index := range []int{0, len(created.TokenID) - 1} {

@@ -13,7 +13,7 @@ const reportedTenantCount = 10
 
 // FillReport sets the fields of report that describe requests and tenants.
 func (s *Set) FillReport(report *fairlogv1.NodeReport) {
-	report.ClockSkewSeconds = s.clock.GetSkew().Seconds()
+	s.clock.FillReport(report)
 	s.statistics.recorder.FillReport(report)
 	report.Tenants, report.TenantCounts = s.rankTenants(s.loop.Now())
 	report.QueuedBytes = uint64(s.countQueuedBytes())

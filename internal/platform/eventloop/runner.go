@@ -3,6 +3,7 @@ package eventloop
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
@@ -17,6 +18,7 @@ const maxIdleWorkerCount = 64
 // Post never blocks, so each source of events bounds how many it has in the queue.
 type Runner struct {
 	startTime   time.Time
+	clockOffset atomic.Int64
 	timers      timerHeap
 	batchHook   func()
 	idleWorkers []*worker // A stack, so that the most recently used goroutine runs the next job.
@@ -35,11 +37,14 @@ func NewRunner() *Runner {
 	return &Runner{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
-// Now implements Loop.
+// Now implements Loop. It is safe for concurrent use.
 func (r *Runner) Now() time.Duration { return time.Since(r.startTime) }
 
 // UnixNano implements Loop.
-func (r *Runner) UnixNano() int64 { return time.Now().UnixNano() }
+func (r *Runner) UnixNano() int64 { return time.Now().UnixNano() + r.clockOffset.Load() }
+
+// InjectClockOffset makes UnixNano differ from the system's clock by offset. It is safe for concurrent use.
+func (r *Runner) InjectClockOffset(offset time.Duration) { r.clockOffset.Store(int64(offset)) }
 
 // After implements Loop.
 func (r *Runner) After(delay time.Duration, event func()) {

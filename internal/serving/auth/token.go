@@ -31,9 +31,10 @@ const (
 
 // Grant describes a token to mint.
 type Grant struct {
-	TenantID uint64 // 0 for all tenants.
-	Scopes   Scopes
-	Lifetime time.Duration // 0 for DefaultLifetime.
+	TenantID  uint64 // 0 for all tenants.
+	Scopes    Scopes
+	Lifetime  time.Duration // 0 for DefaultLifetime.
+	IssueTime time.Time     // The zero value selects the system's clock.
 }
 
 // Claims is the content of a token.
@@ -75,7 +76,7 @@ func Mint(key clusterkey.Key, grant Grant) (string, *Claims, error) {
 		return "", nil, fmt.Errorf("scopes is %#x: expected one or more of append, read, trim and admin", grant.Scopes)
 	}
 	claims := &Claims{TenantID: grant.TenantID, Scopes: grant.Scopes}
-	token, err := signClaims(key, claims, grant.Lifetime)
+	token, err := signClaims(key, claims, cmp.Or(grant.IssueTime, time.Now()), grant.Lifetime)
 	return token, claims, err
 }
 
@@ -87,13 +88,12 @@ func MintAdminToken(key clusterkey.Key) (string, error) {
 
 // MintNodeToken returns the credential with which a node forwards the requests that it has authorized.
 func MintNodeToken(key clusterkey.Key, nodeID uint32) (string, error) {
-	return signClaims(key, &Claims{NodeID: nodeID, Scopes: AllScopes}, MaxLifetime)
+	return signClaims(key, &Claims{NodeID: nodeID, Scopes: AllScopes}, time.Now(), MaxLifetime)
 }
 
 // signClaims sets the TokenID and ExpireTime of claims, and returns the token.
-func signClaims(key clusterkey.Key, claims *Claims, lifetime time.Duration) (string, error) {
+func signClaims(key clusterkey.Key, claims *Claims, now time.Time, lifetime time.Duration) (string, error) {
 	claims.TokenID = newTokenID(key)
-	now := time.Now()
 	claims.setLifetime(now.Truncate(time.Second), now.Add(lifetime).Truncate(time.Second))
 	subject := "all"
 	if claims.NodeID != 0 {
@@ -116,12 +116,12 @@ type Verifier struct {
 	parser *jwt.Parser
 }
 
-// NewVerifier returns a Verifier for the tokens of key's cluster.
-func NewVerifier(key clusterkey.Key) *Verifier {
+// NewVerifier returns a Verifier for the tokens of key's cluster. getTime decides their expiry.
+func NewVerifier(key clusterkey.Key, getTime func() time.Time) *Verifier {
 	return &Verifier{
 		secret: key.GetTokenSecret(),
 		parser: jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
-			jwt.WithIssuer(issuer), jwt.WithExpirationRequired()),
+			jwt.WithIssuer(issuer), jwt.WithExpirationRequired(), jwt.WithTimeFunc(getTime)),
 	}
 }
 

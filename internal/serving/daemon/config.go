@@ -44,6 +44,7 @@ type Config struct {
 	EnableFaultInjection bool
 	DiskModel            vfs.DiskModel
 	ZoneRoundTrip        time.Duration
+	ClockOffset          time.Duration
 
 	Logger *slog.Logger
 }
@@ -72,8 +73,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--scrub-period is %v: expected at least 1s", c.ScrubPeriod)
 	case c.DiskModel.FsyncLatency < 0 || c.ZoneRoundTrip < 0:
 		return fmt.Errorf("--model-fsync-latency is %v and --model-zone-rtt is %v: expected 0 or more", c.DiskModel.FsyncLatency, c.ZoneRoundTrip)
-	case !c.EnableFaultInjection && (c.DiskModel != vfs.DiskModel{} || c.ZoneRoundTrip != 0):
-		return errors.New("the --model flags require --enable-fault-injection")
+	case !c.EnableFaultInjection && (c.DiskModel != vfs.DiskModel{} || c.ZoneRoundTrip != 0 || c.ClockOffset != 0):
+		return errors.New("--inject-clock-offset and the --model flags require --enable-fault-injection")
 	}
 	for _, listen := range []struct{ flag, address string }{
 		{"--grpc-address", c.GRPCAddress}, {"--http-address", c.HTTPAddress}, {"--peer-address", c.PeerAddress},

@@ -14,7 +14,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/serving/certs"
@@ -51,7 +51,7 @@ type daemon struct {
 	metadata     *metadata.State
 	store        *storage.Store
 	transport    *transport.TCP
-	engine       nodeapi.Engine
+	engine       *node.Node
 	server       *server.Server
 	usage        *usagehistory.History
 	flushUsage   func()
@@ -68,6 +68,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	d := &daemon{config: config, loop: eventloop.NewRunner(), metadata: metadata.NewState(), fatalErrors: make(chan error, 1)}
+	d.loop.InjectClockOffset(config.ClockOffset)
 	err := d.run(ctx)
 	if !errors.Is(err, vfs.ErrCorrupt) || d.store == nil {
 		return err
@@ -207,6 +208,7 @@ func (d *daemon) startServer() error {
 	options := server.Options{
 		NodeID: d.config.NodeID, Loop: d.loop, Engine: d.engine, Metadata: d.metadata, Key: d.key, Logger: d.config.Logger,
 		MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
+		GetClusterTime:   d.engine.GetClusterTime,
 		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(), Usage: d.usage,
 	}
 	if d.certificates != nil {
@@ -229,6 +231,7 @@ func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
 		FsyncDelay: request.FsyncDelay.AsDuration(), FsyncStall: request.FsyncStall, DiskStall: request.DiskStall,
 		BandwidthBytes: request.DiskBandwidth, FsyncError: request.FsyncError, DiskFull: request.DiskFull,
 	})
+	d.loop.InjectClockOffset(request.ClockOffset.AsDuration())
 	d.transport.SetPartition(request.Partition, request.PartitionNodeIds)
 }
 

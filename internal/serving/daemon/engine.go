@@ -2,11 +2,10 @@ package daemon
 
 import (
 	"github.com/hollowmere/fairlog/internal/engine/node"
-	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
 // newEngine replays the WAL and returns the node's engine.
-func (d *daemon) newEngine() (nodeapi.Engine, error) {
+func (d *daemon) newEngine() (*node.Node, error) {
 	return node.New(node.Config{
 		NodeID: d.config.NodeID, Loop: d.loop, Store: d.store, Transport: d.transport, Metadata: d.metadata,
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,

@@ -55,7 +55,7 @@ func (s *Server) admitCall(ctx context.Context, authorization string, localAddre
 
 // checkToken refuses a token that has expired or was revoked.
 func (s *Server) checkToken(c *caller) *fairlogv1.Failure {
-	now := time.Now()
+	now := s.options.GetClusterTime()
 	s.expiringTokens.recordUse(c.Claims, now)
 	if !now.Before(c.ExpireTime) {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token expired at %s", c.ExpireTime.UTC().Format(time.RFC3339))

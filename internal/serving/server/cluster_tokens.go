@@ -18,7 +18,7 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 	if err != nil {
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
-	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration()}
+	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}
 	if request.Tenant != "" {
 		_ = s.syncMetadata(ctx) // The name may have passed to a new tenant. A stale ID grants nothing.
 		tenant, failure := s.authorizeTenant(ctx, auth.ScopeAdmin, request.Tenant, 0)

@@ -1,7 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"time"
+
+	"github.com/google/uuid"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -30,6 +34,7 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 	if query.FirstSentTime, failure = convertFirstSentTime(request.FirstSentTime); failure != nil {
 		return nil, failure
 	}
+	query.FirstSentTime = cmp.Or(query.FirstSentTime, findCreationTime(query.Key))
 	response, failure := callEngine(ctx, s, func(done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
 		s.engine.QueryKey(query, done)
 	})
@@ -43,4 +48,14 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 	default:
 		return forwardRequest(ctx, s, (*clientcore.Client).ForwardLookupKey, request)
 	}
+}
+
+// findCreationTime returns the Unix nanoseconds of a key that is a UUIDv7, as the SDK's keys are, and otherwise 0.
+func findCreationTime(key []byte) int64 {
+	parsed, err := uuid.ParseBytes(key)
+	if err != nil || parsed.Version() != 7 {
+		return 0
+	}
+	seconds, _ := parsed.Time().UnixTime()
+	return min(seconds, maxUnixSeconds) * int64(time.Second)
 }

@@ -69,6 +69,8 @@ type Options struct {
 	// MaxCalls limits the open streams and running requests; 0 for DefaultMaxCalls.
 	MaxCalls int
 
+	// GetClusterTime decides the expiry of tokens. The default is time.Now.
+	GetClusterTime func() time.Time
 	// GetProcessReport may be nil.
 	GetProcessReport func() *fairlogv1.ProcessReport
 	// GetCertificateExpireTime is nil without TLS.
@@ -120,6 +122,9 @@ type Server struct {
 
 // New returns a Server that is not yet listening.
 func New(options Options) (*Server, error) {
+	if options.GetClusterTime == nil {
+		options.GetClusterTime = time.Now
+	}
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.MaxCalls = cmp.Or(options.MaxCalls, DefaultMaxCalls)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -128,7 +133,7 @@ func New(options Options) (*Server, error) {
 		loop:     options.Loop,
 		engine:   options.Engine,
 		metadata: options.Metadata,
-		verifier: auth.NewVerifier(options.Key),
+		verifier: auth.NewVerifier(options.Key, options.GetClusterTime),
 		counters: newCounters(),
 
 		connections:    newConnectionTable(options.MaxConnections),

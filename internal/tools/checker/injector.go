@@ -36,6 +36,8 @@ var faults = []fault{
 	{"fsync-stall", false, (*injector).stallFsync},
 	{"fsync-error", false, (*injector).failFsync},
 	{"disk-full", false, (*injector).fillDisks},
+	{"clock-skew", false, (*injector).skewOneClock},
+	{"clock-skew-all", false, (*injector).skewAllClocks},
 	{"wipe", true, makeDiskFault((*injector).wipeDisk)},
 	{"restore", true, makeDiskFault((*injector).restoreOldCopy)},
 	{"rollback", true, (*injector).rollBackDisk},
@@ -53,6 +55,7 @@ var faults = []fault{
 const (
 	moveTenantFault     = "move-tenant"
 	transferLeaderFault = "transfer-leader"
+	recreateTenantFault = "recreate-tenant"
 )
 
 // ListFaults returns the names of all faults.
@@ -61,7 +64,7 @@ func ListFaults() []string {
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
-	return append(names, moveTenantFault, transferLeaderFault)
+	return append(names, moveTenantFault, transferLeaderFault, recreateTenantFault)
 }
 
 // injector applies faults to a local cluster. One goroutine uses it, except for mayExit.
@@ -106,6 +109,9 @@ func (i *injector) injectFaults(ctx context.Context) error {
 	defer administration.Wait()
 	defer cancel()
 	administration.Go(func() { i.moveTenantsAndLeaders(timeLimit, i.newRandom(2)) })
+	if slices.Contains(i.options.Faults, recreateTenantFault) {
+		administration.Go(func() { i.recreateTenant(timeLimit) })
+	}
 
 	selected := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(i.options.Faults, f.name) })
 	for index := 0; sleepFor(timeLimit, drawDuration(i.random, 200*time.Millisecond, 1500*time.Millisecond)); index++ {

@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/tools/checker/history"
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // throttledTenantRate is below the load that the last tenant receives, so that it is throttled.
@@ -40,10 +41,11 @@ func (t *tenant) observeOffsets(operation *history.Operation) {
 func (s *session) createTenants(ctx context.Context) error {
 	prefix := "check-" + strings.ToLower(rand.Text()[:8])
 	request := new(fairlogv1.CreateTenantsRequest)
+	retentionAge := durationpb.New(s.options.Duration + retentionMargin)
 	for index := range s.options.TenantCount {
 		t := &tenant{name: fmt.Sprintf("%s-%d", prefix, index), isTrimmed: index%3 == 1}
 		s.tenants = append(s.tenants, t)
-		request.Tenants = append(request.Tenants, &fairlogv1.CreateTenantRequest{Name: t.name})
+		request.Tenants = append(request.Tenants, &fairlogv1.CreateTenantRequest{Name: t.name, RetentionAge: retentionAge})
 	}
 	request.Tenants[len(request.Tenants)-1].LimitRate = throttledTenantRate
 	if _, err := s.admin.Cluster().CreateTenants(ctx, request); err != nil {

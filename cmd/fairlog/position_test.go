@@ -1,0 +1,46 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+func TestPositionResumesOnlyInItsOwnLog(t *testing.T) {
+	cluster := startLocalCluster(t)
+	runner := newClusterRunner(t, cluster)
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "a\nb\n", 0, "")
+	var first struct{ NextPosition client.Position }
+	runner.requireNoError(json.Unmarshal([]byte(runner.checkCommand("tail payments --from-start -n 1 --json", "", 0, "")), &first))
+	position := first.NextPosition.String()
+	runner.checkStdout("read payments --position "+position, "b\n")
+	runner.checkStdout("tail payments -n 1 --position "+position, "b\n")
+
+	unknownEpoch := first.NextPosition
+	unknownEpoch.LogEpoch++
+	for _, command := range []string{"read payments --position ", "tail payments --position ", "trim payments "} {
+		runner.checkCommand(command+unknownEpoch.String(), "", exitFailure, "POSITION_DISCARDED")
+	}
+
+	service, err := cluster.GetClusterService(1)
+	runner.requireNoError(err)
+	deletion := &fairlogv1.DeleteTenantRequest{Name: "payments", TenantId: first.NextPosition.TenantID}
+	_, err = service.DeleteTenant(runner.newContext(), deletion)
+	runner.requireNoError(err)
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "c\nd\n", 0, "")
+	for _, commandLine := range []string{
+		"read payments --position " + position, "tail payments --position " + position, "trim payments " + position,
+		fmt.Sprint("resolve payments key --tenant-id ", deletion.TenantId),
+	} {
+		runner.checkCommand(commandLine, "", exitFailure, "TENANT_NOT_FOUND")
+	}
+	if _, err = service.DeleteTenant(runner.newContext(), deletion); err == nil {
+		t.Error("a repeated deletion succeeded, expected TENANT_NOT_FOUND")
+	}
+	runner.checkStdout("read payments", "c\nd\n")
+}

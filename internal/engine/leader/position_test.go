@@ -1,0 +1,45 @@
+package leader_test
+
+import (
+	"testing"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
+
+func TestOnlyPositionsPastTheEndOfTheirEpochAreRefused(t *testing.T) {
+	const oldEpoch, newEpoch = metadata.FirstLogEpoch, 70
+	f := leadertest.New(t, "a")
+	cluster := f.Metadata.Snapshot().CloneVT()
+	cluster.Tenants[0].Epochs = []*metadatapb.LogEpoch{{Id: newEpoch, StartOffset: 1}}
+	f.Metadata.Restore(cluster)
+	submitAppend(f, "a", "kept")
+	submitAppend(f, "a", "replacement")
+	f.Commit()
+
+	for request, isDiscarded := range map[nodeapi.ReadRequest]bool{
+		{LogEpoch: oldEpoch, Offset: 1}: false, {LogEpoch: newEpoch, Offset: 2}: false, {Offset: 2}: false,
+		{LogEpoch: oldEpoch, Offset: 2}: true, {LogEpoch: newEpoch + 1, Offset: 1, Tailing: true}: true,
+	} {
+		request.TenantID = cluster.Tenants[0].Id
+		var result nodeapi.ReadResult
+		var failure *fairlogv1.Failure
+		f.Set.Read(request, func(r nodeapi.ReadResult, f *fairlogv1.Failure) { result, failure = r, f })
+		f.Commit()
+		if isDiscarded != (failure.GetReason() == fairlogv1.Reason_POSITION_DISCARDED) || result.LogEpoch != newEpoch {
+			t.Errorf("%+v: log epoch %d, failure %v, expected isDiscarded=%t", request, result.LogEpoch, failure, isDiscarded)
+		}
+	}
+
+	appendAtEnd := func(logEpoch uint64) *attempt {
+		defer f.Commit()
+		return submitAppend(f, "a", "conditional", func(request *nodeapi.Append) {
+			request.HasExpectedOffset, request.ExpectedOffset, request.LogEpoch = true, 2, logEpoch
+		})
+	}
+	expectOutcome(t, "POSITION_DISCARDED", appendAtEnd(oldEpoch))
+	expectOutcome(t, "stored", appendAtEnd(newEpoch))
+}

@@ -1,0 +1,34 @@
+# Which log an answer is about
+
+## Positions
+A projector saved an offset, its tenant was deleted and created again, and it resumed in the new log. Forced recovery adds a second way for an offset
+to change its meaning.
+
+| Option | Result |
+|---|---|
+| A position of tenant ID, log epoch and offset in every result | Chosen. An old epoch stays valid up to the offset at which the next began, so only a reader that saw discarded records fails |
+| A recreated tenant continues the old offsets | Protects old clients too, but a read at 0 and `expected_offset: 0` would fail on a new tenant |
+| Refuse a bare offset above 0 on a reused name | Breaks paging in every existing client of a recreated tenant, and needs a permanent list of deleted names |
+
+## Deletion
+Metadata is off the write path, so a leader that could not fetch it served a deleted tenant without limit, also after the name was in use again.
+
+| Option | Result |
+|---|---|
+| Confirm the metadata version on each read | Reads would stop with the metadata group |
+| Seal the log, then delete the tenant | A crash in between leaves a tenant that exists and never answers |
+| Reserve the name until the group has committed the new metadata version | Chosen. A deletion takes three commits instead of one, and a group without a quorum delays the reuse of its names |
+
+Writing the simulator's fault showed one more race: a delayed repeat of a deletion by name would delete the new tenant. The node now adds the tenant ID before it proposes.
+
+## Token IDs
+Revoking a mistyped ID succeeded. A list of issued tokens in the metadata would miss those minted offline, and grow without bound. Five of the ID's 16 bytes are
+now a keyed checksum.
+
+## Imports
+A gzip file of 2,000 lines became 9 records. Decoding it silently would change what the same command stores, and guessing an encoding can be wrong, so the importer
+refuses: any NUL or lone CR, and known signatures for a better message.
+
+An import's progress is a chain of keys from its first, which expires first. A repeated import of a growing file then appended everything again. Refusing whenever
+the tenant has forgotten any key would refuse every new named import. A marker fence, written after the appends, outlives them. For a file, its modification time is also a
+`first_sent_time`.
