@@ -39,6 +39,7 @@ func (x *Index) submitBuildStep(b *build) {
 			_ = x.filesystem.Remove(b.writer.run.path) // Open removes the file if this fails.
 		}
 	}, func() {
+		x.keepBuiltFilters(b)
 		switch {
 		case x.closed:
 			if file := b.writer.run.file; file != nil && err == nil {
@@ -63,7 +64,7 @@ func (x *Index) submitBuildStep(b *build) {
 // current horizons to output.
 func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
 	for _, r := range x.runs[start:end] {
-		r.filter = nil
+		r.filters, r.isReplaced = nil, true
 		x.releaseRun(r)
 		x.hasObsoleteRuns = true
 	}
@@ -82,8 +83,12 @@ func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
 		output.referenceCount++
 		x.runs, x.openRuns = slices.Insert(x.runs, start, output), append(x.openRuns, output)
 	}
+	clear(x.selectedProbes[:cap(x.selectedProbes)]) // They would keep the replaced filters in memory.
 	x.runsVersion++
-	x.filterBytes = enforceFilterBudget(x.runs, x.options.FilterBudgetBytes)
+	for _, r := range x.runs[start:] {
+		r.stableVersion = x.runsVersion
+	}
+	x.requestFilterPlan()
 	x.scheduleMergePlanning()
 }
 

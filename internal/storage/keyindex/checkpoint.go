@@ -25,11 +25,12 @@ type checkpointState struct {
 
 // Open opens the index in directory, which it creates if needed. manifest is the durable result of a
 // Flush, or nil for a new index. Open deletes the files that manifest does not list, and verifies the
-// metadata and filters of the others; blocks are verified when read. It blocks.
+// metadata of the others. It blocks, but the filters load in the background.
 func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, filesystem vfs.FS, directory string, manifest []byte, options Options) (*Index, error) {
 	x := &Index{
 		loop: loop, pacer: diskPacer, filesystem: filesystem, directory: directory, options: options.applyDefaults(),
 		logs: map[uint64]*logState{}, horizons: map[uint64]int64{}, runsVersion: 1, nextRunID: 1,
+		filterState: filterState{demands: map[uint64]demand{}},
 	}
 	if err := x.openRunFiles(manifest); err != nil {
 		return nil, errors.Join(err, x.Close())
@@ -40,6 +41,8 @@ func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, filesystem vfs.FS, direct
 	x.pinRuns(x.runs)
 	x.manifestRuns = slices.Clone(x.runs)
 	if len(x.runs) > 0 {
+		x.restoreDemand()
+		x.requestFilterPlan()
 		x.scheduleMergePlanning()
 	}
 	return x, nil
@@ -54,7 +57,7 @@ func (x *Index) openRunFiles(manifest []byte) error {
 		return err
 	}
 	for _, listed := range listedRuns {
-		r := &run{runReference: listed.runReference, path: getRunPath(x.directory, listed.id), referenceCount: 1}
+		r := &run{runReference: listed.runReference, path: getRunPath(x.directory, listed.id), referenceCount: 1, stableVersion: 1}
 		x.runs, x.openRuns, x.nextRunID = append(x.runs, r), append(x.openRuns, r), max(x.nextRunID, r.id+1)
 		if err := r.openFile(x.filesystem); err != nil {
 			return err
@@ -64,12 +67,6 @@ func (x *Index) openRunFiles(manifest []byte) error {
 				return r.newCorruptionError("manifest names section %d of %d", index, len(r.sections))
 			}
 			r.markSectionDead(int(index))
-		}
-	}
-	x.filterBytes = enforceFilterBudget(x.runs, x.options.FilterBudgetBytes)
-	for _, r := range x.runs {
-		if err := r.readFilter(); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -145,6 +142,7 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 			manifest, runs = appendManifestRun(manifest, output), append(runs, output)
 			x.pinRuns(runs)
 			x.replaceRuns(len(x.runs), len(x.runs), output, b.droppedLogs)
+			x.recordDemand(output)
 		}
 		if frozenCount > 0 && x.spareMemtable == nil {
 			x.spareMemtable = x.memtables[0]

@@ -25,13 +25,13 @@ type entry struct {
 type bounds struct {
 	minTime, maxTime     int64
 	minOffset, maxOffset uint64
-	minPrefix, maxPrefix uint64
+	prefixes             prefixRange
 	minCount, maxCount   uint32
 }
 
 var emptyBounds = bounds{
 	minTime: math.MaxInt64, maxTime: math.MinInt64,
-	minOffset: math.MaxUint64, minPrefix: math.MaxUint64, minCount: math.MaxUint32,
+	minOffset: math.MaxUint64, prefixes: emptyPrefixRange, minCount: math.MaxUint32,
 }
 
 func (b *bounds) includeValue(value *Value) {
@@ -40,21 +40,18 @@ func (b *bounds) includeValue(value *Value) {
 	b.minCount, b.maxCount = min(b.minCount, value.RecordCount), max(b.maxCount, value.RecordCount)
 }
 
-func (b *bounds) includePrefixes(minPrefix, maxPrefix uint64) {
-	b.minPrefix, b.maxPrefix = min(b.minPrefix, minPrefix), max(b.maxPrefix, maxPrefix)
-}
-
 // includeBounds widens b to cover other, which must not be empty.
 func (b *bounds) includeBounds(other *bounds) {
 	b.includeValue(&Value{CommitTime: other.minTime, FirstOffset: other.minOffset, RecordCount: other.minCount})
 	b.includeValue(&Value{CommitTime: other.maxTime, FirstOffset: other.maxOffset, RecordCount: other.maxCount})
-	b.includePrefixes(other.minPrefix, other.maxPrefix)
+	b.prefixes.includeRange(other.prefixes)
 }
 
+// appendEncoded omits the low words of the prefixes.
 func (b *bounds) appendEncoded(buffer []byte) []byte {
 	return codec.AppendUvarints(buffer,
 		uint64(b.minTime), uint64(b.maxTime-b.minTime), b.minOffset, b.maxOffset-b.minOffset,
-		uint64(b.minCount), uint64(b.maxCount-b.minCount), b.minPrefix, b.maxPrefix-b.minPrefix)
+		uint64(b.minCount), uint64(b.maxCount-b.minCount), b.prefixes.first.high, b.prefixes.last.high-b.prefixes.first.high)
 }
 
 func readBounds(reader *codec.Reader) (b bounds) {
@@ -64,8 +61,8 @@ func readBounds(reader *codec.Reader) (b bounds) {
 	b.maxOffset = b.minOffset + reader.ReadUvarint()
 	b.minCount = uint32(reader.ReadUvarint())
 	b.maxCount = b.minCount + uint32(reader.ReadUvarint())
-	b.minPrefix = reader.ReadUvarint()
-	b.maxPrefix = b.minPrefix + reader.ReadUvarint()
+	b.prefixes.first.high = reader.ReadUvarint()
+	b.prefixes.last = Prefix{b.prefixes.first.high + reader.ReadUvarint(), math.MaxUint64}
 	return b
 }
 
@@ -99,13 +96,17 @@ func (c *entryCodec) encodeEntry(buffer []byte, source *entry) {
 }
 
 func (c *entryCodec) decodeEntry(buffer []byte, destination *entry) {
-	destination.hash = Hash{binary.LittleEndian.Uint64(buffer), binary.LittleEndian.Uint64(buffer[8:])}
+	destination.hash = decodeHash(buffer)
 	destination.value = Value{
 		Digest:      binary.LittleEndian.Uint64(buffer[16:]),
 		CommitTime:  c.base.CommitTime + int64(readField(buffer[24:], c.timeBytes)),
 		FirstOffset: c.base.FirstOffset + readField(buffer[24+c.timeBytes:], c.offsetBytes),
 		RecordCount: c.base.RecordCount + uint32(readField(buffer[24+c.timeBytes+c.offsetBytes:], c.countBytes)),
 	}
+}
+
+func decodeHash(buffer []byte) Hash {
+	return Hash{binary.LittleEndian.Uint64(buffer), binary.LittleEndian.Uint64(buffer[8:])}
 }
 
 func readField(buffer []byte, sizeBytes int) uint64 {

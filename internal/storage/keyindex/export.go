@@ -38,7 +38,7 @@ func (x *Index) Export(logID uint64, sinceTime int64, cursor []byte, maxBytes in
 	candidates := x.acquireCandidates(selected)
 	var page, nextCursor []byte
 	var err error
-	x.pacer.Go(pacer.Read, maxBytes+len(candidates)*blockBytes, func() {
+	x.pacer.Go(pacer.Read, maxBytes+len(candidates)*searchBlocks*blockBytes, func() {
 		page, nextCursor, err = readPage(candidates, sinceTime, startHash, maxBytes)
 	}, func() {
 		x.releaseCandidates(candidates)
@@ -56,7 +56,9 @@ func readPage(candidates []candidate, sinceTime int64, startHash Hash, maxBytes 
 	for _, c := range candidates {
 		expectedBytes := uint64(maxBytes) * uint64(c.run.sections[c.sectionIndex].keyCount) / totalKeyCount
 		reader := newRunReader(c.run, int(expectedBytes/blockBytes)+1)
-		reader.seekSection(c.sectionIndex, startHash, maxHash)
+		if err := reader.seekHash(c.sectionIndex, startHash); err != nil {
+			return nil, nil, err
+		}
 		if err := merged.addReader(reader); err != nil {
 			return nil, nil, err
 		}
@@ -94,7 +96,7 @@ func decodePage(page []byte) (bounds, []byte, error) {
 	}
 	pageBounds := readBounds(&reader)
 	sizeBytes := reader.Len() - entryPaddingBytes
-	if sizeBytes < 0 || sizeBytes%newEntryCodec(&pageBounds).entryBytes != 0 || sizeBytes > 0 && pageBounds.minPrefix > pageBounds.maxPrefix {
+	if sizeBytes < 0 || sizeBytes%newEntryCodec(&pageBounds).entryBytes != 0 || sizeBytes > 0 && pageBounds.prefixes.last.isBelow(pageBounds.prefixes.first) {
 		return bounds{}, nil, fmt.Errorf("key index page of %d bytes is malformed: %w", len(page), vfs.ErrCorrupt)
 	}
 	return pageBounds, reader.PeekRest(), nil
@@ -116,7 +118,7 @@ func (x *Index) Import(logID uint64, page []byte) error {
 	var current entry
 	for ; len(encoded) > entryPaddingBytes; encoded = encoded[pageCodec.entryBytes:] {
 		pageCodec.decodeEntry(encoded, &current)
-		x.putEntry(logID, current.hash, current.value, pageBounds.minPrefix, pageBounds.maxPrefix)
+		x.putEntry(logID, current.hash, current.value, pageBounds.prefixes)
 	}
 	return nil
 }

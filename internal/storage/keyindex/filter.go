@@ -3,28 +3,41 @@ package keyindex
 import (
 	"encoding/binary"
 	"math/bits"
-	"math/rand/v2"
 
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
-// A run's filter is a homogeneous ribbon filter (Dillinger and Walzer, 2021): a bit matrix with one
+// A filter is a homogeneous ribbon filter (Dillinger and Walzer, 2021): a bit matrix with one
 // row per slot. A key selects a subset of the 128 rows that start at its slot, and matches if they
 // XOR to zero. Construction cannot fail, and each column halves the false-positive rate.
 //
-// Slots ascend with (log, hash), so the matrix is solved one partition at a time as a run is written.
+// Each partition of a run's slots has its own filter, so it is built, stored and loaded alone.
 const (
-	ribbonSlots    = 128
-	partitionSlots = 1 << 15
-	// headColumns is the number of columns in the first plane. They are interleaved, so one read of 128
-	// bytes rejects 255 of 256 keys. Each further plane holds one column.
+	ribbonSlots = 128
+	// partitionSlots makes a column a little under 4 KiB, so that little is lost to the allocator's size classes.
+	partitionSlots = 32_000
+	// headColumns is the number of columns that are interleaved, so one read of 128 bytes rejects 255 of 256 keys.
 	headColumns = 8
 	minColumns  = 14
 	maxColumns  = 20
+	// headWindowBytes covers the 16 words that mayContain loads from the interleaved columns.
+	headWindowBytes = ribbonSlots + 8
 )
 
-// filter is a list of planes. Any prefix of the list is a valid, less selective filter.
-type filter [][]byte
+// filter has the first columnCount columns of a partition's matrix. The zero value matches every key.
+//
+// Rows are stored in groups of 8, with one byte for each column. The first headColumns columns are
+// stored group by group, and each further column follows them whole.
+type filter struct {
+	data        []byte // Has headWindowBytes of spare capacity.
+	groupCount  uint16
+	columnCount uint8
+}
+
+func newFilter(groupCount, columnCount int) filter {
+	sizeBytes := groupCount * columnCount
+	return filter{make([]byte, sizeBytes, sizeBytes+headWindowBytes), uint16(groupCount), uint8(columnCount)}
+}
 
 // getSlotCount returns the number of slots for keyCount keys: 7% more. With fewer, some regions
 // have as many equations as rows and match every key (journal/key-index.md).
@@ -36,18 +49,27 @@ func chooseColumnCount(runKeyCount, totalKeyCount uint64) int {
 	return min(maxColumns, minColumns+bits.Len64(totalKeyCount/(10*max(runKeyCount, 1))))
 }
 
-// getRowGroup returns the index of the first group of 8 rows that a key in slot can select.
-// ribbonSlots rows of padding follow each partition.
-func getRowGroup(slot uint32) int {
-	return int(slot/8) + int(slot/partitionSlots)*(ribbonSlots/8)
-}
+// getRowGroup returns the index in its partition of the first group of rows that a key in slot can select.
+func getRowGroup(slot uint32) int { return int(slot % partitionSlots / 8) }
 
-func getPlaneBytes(slotCount uint32, planeIndex int) int {
-	groupCount := getRowGroup(slotCount-1) + ribbonSlots/8
-	if planeIndex == 0 {
-		return groupCount * headColumns
+func (f *filter) getHeadColumnCount() int { return min(int(f.columnCount), headColumns) }
+
+// narrowTo returns a filter with at most columnCount of the columns. f.data may lack the other whole columns.
+func (f *filter) narrowTo(columnCount int) filter {
+	if columnCount == 0 {
+		return filter{}
 	}
-	return groupCount
+	narrow := newFilter(int(f.groupCount), min(columnCount, int(f.columnCount)))
+	stride, sourceStride := narrow.getHeadColumnCount(), f.getHeadColumnCount()
+	if stride == sourceStride {
+		copy(narrow.data, f.data)
+		return narrow
+	}
+	for group := range int(f.groupCount) { // Each word also writes into the next group.
+		word := binary.LittleEndian.Uint64(f.data[group*sourceStride:][:8])
+		binary.LittleEndian.PutUint64(narrow.data[group*stride:][:8], word)
+	}
+	return narrow
 }
 
 // coefficients is a bit set of rows, relative to a first row.
@@ -66,7 +88,7 @@ func makeCoefficients(hash Hash) coefficients {
 // filterQuery is the part of a filter lookup that is the same for all runs.
 type filterQuery struct {
 	coefficients
-	headMasks [16]uint64 // Each byte of the coefficients, repeated for each column of the first plane.
+	headMasks [16]uint64 // Each byte of the coefficients, repeated for each interleaved column.
 }
 
 func (q *filterQuery) setHash(hash Hash) {
@@ -80,149 +102,34 @@ func (q *filterQuery) setHash(hash Hash) {
 }
 
 // prefetchGroup prefetches what mayContain reads first.
-func (f filter) prefetchGroup(group int) {
-	if len(f) > 0 {
-		cpucache.PrefetchSlice(f[0][group*headColumns:][:128])
+func (f *filter) prefetchGroup(group int) {
+	if stride := f.getHeadColumnCount(); stride > 0 {
+		cpucache.PrefetchSlice(f.data[group*stride:][:ribbonSlots/8*stride])
 	}
 }
 
 // mayContain returns false only if the key of query, whose rows start at group, was not added.
-func (f filter) mayContain(group int, query *filterQuery) bool {
-	if len(f) == 0 {
+func (f *filter) mayContain(group int, query *filterQuery) bool {
+	stride := f.getHeadColumnCount()
+	if stride == 0 {
 		return true
 	}
-	head := (*[128]byte)(f[0][group*headColumns:])
+	head := (*[headWindowBytes]byte)(f.data[group*stride:][:headWindowBytes])
 	var sum uint64
 	for index := range query.headMasks {
-		sum ^= binary.LittleEndian.Uint64(head[index*8:]) & query.headMasks[index]
+		sum ^= binary.LittleEndian.Uint64(head[index*stride&(ribbonSlots-1):]) & query.headMasks[index]
 	}
 	sum ^= sum >> 4
 	sum ^= sum >> 2
 	sum ^= sum >> 1
-	if sum&0x0101010101010101 != 0 {
+	if sum&0x0101010101010101<<(8*(headColumns-stride)&63) != 0 { // The shift drops the bytes of the next group.
 		return false
 	}
-	for _, plane := range f[1:] {
-		rows := plane[group : group+16]
+	for column := headColumns; column < int(f.columnCount); column++ {
+		rows := f.data[column*int(f.groupCount)+group:][:16]
 		if bits.OnesCount64(binary.LittleEndian.Uint64(rows)&query.low^binary.LittleEndian.Uint64(rows[8:])&query.high)&1 != 0 {
 			return false
 		}
 	}
 	return true
-}
-
-// filterBuilder builds a filter from keys in ascending slot order.
-type filterBuilder struct {
-	filter    filter
-	partition int
-	// equations[i] is zero, or an equation of the current partition whose first row is i.
-	equations []coefficients
-	random    *rand.PCG // Fills the rows that no equation determines.
-}
-
-func newFilterBuilder(slotCount uint32, columnCount int, seed uint64) *filterBuilder {
-	builder := &filterBuilder{
-		filter:    make(filter, 1+columnCount-headColumns),
-		equations: make([]coefficients, min(slotCount, partitionSlots)+ribbonSlots),
-		random:    rand.NewPCG(seed, uint64(slotCount)),
-	}
-	for index := range builder.filter {
-		builder.filter[index] = make([]byte, getPlaneBytes(slotCount, index))
-	}
-	return builder
-}
-
-func (b *filterBuilder) addKey(slot uint32, hash Hash) {
-	for b.partition < int(slot/partitionSlots) {
-		b.solvePartition()
-	}
-	row := int(slot % partitionSlots &^ 7)
-	added := makeCoefficients(hash)
-	for {
-		if added.low == 0 {
-			if added.high == 0 {
-				return // Earlier equations imply this one.
-			}
-			added, row = coefficients{low: added.high}, row+64
-		}
-		shift := uint(bits.TrailingZeros64(added.low)) & 63
-		added = coefficients{added.low>>shift | added.high<<1<<(63-shift), added.high >> shift}
-		row += int(shift)
-		existing := &b.equations[row]
-		if existing.low == 0 {
-			*existing = added
-			return
-		}
-		added = coefficients{added.low ^ existing.low, added.high ^ existing.high}
-	}
-}
-
-// solvePartition fills the current partition by back substitution. It returns false if there is none left.
-func (b *filterBuilder) solvePartition() bool {
-	firstGroup := b.partition * (partitionSlots + ribbonSlots) / 8
-	groupCount := min((partitionSlots+ribbonSlots)/8, len(b.filter[1])-firstGroup)
-	if groupCount <= 0 {
-		return false
-	}
-	var storage [maxColumns]coefficients
-	columns := storage[:headColumns+len(b.filter)-1] // The last 128 solved bits of each column.
-	for row := groupCount*8 - 1; row >= 0; row-- {
-		equation := b.equations[row]
-		var freeBits uint64
-		if equation.low == 0 {
-			freeBits = b.random.Uint64()
-		}
-		for index, column := range columns {
-			low, high := column.low<<1, column.high<<1|column.low>>63
-			parity := uint64(bits.OnesCount64(low&equation.low ^ high&equation.high))
-			columns[index] = coefficients{low | (parity^freeBits)&1, high}
-			freeBits >>= 1
-		}
-		if row%8 == 0 {
-			b.storeGroup(firstGroup+row/8, columns)
-		}
-	}
-	clear(b.equations)
-	b.partition++
-	return true
-}
-
-func (b *filterBuilder) storeGroup(group int, columns []coefficients) {
-	for index, column := range columns[:headColumns] {
-		b.filter[0][group*headColumns+index] = byte(column.low)
-	}
-	for index, column := range columns[headColumns:] {
-		b.filter[1+index][group] = byte(column.low)
-	}
-}
-
-func (b *filterBuilder) finishFilter() filter {
-	for b.solvePartition() {
-	}
-	return b.filter
-}
-
-// enforceFilterBudget removes planes until the filters of runs fit in budgetBytes, and returns their
-// size. Each step removes the plane that frees the most bytes per added false positive.
-func enforceFilterBudget(runs []*run, budgetBytes uint64) uint64 {
-	var totalBytes uint64
-	for _, r := range runs {
-		for index := range r.filter {
-			totalBytes += uint64(getPlaneBytes(r.slotCount, index))
-		}
-	}
-	for totalBytes > budgetBytes {
-		var selected *run
-		for _, r := range runs {
-			if len(r.filter) > 0 && (selected == nil ||
-				uint64(r.slotCount)<<len(r.filter) > uint64(selected.slotCount)<<len(selected.filter)) {
-				selected = r
-			}
-		}
-		last := len(selected.filter) - 1
-		totalBytes -= uint64(getPlaneBytes(selected.slotCount, last))
-		selected.filter[last] = nil
-		selected.filter = selected.filter[:last]
-	}
-	return totalBytes
 }

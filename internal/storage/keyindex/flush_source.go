@@ -92,7 +92,7 @@ func (f *flushSource) listSections() ([]section, [][]int) {
 			index := -1
 			if !log.dropped {
 				index = indexByLog[log.logID]
-				sections[index].includePrefixes(log.minPrefix, log.maxPrefix)
+				sections[index].prefixes.includeRange(log.prefixes)
 			}
 			sectionIndexes[tableIndex] = append(sectionIndexes[tableIndex], index)
 		}

@@ -1,14 +1,14 @@
 // Package keyindex maps the idempotency keys of each log to the appends that stored them.
 //
 // New keys go to in-memory hash tables. A checkpoint writes them as a run: an immutable file sorted by
-// (log, hash). Runs of similar size and adjacent age are merged in the background. Only each run's
-// filter and block index stay in memory, so a lookup of a new key almost never reads the disk.
+// (log, hash). Runs of similar size and adjacent age are merged in the background. The filters that lookups
+// need are cached within a memory budget, so a lookup of a new key seldom reads the disk.
 //
-// A run in format version 1 is:
+// A run in format version 2 is a list of partitions, and then its metadata:
 //
-//	blocks    4 KiB each: CRC-32C, then for each log a section index, an entry count and entries
-//	filter    planes of a ribbon filter
-//	metadata  version, run ID, sections, each block's first slot, each plane's CRC-32C
+//	entry blocks   4 KiB each: CRC-32C, then for each log a section index, an entry count and entries
+//	filter blocks  4 KiB each: CRC-32C, 5 zero bytes, then bytes of the partition's ribbon filter
+//	metadata       version, run ID, sections, each partition's number of entry blocks
 //
 // The manifest, which the caller stores, holds each run's metadata position and CRC-32C. A run is
 // durable before a manifest lists it, so a torn file is never listed and any mismatch is corruption.
@@ -18,6 +18,7 @@ package keyindex
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -25,15 +26,19 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
+// memtableBytesPerKey is the memory for each of Options.MemtableKeys: the memtables up to IsFlushBehind,
+// a spare one, and the sorted copy of a flush.
+const memtableBytesPerKey = 200
+
 // Options configures an Index. A zero field selects its default.
 type Options struct {
-	// MemtableKeys is the number of unflushed keys at which NeedsFlush returns true. Each takes 56
-	// bytes of memory. Default 524,288.
+	// MemoryBudgetBytes limits the memory of the index. The filters get what the memtables and the runs'
+	// metadata leave. With less than they need, answers stay correct, and more lookups read the disk.
+	// Default 16 GiB.
+	MemoryBudgetBytes uint64
+	// MemtableKeys is the number of unflushed keys at which NeedsFlush returns true. The default is 524,288,
+	// or the power of two whose memtables fit half of the budget.
 	MemtableKeys int
-	// FilterBudgetBytes limits the memory of the runs' filters. Beyond it, filters lose columns: answers
-	// stay correct, and more lookups read the disk. A merge holds the filter of its output in addition.
-	// Default 16 GiB, which is about 8.5 billion keys.
-	FilterBudgetBytes uint64
 	// MergeFanout is the minimum ratio of a merge's output to its largest input. Default 8, at least 2.
 	MergeFanout int
 	// MaxRunKeys limits a merge's output, and so its temporary memory and disk space. Default and maximum 2^30.
@@ -45,8 +50,9 @@ type Options struct {
 }
 
 func (o Options) applyDefaults() Options {
-	o.MemtableKeys = max(1, cmp.Or(o.MemtableKeys, 1<<19))
-	o.FilterBudgetBytes = cmp.Or(o.FilterBudgetBytes, 16<<30)
+	o.MemoryBudgetBytes = cmp.Or(o.MemoryBudgetBytes, 16<<30)
+	fittingKeyCount := 1 << bits.Len64(o.MemoryBudgetBytes/4/memtableBytesPerKey)
+	o.MemtableKeys = max(1, cmp.Or(o.MemtableKeys, min(1<<19, fittingKeyCount)))
 	o.MergeFanout = max(2, cmp.Or(o.MergeFanout, 8))
 	o.MaxRunKeys = min(1<<30, cmp.Or(o.MaxRunKeys, 1<<30))
 	if o.OnFatal == nil {
@@ -58,7 +64,7 @@ func (o Options) applyDefaults() Options {
 // Stats describes an Index.
 type Stats struct {
 	KeyCount         uint64 // Counts a key once for each run and memtable that holds it.
-	MemoryBytes      uint64 // Memtables, filters and block indexes, without running merges and flushes.
+	MemoryBytes      uint64 // Memtables, filters and the runs' metadata.
 	DiskBytes        uint64 // Includes runs that only a manifest still needs.
 	MemtableKeyCount uint64
 	RunCount         int
@@ -71,6 +77,7 @@ type logState struct {
 	memtableSequence uint64
 	memtableLogIndex uint32
 	horizon          int64
+	lookupCount      uint64 // Calls of Get since the log's last flush.
 	// probes lists the log's live sections, oldest first, as of Index.runsVersion == probesVersion.
 	probesVersion uint64
 	probes        []probe
@@ -99,7 +106,6 @@ type Index struct {
 	runs        []*run // Oldest first. The order decides ties between values.
 	runsVersion uint64 // Changes with runs.
 	openRuns    []*run // Every run with references.
-	filterBytes uint64
 	nextRunID   uint64
 	builds      []*build
 	scrub       *scrubCursor // Nil before the first step.
@@ -107,6 +113,7 @@ type Index struct {
 	checkpointState
 	mergeState
 	lookupState
+	filterState
 }
 
 func (x *Index) getLog(logID uint64) *logState {
@@ -120,21 +127,20 @@ func (x *Index) getLog(logID uint64) *logState {
 
 // Put stores value unless the key has one with the same or a greater CommitTime.
 func (x *Index) Put(logID uint64, key Key, value Value) {
-	x.putEntry(logID, key.Hash, value, key.Prefix, key.Prefix)
+	x.putEntry(logID, key.Hash, value, prefixRange{key.Prefix, key.Prefix})
 }
 
 // putEntry is Put for a key whose prefix is only known to be in a range.
-func (x *Index) putEntry(logID uint64, hash Hash, value Value, minPrefix, maxPrefix uint64) {
+func (x *Index) putEntry(logID uint64, hash Hash, value Value, prefixes prefixRange) {
 	if x.activeMemtable == nil || x.activeMemtable.isFull() {
 		x.startMemtable()
 	}
 	table, log := x.activeMemtable, x.getLog(logID)
 	if log.memtableSequence != x.memtableSequence {
 		log.memtableSequence, log.memtableLogIndex = x.memtableSequence, uint32(len(table.logs))
-		table.logs = append(table.logs, memtableLog{logID: logID, minPrefix: minPrefix, maxPrefix: maxPrefix})
+		table.logs = append(table.logs, memtableLog{logID: logID, prefixes: prefixes})
 	}
-	summary := &table.logs[log.memtableLogIndex]
-	summary.minPrefix, summary.maxPrefix = min(summary.minPrefix, minPrefix), max(summary.maxPrefix, maxPrefix)
+	table.logs[log.memtableLogIndex].prefixes.includeRange(prefixes)
 	table.putEntry(log.memtableLogIndex, hash, value)
 	x.putCount++
 }
@@ -169,6 +175,7 @@ func (x *Index) SetHorizon(logID uint64, commitTime int64) {
 func (x *Index) Drop(logID uint64) {
 	delete(x.logs, logID)
 	delete(x.horizons, logID)
+	delete(x.demands, logID)
 	for _, table := range x.memtables {
 		for index := range table.logs {
 			if table.logs[index].logID == logID {
@@ -203,12 +210,11 @@ func (x *Index) getMemtableKeyCount() (keyCount int) {
 // GetStats returns the current sizes.
 func (x *Index) GetStats() Stats {
 	stats := Stats{MemtableKeyCount: uint64(x.getMemtableKeyCount()), RunCount: len(x.runs), MergeCount: x.mergeCount}
-	stats.KeyCount, stats.MemoryBytes = stats.MemtableKeyCount, x.filterBytes
+	stats.KeyCount, stats.MemoryBytes = stats.MemtableKeyCount, uint64(x.getFilterBytes()+x.getMetadataBytes())
 	for _, r := range x.runs {
 		stats.KeyCount += r.liveKeyCount
 	}
 	for _, r := range x.openRuns {
-		stats.MemoryBytes += r.getMetadataMemoryBytes()
 		stats.DiskBytes += r.getFileBytes()
 	}
 	for _, table := range x.memtables {

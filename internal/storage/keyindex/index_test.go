@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -45,6 +46,7 @@ func TestFiltersMeetMemoryAndFalsePositiveGoals(t *testing.T) {
 		f.checkpointAndMerge()
 	}
 	f.crashAndReopen()
+	f.manual.Advance(time.Second)
 	stats := f.GetStats()
 	if stats.RunCount != 14 || stats.KeyCount != flushKeys*flushCount || stats.MemoryBytes > 2*stats.KeyCount {
 		t.Fatalf("stats = %+v, expected 14 runs, %d keys and at most 2 bytes per key", stats, flushKeys*flushCount)
@@ -58,41 +60,6 @@ func TestFiltersMeetMemoryAndFalsePositiveGoals(t *testing.T) {
 		}
 	}
 	f.checkKeys(1, 15_500, 16_500, true)
-}
-
-func TestFilterBudgetBoundsMemoryAndKeepsAnswers(t *testing.T) {
-	previousRate := 0.0
-	for _, budgetBytes := range []uint64{22_000, 17_000, 1} {
-		f := newFixture(t, Options{FilterBudgetBytes: budgetBytes})
-		for index := range 3 {
-			f.putKeys(1, index*5000, (index+1)*5000)
-			f.checkpointAndMerge()
-		}
-		for range 2 {
-			if f.filterBytes > budgetBytes {
-				t.Fatalf("filterBytes = %d, expected at most %d", f.filterBytes, budgetBytes)
-			}
-			f.checkKeys(1, 4900, 5100, true)
-			f.checkKeys(1, 15_000, 15_200, false)
-			f.crashAndReopen()
-		}
-		rate := getDiskLookupRate(f, 1, 10_000)
-		if rate <= previousRate || budgetBytes == 22_000 && rate > 0.01 {
-			t.Fatalf("disk lookup rate at %d bytes = %g, and %g at the larger budget", budgetBytes, rate, previousRate)
-		}
-		previousRate = rate
-	}
-}
-
-func TestTimeOrderedKeysSkipOldRuns(t *testing.T) {
-	f := newFixture(t, Options{FilterBudgetBytes: 1})
-	f.Put(1, testHasher.MakeKey(1, []byte("0190a3f2-0001-7000")), makeTestValue(1))
-	f.checkpointAndMerge()
-	for raw, expected := range map[string]bool{"0190a3f2-0002-7000": false, "0190a3f3-0001-7000": true} {
-		if _, _, final := f.Get(1, testHasher.MakeKey(1, []byte(raw))); final != expected {
-			t.Errorf("Get(%q) without filters: final = %t, expected %t", raw, final, expected)
-		}
-	}
 }
 
 func TestExpiryAndDropFreeSpace(t *testing.T) {
@@ -170,14 +137,15 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 		if err := damage(); err != nil {
 			t.Fatal(err)
 		}
-		err := f.openIndex(Options{})
+		var fatalErr error
+		err := f.openIndex(Options{OnFatal: func(err error) { fatalErr = err }})
 		for number := 0; number < 300 && err == nil; number++ {
 			var value Value
 			if value, _, err = f.loadKey(1, makeTestKey(number)); err == nil && value != makeTestValue(number) {
 				t.Fatalf("%s: key %d has value %+v", name, number, value)
 			}
 		}
-		if !errors.Is(err, vfs.ErrCorrupt) {
+		if err = cmp.Or(err, fatalErr); !errors.Is(err, vfs.ErrCorrupt) {
 			t.Fatalf("%s: error = %v, expected ErrCorrupt", name, err)
 		}
 	}

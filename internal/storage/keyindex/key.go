@@ -13,9 +13,8 @@ type Hash [2]uint64
 // Key is an idempotency key in the form that the index uses.
 type Key struct {
 	Hash Hash
-	// Prefix is the first 8 bytes of the raw key, big-endian. A lookup skips each run whose range of
-	// prefixes for the log excludes it, so time-ordered keys skip old runs.
-	Prefix uint64
+	// A lookup skips each run whose range of prefixes for the log excludes Prefix, so a time-ordered key skips all.
+	Prefix Prefix
 }
 
 // Value is what the index stores for a key. Of two values for one key the greater CommitTime wins,
@@ -41,9 +40,7 @@ func (h Hasher) MakeKey(tenantID uint64, raw []byte) Key {
 	message := append(binary.LittleEndian.AppendUint64(buffer[:0], tenantID), raw...)
 	var key Key
 	key.Hash[0], key.Hash[1] = siphash.Hash128(h.secret[0], h.secret[1], message)
-	var prefix [8]byte
-	copy(prefix[:], raw)
-	key.Prefix = binary.BigEndian.Uint64(prefix[:])
+	key.Prefix = makePrefix(raw)
 	return key
 }
 

@@ -1,6 +1,10 @@
 package keyindex
 
-import "github.com/hollowmere/fairlog/internal/platform/cpucache"
+import (
+	"sort"
+
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+)
 
 // maxConcurrentLoads limits the jobs of Load.
 const maxConcurrentLoads = 16
@@ -8,7 +12,8 @@ const maxConcurrentLoads = 16
 // probe is a copy of the fields of a section that a lookup needs. A log's probes are contiguous in
 // memory, and hold no pointer, so outdated ones do not keep a run alive.
 type probe struct {
-	minPrefix, maxPrefix   uint64
+	greatestPrefix         Prefix // Of this section and the log's earlier ones.
+	prefixes               prefixRange
 	maxTime                int64
 	firstSlot, slotCount   uint32
 	runIndex, sectionIndex uint32
@@ -39,26 +44,44 @@ type lookupState struct {
 
 type selectedProbe struct {
 	probe    *probe
+	filter   *filter
 	rowGroup int
 }
 
 func (x *Index) getProbes(logID uint64, log *logState) []probe {
 	if log.probesVersion != x.runsVersion {
-		log.probesVersion, log.probes = x.runsVersion, log.probes[:0]
-		for runIndex, r := range x.runs {
-			if index, found := r.findLiveSection(logID); found {
-				s := &r.sections[index]
-				log.probes = append(log.probes,
-					probe{s.minPrefix, s.maxPrefix, s.maxTime, s.firstSlot, s.slotCount, uint32(runIndex), uint32(index)})
-			}
-		}
+		x.updateProbes(logID, log)
 	}
 	return log.probes
 }
 
+// updateProbes replaces the probes of the runs that have changed, which are usually the newest few.
+func (x *Index) updateProbes(logID uint64, log *logState) {
+	firstRun := sort.Search(len(x.runs), func(index int) bool { return x.runs[index].stableVersion > log.probesVersion })
+	probes := log.probes
+	for len(probes) > 0 && int(probes[len(probes)-1].runIndex) >= firstRun {
+		probes = probes[:len(probes)-1]
+	}
+	for runIndex := firstRun; runIndex < len(x.runs); runIndex++ {
+		index, found := x.runs[runIndex].findLiveSection(logID)
+		if !found {
+			continue
+		}
+		s := &x.runs[runIndex].sections[index]
+		greatest := s.prefixes.last
+		if len(probes) > 0 && greatest.isBelow(probes[len(probes)-1].greatestPrefix) {
+			greatest = probes[len(probes)-1].greatestPrefix
+		}
+		probes = append(probes, probe{greatest, s.prefixes, s.maxTime, s.firstSlot, s.slotCount, uint32(runIndex), uint32(index)})
+	}
+	log.probesVersion, log.probes = x.runsVersion, probes
+}
+
 // Get looks up a key in memory. If final is false, a run may hold the answer and the caller must use Load.
 func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
-	value, found = x.searchMemory(logID, x.getLog(logID), key)
+	log := x.getLog(logID)
+	log.lookupCount++
+	value, found = x.searchMemory(logID, log, key)
 	return value, found, len(x.matchedProbes) == 0
 }
 
@@ -69,12 +92,18 @@ func (x *Index) selectProbes(logID uint64, log *logState, key Key) []selectedPro
 		cpucache.PrefetchValue(table.getBucket(key.Hash, 0))
 	}
 	probes, selected := x.getProbes(logID, log), x.selectedProbes[:0]
-	for index := range probes {
-		if p := &probes[index]; p.minPrefix <= key.Prefix && key.Prefix <= p.maxPrefix {
-			rowGroup := getRowGroup(getSlot(p.firstSlot, p.slotCount, key.Hash))
-			x.runs[p.runIndex].filter.prefetchGroup(rowGroup)
-			selected = append(selected, selectedProbe{p, rowGroup})
+	first := len(probes)
+	for first > 0 && !probes[first-1].greatestPrefix.isBelow(key.Prefix) {
+		first--
+	}
+	for index := first; index < len(probes); index++ {
+		if p := &probes[index]; p.prefixes.overlaps(prefixRange{key.Prefix, key.Prefix}) {
+			slot := getSlot(p.firstSlot, p.slotCount, key.Hash)
+			selected = append(selected, selectedProbe{p, x.runs[p.runIndex].getFilter(slot), getRowGroup(slot)})
 		}
+	}
+	for _, s := range selected {
+		s.filter.prefetchGroup(s.rowGroup)
 	}
 	x.selectedProbes = selected
 	return selected
@@ -91,11 +120,13 @@ func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value,
 		}
 	}
 
+	if x.matchedProbes = x.matchedProbes[:0]; len(selected) == 0 {
+		return value, found
+	}
 	var query filterQuery
 	query.setHash(key.Hash)
-	x.matchedProbes = x.matchedProbes[:0]
 	for _, s := range selected {
-		if x.runs[s.probe.runIndex].filter.mayContain(s.rowGroup, &query) && (!found || s.probe.maxTime >= value.CommitTime) {
+		if s.filter.mayContain(s.rowGroup, &query) && (!found || s.probe.maxTime >= value.CommitTime) {
 			x.matchedProbes = append(x.matchedProbes, s.probe)
 		}
 	}
@@ -158,8 +189,7 @@ func (x *Index) startLoad(request loadRequest) {
 func (x *Index) takeReader() *runReader {
 	last := len(x.idleReaders) - 1
 	if last < 0 {
-		// Two blocks, because the entries of one slot can cross a block boundary.
-		return newRunReader(nil, 2)
+		return newRunReader(nil, searchBlocks)
 	}
 	reader := x.idleReaders[last]
 	x.idleReaders = x.idleReaders[:last]

@@ -9,6 +9,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
+const envelopeVersion = 1
+
 // manifestRun is a run as a manifest lists it.
 type manifestRun struct {
 	runReference
@@ -17,7 +19,7 @@ type manifestRun struct {
 
 // startEnvelope begins a manifest or an export page: a version byte, the content, and a CRC-32C of both.
 func startEnvelope(capacityBytes int) []byte {
-	return append(make([]byte, 0, capacityBytes), formatVersion)
+	return append(make([]byte, 0, capacityBytes), envelopeVersion)
 }
 
 func finishEnvelope(buffer []byte) []byte {
@@ -30,8 +32,8 @@ func openEnvelope(kind string, data []byte) (codec.Reader, error) {
 	if end < 1 || binary.LittleEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
 		return codec.Reader{}, fmt.Errorf("key index %s of %d bytes fails its checksum: %w", kind, len(data), vfs.ErrCorrupt)
 	}
-	if data[0] != formatVersion {
-		return codec.Reader{}, fmt.Errorf("key index %s has format version %d, expected %d", kind, data[0], formatVersion)
+	if data[0] != envelopeVersion {
+		return codec.Reader{}, fmt.Errorf("key index %s has format version %d, expected %d", kind, data[0], envelopeVersion)
 	}
 	return codec.NewReader(data[1:end]), nil
 }

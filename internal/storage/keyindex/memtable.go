@@ -29,9 +29,9 @@ func (e *memtableEntry) getValue() Value {
 
 // memtableLog describes one log's entries. A log that is dropped and filled again has a second one.
 type memtableLog struct {
-	logID                uint64
-	minPrefix, maxPrefix uint64
-	dropped              bool
+	logID    uint64
+	prefixes prefixRange
+	dropped  bool
 }
 
 // memtable is a hash table of fixed capacity with linear probing. It never resizes: the index starts

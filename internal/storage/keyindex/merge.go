@@ -153,8 +153,8 @@ type mergeInput struct {
 func (m *mergeSource) planSections() ([]section, error) {
 	inputsByLog := map[uint64][]mergeInput{}
 	for inputIndex, r := range m.inputs {
-		reader := newRunReader(r, min(mergeBufferBlocks, len(r.blockSlots)))
-		reader.readAheadEnd = len(r.blockSlots)
+		reader := newRunReader(r, min(mergeBufferBlocks, r.blockCount))
+		reader.readAheadEnd = r.blockCount
 		for index, dead := range m.deadSections[inputIndex] {
 			if logID := r.sections[index].logID; !dead {
 				inputsByLog[logID] = append(inputsByLog[logID], mergeInput{reader, index})
@@ -193,7 +193,7 @@ func (m *mergeSource) checkFreeSpace(outputBytes uint64) error {
 
 func (m *mergeSource) startSection(index int) error {
 	for _, input := range m.sectionInputs[index] {
-		input.reader.seekSection(input.sectionIndex, Hash{}, maxHash)
+		input.reader.seekSection(input.sectionIndex)
 		if err := m.addReader(input.reader); err != nil {
 			return err
 		}

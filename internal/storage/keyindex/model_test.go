@@ -197,7 +197,7 @@ func TestIndexMatchesModelThroughCrashes(t *testing.T) {
 	}{
 		{Options{MemtableKeys: 1, MergeFanout: 2}, 2, 8, 2000, 6},
 		{Options{MemtableKeys: 16, MergeFanout: 3, MaxRunKeys: 200}, 5, 100, 2000, 6},
-		{Options{MemtableKeys: 64, FilterBudgetBytes: 2000}, 40, 60, 1500, 3},
+		{Options{MemtableKeys: 64, MemoryBudgetBytes: 30_000}, 40, 60, 1500, 3},
 		{Options{MemtableKeys: 4000, MergeFanout: 2}, 2, 8000, 250, 2},
 	} {
 		for seed := range uint64(size.seedCount) {

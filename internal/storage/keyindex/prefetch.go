@@ -21,7 +21,7 @@ func (x *Index) prefetchLogs(keys []LogKey) (logs [cpucache.BatchSize]*logState)
 func (x *Index) PrefetchGets(keys []LogKey) {
 	logs := x.prefetchLogs(keys)
 	for _, log := range logs[:len(keys)] {
-		cpucache.PrefetchSlice(log.probes)
+		cpucache.PrefetchSlice(log.probes[max(len(log.probes)-1, 0):]) // A time-ordered key needs no other.
 	}
 	for index, key := range keys {
 		x.selectProbes(key.LogID, logs[index], key.Key)

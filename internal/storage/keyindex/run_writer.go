@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -21,7 +22,7 @@ type entrySource interface {
 	readEntry(destination *entry) (bool, error)
 }
 
-// runWriter writes a run in steps, each of which runs in a job and writes at most stepBytes.
+// runWriter writes a run in steps, each of which runs in a job and writes about stepBytes.
 type runWriter struct {
 	filesystem    vfs.FS
 	source        entrySource
@@ -32,7 +33,8 @@ type runWriter struct {
 	sectionIndex  int // The section being copied; len(run.sections) once all are.
 	codec         entryCodec
 	readKeyCount  uint64
-	trailer       [][]byte // The unwritten parts of the filter and the metadata.
+	firstBlock    int      // Of the open partition.
+	builtFilters  []filter // Of the partitions that the last step finished.
 
 	buffer       []byte
 	fileOffset   uint64 // Offset of buffer in the file.
@@ -48,16 +50,10 @@ func (w *runWriter) writeStep() (finished bool, err error) {
 			return true, err
 		}
 	}
-	if w.sectionIndex < len(w.run.sections) {
-		if err := w.copyEntries(); err != nil || w.sectionIndex < len(w.run.sections) {
-			return false, err
-		}
-		w.prepareTrailer()
-		if w.fileOffset > 0 {
-			return false, nil
-		}
+	if err := w.copyEntries(); err != nil || w.sectionIndex < len(w.run.sections) {
+		return false, err
 	}
-	return w.writeTrailer()
+	return true, w.finishFile()
 }
 
 func (w *runWriter) createFile() (err error) {
@@ -78,8 +74,8 @@ func (w *runWriter) createFile() (err error) {
 	}
 	r.slotCount = uint32(slotCount)
 	maxBlockCount := dataBytes/(blockBytes-checksumBytes-2*groupHeaderBytes-maxEntryBytes) + 1
-	r.blockSlots = make([]uint32, 0, maxBlockCount)
-	w.filterBuilder = newFilterBuilder(r.slotCount, chooseColumnCount(keyCount, w.totalKeyCount), r.id)
+	r.partitions, r.columnCount = make([]partition, 0, r.getPartitionCount()), chooseColumnCount(keyCount, w.totalKeyCount)
+	w.filterBuilder = newFilterBuilder(r.getGroupCount(0), r.id)
 	bufferBytes := int(min(stepBytes, (2*maxBlockCount+2)*blockBytes))
 	w.buffer = vfs.AllocateAligned(bufferBytes + entryPaddingBytes)[:bufferBytes]
 	file, err := w.filesystem.Open(r.path, vfs.Create|vfs.Direct)
@@ -100,7 +96,6 @@ func (w *runWriter) startSection() error {
 }
 
 // copyEntries copies entries until it has written the buffer once or has read a step's worth.
-// It discards entries below their section's minTime.
 func (w *runWriter) copyEntries() error {
 	var current entry
 	startOffset, endKeyCount := w.fileOffset, w.readKeyCount+stepBytes/minEntryBytes
@@ -113,9 +108,7 @@ func (w *runWriter) copyEntries() error {
 			err = w.startSection()
 		default:
 			w.readKeyCount++
-			if s := &w.run.sections[w.sectionIndex]; current.value.CommitTime >= s.minTime {
-				err = w.addEntry(s, &current)
-			}
+			err = w.addEntry(&w.run.sections[w.sectionIndex], &current)
 		}
 		if err != nil {
 			return err
@@ -124,19 +117,52 @@ func (w *runWriter) copyEntries() error {
 	return nil
 }
 
-func (w *runWriter) addEntry(s *section, added *entry) error {
-	slot := getSlot(s.firstSlot, s.slotCount, added.hash)
-	if w.position+groupHeaderBytes+w.codec.entryBytes > w.blockStart+blockBytes {
-		w.closeBlock()
-		if w.position == len(w.buffer) {
-			if err := w.writeBuffer(); err != nil {
-				return err
-			}
+// openBlock closes the open block, if there is one, and starts the next.
+func (w *runWriter) openBlock() error {
+	w.closeBlock()
+	if w.position == len(w.buffer) {
+		if err := w.writeBuffer(); err != nil {
+			return err
 		}
 	}
-	if w.position == w.blockStart {
-		w.run.blockSlots = append(w.run.blockSlots, slot)
-		w.position += checksumBytes
+	w.position += checksumBytes
+	return nil
+}
+
+// finishPartitions ends the partitions before the one at endIndex, each with its filter.
+func (w *runWriter) finishPartitions(endIndex int) error {
+	for r := w.run; len(r.partitions) < endIndex; w.firstBlock = r.blockCount {
+		w.closeBlock()
+		built := w.filterBuilder.solveFilter(r.getGroupCount(len(r.partitions)), r.columnCount)
+		r.partitions = append(r.partitions, partition{uint32(w.firstBlock), uint32(r.blockCount)})
+		w.builtFilters = append(w.builtFilters, built)
+		for payload := range slices.Chunk(built.data, filterBlockPayloadBytes) {
+			if err := w.openBlock(); err != nil {
+				return err
+			}
+			clear(w.buffer[w.position:][:groupHeaderBytes])
+			w.position += groupHeaderBytes + copy(w.buffer[w.position+groupHeaderBytes:], payload)
+		}
+		w.closeBlock()
+	}
+	return nil
+}
+
+// addEntry discards an entry below the section's minTime.
+func (w *runWriter) addEntry(s *section, added *entry) error {
+	slot := getSlot(s.firstSlot, s.slotCount, added.hash)
+	if partitionIndex := int(slot / partitionSlots); partitionIndex > len(w.run.partitions) {
+		if err := w.finishPartitions(partitionIndex); err != nil {
+			return err
+		}
+	}
+	if added.value.CommitTime < s.minTime {
+		return nil
+	}
+	if w.position == w.blockStart || w.position+groupHeaderBytes+w.codec.entryBytes > w.blockStart+blockBytes {
+		if err := w.openBlock(); err != nil {
+			return err
+		}
 	}
 	if w.countAddress == nil {
 		binary.LittleEndian.PutUint32(w.buffer[w.position:], uint32(w.sectionIndex))
@@ -158,7 +184,8 @@ func (w *runWriter) closeBlock() {
 	}
 	block := w.buffer[w.blockStart : w.blockStart+blockBytes]
 	clear(block[w.position-w.blockStart:])
-	binary.LittleEndian.PutUint32(block, computeBlockChecksum(w.run.id, len(w.run.blockSlots)-1, block))
+	binary.LittleEndian.PutUint32(block, computeBlockChecksum(w.run.id, w.run.blockCount, block))
+	w.run.blockCount++
 	w.blockStart += blockBytes
 	w.position, w.countAddress = w.blockStart, nil
 }
@@ -174,37 +201,28 @@ func (w *runWriter) writeBuffer() error {
 	return nil
 }
 
-func (w *runWriter) prepareTrailer() {
-	w.closeBlock()
+// finishFile writes the last partitions and the metadata, and makes the run durable.
+func (w *runWriter) finishFile() error {
 	r := w.run
-	r.filter = w.filterBuilder.finishFilter()
-	r.metadataOffset = uint64(len(r.blockSlots)) * blockBytes
-	for _, plane := range r.filter {
-		r.planeChecksums = append(r.planeChecksums, crc32.Checksum(plane, castagnoli))
-		r.metadataOffset += uint64(len(plane))
+	if err := w.finishPartitions(r.getPartitionCount()); err != nil {
+		return err
 	}
 	metadata := r.encodeMetadata()
-	r.metadataBytes, r.metadataChecksum = uint64(len(metadata)), crc32.Checksum(metadata, castagnoli)
-	w.trailer = append(append(w.trailer, r.filter...), metadata)
+	r.metadataOffset, r.metadataBytes = uint64(r.blockCount)*blockBytes, uint64(len(metadata))
+	r.metadataChecksum = crc32.Checksum(metadata, castagnoli)
 	r.initializeLiveness()
-}
-
-func (w *runWriter) writeTrailer() (finished bool, err error) {
-	for len(w.trailer) > 0 && w.position < len(w.buffer) {
-		copiedBytes := copy(w.buffer[w.position:], w.trailer[0])
-		w.position += copiedBytes
-		if w.trailer[0] = w.trailer[0][copiedBytes:]; len(w.trailer[0]) == 0 {
-			w.trailer = w.trailer[1:]
+	for len(metadata) > 0 {
+		copiedBytes := copy(w.buffer[w.position:], metadata)
+		w.position, metadata = w.position+copiedBytes, metadata[copiedBytes:]
+		if err := w.writeBuffer(); err != nil {
+			return err
 		}
 	}
-	if err := w.writeBuffer(); err != nil || len(w.trailer) > 0 {
-		return false, err
+	if err := r.file.Sync(); err != nil {
+		return fmt.Errorf("fsync key index run %q: %w", r.path, err)
 	}
-	if err := w.run.file.Sync(); err != nil {
-		return false, fmt.Errorf("fsync key index run %q: %w", w.run.path, err)
+	if err := w.filesystem.SyncDirectory(filepath.Dir(r.path)); err != nil {
+		return fmt.Errorf("fsync directory of key index run %q: %w", r.path, err)
 	}
-	if err := w.filesystem.SyncDirectory(filepath.Dir(w.run.path)); err != nil {
-		return false, fmt.Errorf("fsync directory of key index run %q: %w", w.run.path, err)
-	}
-	return true, nil
+	return nil
 }

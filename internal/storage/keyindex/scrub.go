@@ -24,14 +24,12 @@ func (x *Index) ScrubNext(random *rand.Rand, done func(sizeBytes int, err error)
 		return
 	}
 	firstBlock := x.scrub.blockIndex
-	blockCount := min(stepBytes/blockBytes, len(source.blockSlots)-firstBlock)
+	blockCount := min(stepBytes/blockBytes, source.blockCount-firstBlock)
 	x.scrub.blockIndex += blockCount
 	source.referenceCount++
 	var err error
 	x.pacer.Go(pacer.Maintenance, blockCount*blockBytes, func() {
-		reader := newRunReader(source, blockCount)
-		reader.nextBlock, reader.endBlock = firstBlock, firstBlock+blockCount
-		err = reader.fillBuffer()
+		err = newRunReader(source, blockCount).fillBuffer(firstBlock, blockCount)
 	}, func() {
 		x.releaseRun(source)
 		done(blockCount*blockBytes, err)
@@ -45,7 +43,7 @@ func (x *Index) advanceScrub(random *rand.Rand) *run {
 		if x.scrub != nil && r.id == x.scrub.runID {
 			blockIndex = totalBlockCount + x.scrub.blockIndex
 		}
-		totalBlockCount += len(r.blockSlots)
+		totalBlockCount += r.blockCount
 	}
 	if totalBlockCount == 0 {
 		return nil
@@ -55,9 +53,9 @@ func (x *Index) advanceScrub(random *rand.Rand) *run {
 	}
 	blockIndex %= totalBlockCount
 	source := x.runs[slices.IndexFunc(x.runs, func(r *run) bool {
-		blockIndex -= len(r.blockSlots)
+		blockIndex -= r.blockCount
 		return blockIndex < 0
 	})]
-	x.scrub = &scrubCursor{runID: source.id, blockIndex: blockIndex + len(source.blockSlots)}
+	x.scrub = &scrubCursor{runID: source.id, blockIndex: blockIndex + source.blockCount}
 	return source
 }

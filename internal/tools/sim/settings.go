@@ -45,7 +45,7 @@ func drawSettings(random *rand.Rand) settings {
 			Keys: keyindex.Options{
 				MemtableKeys:      drawElement(random, 32, 256, 4096),
 				MergeFanout:       drawElement(random, 2, 8),
-				FilterBudgetBytes: drawElement[uint64](random, 1, 0),
+				MemoryBudgetBytes: drawElement[uint64](random, 1, 60_000, 0),
 			},
 		},
 		networkDelay:    drawElement(random, millisecond/10, millisecond/2, 3*millisecond),

@@ -1,0 +1,85 @@
+package keyindex
+
+import "time"
+
+const (
+	// lateKeyAge covers the retries and queues that delay a time-ordered key. Its log's sections need filters that long.
+	lateKeyAge = time.Minute
+	// demandDecay is what each flush leaves of the earlier weights.
+	demandDecay = 0.75
+	// putWeight is the weight of a Put, where a Get has 1. A follower's Puts are lookups once it leads.
+	putWeight = 1.0 / 16
+	// minWeight keeps the filters of idle logs in memory while no other needs the space.
+	minWeight = 1e-3
+)
+
+// demand predicts the lookups of a log from its latest flushed keys.
+type demand struct {
+	prefixes    prefixRange
+	maxTime     int64
+	flushedAt   time.Duration
+	isAscending bool    // Both limits of prefixes have advanced since the log's previous section.
+	weight      float64 // Proportional to the rate.
+}
+
+// getWeight returns the weight of the lookups that will probe s.
+func (d demand) getWeight(s *section, now time.Duration) float64 {
+	isRecent := s.maxTime > d.maxTime-int64(lateKeyAge)
+	if d.isAscending && now-d.flushedAt >= lateKeyAge || !isRecent && !s.prefixes.overlaps(d.prefixes) {
+		return 0
+	}
+	return d.weight
+}
+
+// recordDemand updates the demands from a run of new keys.
+func (x *Index) recordDemand(flushed *run) {
+	for logID, d := range x.demands {
+		d.weight = max(d.weight*demandDecay, minWeight)
+		x.demands[logID] = d
+	}
+	now := x.loop.Now()
+	for index := range flushed.sections {
+		if flushed.deadSections[index] {
+			continue
+		}
+		s := &flushed.sections[index]
+		previous, isKnown := x.demands[s.logID]
+		hasAdvanced := previous.prefixes.first.isBelow(s.prefixes.first) && previous.prefixes.last.isBelow(s.prefixes.last)
+		log := x.getLog(s.logID)
+		x.demands[s.logID] = demand{
+			prefixes: s.prefixes, maxTime: s.maxTime, flushedAt: now,
+			isAscending: isKnown && hasAdvanced && x.isAboveEarlierSections(s, log),
+			weight:      previous.weight + float64(log.lookupCount) + putWeight*float64(s.keyCount),
+		}
+		log.lookupCount = 0
+	}
+}
+
+// isAboveEarlierSections reports whether s has the greatest prefix of its log.
+func (x *Index) isAboveEarlierSections(s *section, log *logState) bool {
+	probes := x.getProbes(s.logID, log)
+	return probes[len(probes)-1].greatestPrefix == s.prefixes.last
+}
+
+// restoreDemand derives the demands after Open from the runs of the last few minutes.
+func (x *Index) restoreDemand() {
+	maxKeyCount := uint64(x.options.MemtableKeys * x.options.MergeFanout * x.options.MergeFanout)
+	for _, r := range x.runs {
+		if r.liveKeyCount <= maxKeyCount {
+			x.recordDemand(r)
+		}
+	}
+}
+
+// weighPartition returns the weight of the lookups that will probe a partition of r. deadSections may be nil.
+func weighPartition(r *run, partitionIndex int, deadSections []bool, demands map[uint64]demand, now time.Duration) (weight float64) {
+	first, end := r.findSections(partitionIndex)
+	for index := first; index < end; index++ {
+		if s := &r.sections[index]; deadSections == nil || !deadSections[index] {
+			startSlot := max(int(s.firstSlot), partitionIndex*partitionSlots)
+			endSlot := min(int(s.firstSlot+s.slotCount), (partitionIndex+1)*partitionSlots)
+			weight += demands[s.logID].getWeight(s, now) * float64(endSlot-startSlot) / float64(s.slotCount)
+		}
+	}
+	return weight
+}

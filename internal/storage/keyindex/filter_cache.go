@@ -1,0 +1,171 @@
+package keyindex
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+)
+
+const (
+	// planInterval is the least time between plans, while the filters match the last one.
+	planInterval = time.Second
+	// buildReserveDivisor sets the part of the filters' memory that plans leave to flushes and merges.
+	buildReserveDivisor = 8
+)
+
+// filterState is the part of Index that decides which filters are in memory, and with how many columns.
+// It alternates between a plan and its changes, and runs one job at a time.
+type filterState struct {
+	demands map[uint64]demand
+
+	isPlanning     bool // A plan, its changes or planInterval is in progress.
+	isPlanOutdated bool
+	hasIdleTimer   bool
+}
+
+// getFilterBudgetBytes returns what the memtables and the runs' metadata leave of the memory budget.
+func (x *Index) getFilterBudgetBytes() int {
+	return max(0, int(x.options.MemoryBudgetBytes)-x.options.MemtableKeys*memtableBytesPerKey-x.getMetadataBytes())
+}
+
+func (x *Index) getMetadataBytes() (sizeBytes int) {
+	for _, r := range x.openRuns {
+		sizeBytes += r.getMetadataMemoryBytes()
+	}
+	return sizeBytes
+}
+
+func (x *Index) getFilterBytes() (sizeBytes int) {
+	for _, r := range x.runs {
+		sizeBytes += r.filterBytes
+	}
+	for _, b := range x.builds {
+		sizeBytes += b.writer.run.filterBytes
+	}
+	return sizeBytes
+}
+
+// keepBuiltFilters puts the filters of a build's last step into its run, as far as they are needed and fit.
+func (x *Index) keepBuiltFilters(b *build) {
+	w, r, isMerge := &b.writer, b.writer.run, b.priority != pacer.Checkpoint
+	for index, built := range w.builtFilters {
+		partitionIndex := len(r.partitions) - len(w.builtFilters) + index
+		if isMerge && weighPartition(r, partitionIndex, nil, x.demands, x.loop.Now()) == 0 {
+			continue
+		}
+		// A large merge leaves half of the free memory to the builds that start meanwhile.
+		remainingGroupCount := (r.getPartitionCount() - partitionIndex) * int(built.groupCount)
+		freeBytes := (x.getFilterBudgetBytes()-x.getFilterBytes()+r.filterBytes)/2 - r.filterBytes
+		if columnCount := max(freeBytes, 0) / remainingGroupCount; columnCount < int(built.columnCount) {
+			built = built.narrowTo(columnCount)
+		}
+		r.setFilter(partitionIndex, built)
+	}
+	w.builtFilters = nil
+}
+
+// requestFilterPlan makes the filters in memory follow a change of the runs or the demands.
+func (x *Index) requestFilterPlan() {
+	if x.isPlanOutdated = true; !x.isPlanning {
+		x.isPlanning = true
+		x.loop.Post(x.startFilterPlan)
+	}
+}
+
+func (x *Index) startFilterPlan() {
+	if x.isPlanning = x.isPlanOutdated && !x.closed; !x.isPlanning {
+		x.scheduleIdlePlan()
+		return
+	}
+	x.isPlanOutdated = false
+	planner := &filterPlanner{demands: maps.Clone(x.demands), now: x.loop.Now()}
+	buildBytes := x.getFilterBytes()
+	for _, r := range slices.Backward(x.runs) {
+		planner.runs = append(planner.runs, runSnapshot{r, r.filters, slices.Clone(r.deadSections)})
+		buildBytes -= r.filterBytes
+	}
+	budgetBytes := x.getFilterBudgetBytes()
+	reservedBytes := budgetBytes / buildReserveDivisor
+	planner.budgetBytes = max(0, budgetBytes-max(reservedBytes, buildBytes+reservedBytes/2))
+	var changes []filterChange
+	x.loop.Go(func() { changes = planner.planChanges() }, func() { x.changeFilters(changes, len(changes) >= maxPlannedChanges) })
+}
+
+// scheduleIdlePlan frees the filters of time-ordered keys once their logs have been idle for lateKeyAge.
+func (x *Index) scheduleIdlePlan() {
+	if x.hasIdleTimer || x.closed || x.getFilterBytes() == 0 {
+		return
+	}
+	x.hasIdleTimer = true
+	x.loop.After(lateKeyAge, func() {
+		x.hasIdleTimer = false
+		x.requestFilterPlan()
+	})
+}
+
+// changeFilters applies changes in steps. If isPartial, the next plan follows at once.
+func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
+	if len(changes) == 0 || x.closed {
+		delay := planInterval
+		if isPartial {
+			x.isPlanOutdated, delay = true, 0
+		}
+		x.loop.After(delay, x.startFilterPlan)
+		return
+	}
+	var step filterStep
+	for ; len(changes) > 0 && step.workBytes < 4*stepBytes; changes = changes[1:] {
+		step.addChange(changes[0])
+	}
+	var err error
+	x.pacer.Go(pacer.Read, step.readBytes, func() { err = step.makeFilters() }, func() {
+		for index, c := range step.changes {
+			if err == nil && !c.run.isReplaced {
+				c.run.setFilter(int(c.partitionIndex), step.filters[index])
+			}
+			x.releaseRun(c.run)
+		}
+		if err != nil && !x.closed {
+			x.options.OnFatal(err)
+			return
+		}
+		x.changeFilters(changes, isPartial)
+	})
+}
+
+// filterStep is the changes that one job makes.
+type filterStep struct {
+	changes              []filterChange
+	filters              []filter // Of each change: the old one, and after makeFilters the new one.
+	readBytes, workBytes int
+}
+
+// addChange keeps the run readable until the caller releases it.
+func (s *filterStep) addChange(c filterChange) {
+	r, partitionIndex := c.run, int(c.partitionIndex)
+	if r.isReplaced {
+		return
+	}
+	r.referenceCount++
+	s.changes, s.filters = append(s.changes, c), append(s.filters, *r.getFilter(uint32(partitionIndex * partitionSlots)))
+	sizeBytes := int(c.columnCount) * int(c.groupCount)
+	if c.columnCount > c.oldColumnCount {
+		sizeBytes = r.getFilterReadBlockCount(partitionIndex, int(c.columnCount)) * blockBytes
+		s.readBytes += sizeBytes
+	}
+	s.workBytes += sizeBytes
+}
+
+func (s *filterStep) makeFilters() (err error) {
+	reader := newRunReader(nil, mergeBufferBlocks)
+	for index, c := range s.changes {
+		if c.columnCount < c.oldColumnCount {
+			s.filters[index] = s.filters[index].narrowTo(int(c.columnCount))
+		} else if s.filters[index], err = reader.readFilter(c.run, int(c.partitionIndex), int(c.columnCount)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
