@@ -200,7 +200,8 @@ type UsageRow struct {
 	// Point appends that took longer than the cluster's latency target at the time, and those of them in share.
 	LateCount        uint64 `protobuf:"varint,19,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
 	LateInShareCount uint64 `protobuf:"varint,20,opt,name=late_in_share_count,json=lateInShareCount,proto3" json:"late_in_share_count,omitempty"`
-	// Over 1% of the in-share point appends were late, or of all point appends if within_share is set.
+	// Over 1% of the in-share point appends were late. Or within_share is set, and over 1% of the appends were late
+	// or failed as UNAVAILABLE, LEADERSHIP_LOST, DISK_FULL or INTERNAL.
 	MissedTarget bool `protobuf:"varint,21,opt,name=missed_target,json=missedTarget,proto3" json:"missed_target,omitempty"`
 	// Failed attempts, by Reason name.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,22,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

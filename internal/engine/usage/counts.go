@@ -10,16 +10,18 @@ import (
 
 // verdictCounts are the counts from which a tenant is judged to be within its share, and to miss the latency target.
 type verdictCounts struct {
-	pointCount, overShareCount, throttledCount uint64
-	lateCount, lateInShareCount                uint64
-	peakPointRate                              uint64
-	guaranteedRate                             uint64 // The lowest that is known, or 0.
+	pointCount, overShareCount, peakPointRate uint64
+	lateCount, lateInShareCount               uint64
+	throttledCount                            uint64
+	failedCount                               uint64 // For a cause in the cluster.
+	guaranteedRate                            uint64 // The lowest that is known, or 0.
 }
 
 func (v *verdictCounts) add(other *verdictCounts) {
 	v.pointCount += other.pointCount
 	v.overShareCount += other.overShareCount
 	v.throttledCount += other.throttledCount
+	v.failedCount += other.failedCount
 	v.lateCount += other.lateCount
 	v.lateInShareCount += other.lateInShareCount
 	v.peakPointRate = max(v.peakPointRate, other.peakPointRate)
@@ -37,7 +39,7 @@ func (v *verdictCounts) isWithinShare() bool {
 // hasMissedTarget is the missed_target of fairlogv1.UsageRow.
 func (v *verdictCounts) hasMissedTarget() bool {
 	return exceedsOnePercent(v.lateInShareCount, v.pointCount-v.overShareCount) ||
-		v.isWithinShare() && exceedsOnePercent(v.lateCount, v.pointCount)
+		v.isWithinShare() && exceedsOnePercent(v.lateCount+v.failedCount, v.pointCount+v.failedCount)
 }
 
 // RefusalCounts counts failed appends by reason. The zero value is ready to use.
@@ -77,8 +79,12 @@ func (c *Counts) GetTenantID() uint64 { return c.tenantID }
 
 func (c *Counts) addRefusals(reason fairlogv1.Reason, count uint64) {
 	c.refusals.add(reason, count)
-	if reason == fairlogv1.Reason_THROTTLED {
+	switch reason {
+	case fairlogv1.Reason_THROTTLED:
 		c.throttledCount += count
+	case fairlogv1.Reason_UNAVAILABLE, fairlogv1.Reason_LEADERSHIP_LOST, fairlogv1.Reason_DISK_FULL, fairlogv1.Reason_INTERNAL:
+		c.failedCount += count
+	default:
 	}
 }
 

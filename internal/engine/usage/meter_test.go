@@ -77,6 +77,19 @@ func TestVerdictsFollowShareAndLatency(t *testing.T) {
 	}
 }
 
+func TestOnlyFailuresOfTheClusterMissTheTarget(t *testing.T) {
+	for reason, expected := range map[fairlogv1.Reason]bool{
+		fairlogv1.Reason_UNAVAILABLE: true, fairlogv1.Reason_DISK_FULL: true,
+		fairlogv1.Reason_QUOTA_EXCEEDED: false, fairlogv1.Reason_OFFSET_MISMATCH: false,
+	} {
+		var counts Counts
+		counts.AddRecord(&fairlogv1.UsageRecord{BucketCounts: []uint64{98}, RefusalCounts: map[int32]uint64{int32(reason): 2}})
+		if actual := counts.BuildRow(time.Minute).MissedTarget; actual != expected {
+			t.Errorf("missed_target with 2%% of %v = %t, expected %t", reason, actual, expected)
+		}
+	}
+}
+
 func TestBusyTenantDoesNotHideQuietTenantsMiss(t *testing.T) {
 	recorder, periods := startRecorder()
 	busy, quiet := recorder.NewMeter(1), recorder.NewMeter(2)
