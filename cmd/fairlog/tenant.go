@@ -253,6 +253,7 @@ func printTenant(command *cobra.Command, tenant *fairlogv1.Tenant) error {
 		printRow("end offset", usage.EndOffset)
 		printRow("stored", humanize.Bytes(usage.StoredBytes))
 		printRow("point rate", humanize.Bytes(usage.PointRate)+"/s")
+		printRow("share rate", humanize.Bytes(usage.ShareRate)+"/s")
 		printRow("bulk rate", humanize.Bytes(usage.BulkRate)+"/s")
 		printRow("point p99", fmt.Sprintf("%.1f ms in the last 10 to 20 s; 'tenant usage' has the history", usage.P99Ms))
 		printRow("throttled", usage.Throttled)

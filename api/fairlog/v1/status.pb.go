@@ -1098,7 +1098,9 @@ type TenantUsage struct {
 	// Over the last 10 to 20 s: as in UsageRow, and at least 3 appends were late.
 	MissedTarget bool `protobuf:"varint,11,opt,name=missed_target,json=missedTarget,proto3" json:"missed_target,omitempty"`
 	// An append was refused as QUOTA_EXCEEDED in the last 10 to 20 s.
-	OverQuota     bool `protobuf:"varint,12,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	OverQuota bool `protobuf:"varint,12,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	// The cost per second up to which point appends are within the share now. It is at least guaranteed_rate.
+	ShareRate     uint64 `protobuf:"varint,20,opt,name=share_rate,json=shareRate,proto3" json:"share_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1217,13 @@ func (x *TenantUsage) GetOverQuota() bool {
 		return x.OverQuota
 	}
 	return false
+}
+
+func (x *TenantUsage) GetShareRate() uint64 {
+	if x != nil {
+		return x.ShareRate
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -1722,7 +1731,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x04 \x01(\x01R\adelayMs\x12\x1f\n" +
 	"\vbaseline_ms\x18\x05 \x01(\x01R\n" +
 	"baselineMs\x12\x12\n" +
-	"\x04slow\x18\x06 \x01(\bR\x04slow\"\xf7\x03\n" +
+	"\x04slow\x18\x06 \x01(\bR\x04slow\"\x96\x04\n" +
 	"\vTenantUsage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x1d\n" +
@@ -1739,7 +1748,9 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	" \x03(\v2*.fairlog.v1.TenantUsage.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
 	"\rmissed_target\x18\v \x01(\bR\fmissedTarget\x12\x1d\n" +
 	"\n" +
-	"over_quota\x18\f \x01(\bR\toverQuota\x1a@\n" +
+	"over_quota\x18\f \x01(\bR\toverQuota\x12\x1d\n" +
+	"\n" +
+	"share_rate\x18\x14 \x01(\x04R\tshareRate\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbc\x01\n" +

@@ -339,6 +339,7 @@ func (m *TenantUsage) CloneVT() *TenantUsage {
 	r.Throttled = m.Throttled
 	r.MissedTarget = m.MissedTarget
 	r.OverQuota = m.OverQuota
+	r.ShareRate = m.ShareRate
 	if rhs := m.RefusalCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -1468,6 +1469,13 @@ func (m *TenantUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShareRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareRate))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.OverQuota {
 		i--
 		if m.OverQuota {
@@ -2381,6 +2389,9 @@ func (m *TenantUsage) SizeVT() (n int) {
 	}
 	if m.OverQuota {
 		n += 2
+	}
+	if m.ShareRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShareRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5366,6 +5377,25 @@ func (m *TenantUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OverQuota = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareRate", wireType)
+			}
+			m.ShareRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9235,6 +9265,25 @@ func (m *TenantUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OverQuota = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareRate", wireType)
+			}
+			m.ShareRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

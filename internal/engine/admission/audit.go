@@ -4,7 +4,7 @@ package admission
 func (s *Scheduler) Audit() (groupCount, uncommittedBytes int) {
 	for _, g := range s.groups {
 		for band := range bandCount {
-			uncommittedBytes += g.countUncommitted(band)
+			uncommittedBytes += g.cumulative[band] - g.ledger[g.committedCount-1].cumulative[band]
 		}
 	}
 	return len(s.groups), uncommittedBytes

@@ -1,142 +1,148 @@
 package admission
 
-import "container/heap"
-
-const (
-	// maxTagCost bounds how far an item's own size, or that of a canceled predecessor, delays its start.
-	maxTagCost     = 64 << 10
-	maxMissedBytes = 256 << 10
+import (
+	"container/heap"
+	"time"
 )
 
 // Item is a unit of work that waits for admission. It is queued at most once.
 type Item struct {
-	Cost  int
-	Owner any // For the caller's use.
+	Cost      int
+	ArrivedAt time.Duration // Of a point append: when the leader received it.
+	Owner     any           // For the caller's use.
 
-	band  Band
-	queue *fifo // Nil unless the item is queued.
+	flow           *flow // Nil unless the item is queued.
+	previous, next *Item
+	band           Band
+	isOverShare    bool
 }
 
-// GetBand returns the band that the item was queued in.
-func (i *Item) GetBand() Band { return i.band }
+// IsOverShare reports whether a dequeued point append was beyond its tenant's share, or queued behind one that was.
+func (i *Item) IsOverShare() bool { return i.isOverShare }
 
 // Cancel removes the item from its queue, if it is in one.
 func (i *Item) Cancel() {
-	if queue := i.queue; queue != nil {
-		i.queue = nil
-		queue.queuedBytes -= i.Cost
-		queue.dropCanceled()
+	if f := i.flow; f != nil {
+		f.remove(i)
+		f.tenant.unscheduleEmptyFlows()
 	}
 }
 
-// fifo is a queue whose first item is never a canceled one.
-type fifo struct {
-	items       []*Item
-	head        int
-	queuedBytes int
-}
-
-func (q *fifo) isEmpty() bool { return len(q.items) == 0 }
-
-func (q *fifo) push(item *Item, band Band) {
-	if q.head > len(q.items)/2 {
-		count := copy(q.items, q.items[q.head:])
-		clear(q.items[count:])
-		q.items, q.head = q.items[:count], 0
-	}
-	item.queue, item.band = q, band
-	q.items = append(q.items, item)
-	q.queuedBytes += item.Cost
-}
-
-func (q *fifo) peek() *Item { return q.items[q.head] }
-
-// peekItems returns up to maxCount of the first items, which can include canceled ones.
-func (q *fifo) peekItems(maxCount int) []*Item {
-	return q.items[q.head:min(len(q.items), q.head+maxCount)]
-}
-
-func (q *fifo) pop() *Item {
-	item := q.peek()
-	item.Cancel()
-	return item
-}
-
-func (q *fifo) dropCanceled() {
-	for q.head < len(q.items) && q.items[q.head].queue != q {
-		q.items[q.head] = nil
-		q.head++
-	}
-	if q.head == len(q.items) {
-		q.items, q.head = q.items[:0], 0
-	}
-}
-
-// flow is one tenant's queue in one band.
+// flow is a FIFO queue of one tenant's items of one kind.
 type flow struct {
-	fifo
-	tenant    *Tenant
-	startTag  float64 // Virtual time of its first item: cost served so far, over weight.
-	finishTag float64 // Of the item that was first at the last enqueue into an idle flow, or dequeue.
-	inHeap    bool
+	first, last *Item
+	queuedBytes int
+	totalBytes  *int // A sum of queuedBytes over several flows, or nil.
+	tenant      *Tenant
 }
 
-func (f *flow) updateFinishTag() {
-	f.finishTag = f.startTag + float64(min(f.peek().Cost, maxTagCost))/f.tenant.weight
-}
-
-// fairQueue serves flows in the order of their finish tags, so a small item does not wait for a large one of every other flow.
-// Several fairQueues can share a virtual time.
-type fairQueue struct {
-	flows       []*flow
-	virtualTime *float64
-}
-
-func (q *fairQueue) Len() int           { return len(q.flows) }
-func (q *fairQueue) Less(i, j int) bool { return q.flows[i].finishTag < q.flows[j].finishTag }
-func (q *fairQueue) Swap(i, j int)      { q.flows[i], q.flows[j] = q.flows[j], q.flows[i] }
-func (q *fairQueue) Push(value any)     { q.flows = append(q.flows, value.(*flow)) }
-
-func (q *fairQueue) Pop() any {
-	last := len(q.flows) - 1
-	q.flows[last].inHeap = false
-	q.flows[last] = nil
-	q.flows = q.flows[:last]
-	return nil
-}
-
-func (q *fairQueue) enqueue(target *flow, item *Item, band Band) {
-	target.push(item, band)
-	if !target.inHeap {
-		target.inHeap, target.startTag = true, max(target.startTag, *q.virtualTime)
-		target.updateFinishTag()
-		heap.Push(q, target)
+func (f *flow) addBytes(cost int) {
+	f.queuedBytes += cost
+	if f.totalBytes != nil {
+		*f.totalBytes += cost
 	}
 }
 
-// peekFlow returns the backlogged flow with the lowest finish tag, or nil.
-func (q *fairQueue) peekFlow() *flow {
-	for len(q.flows) > 0 {
-		if !q.flows[0].isEmpty() {
-			return q.flows[0]
-		}
-		heap.Pop(q)
-	}
-	return nil
-}
+func (f *flow) isEmpty() bool { return f.first == nil }
 
-// dequeue serves the flow that peekFlow returned.
-func (q *fairQueue) dequeue() *Item {
-	first := q.flows[0]
-	item := first.pop()
-	*q.virtualTime = max(*q.virtualTime, first.startTag)
-	// A flow whose group had no credit keeps only a bounded claim to the service that it missed.
-	first.startTag = max(first.startTag+float64(item.Cost)/first.tenant.weight, *q.virtualTime-maxMissedBytes)
-	if first.isEmpty() {
-		heap.Pop(q)
+func (f *flow) push(item *Item) {
+	item.flow, item.previous = f, f.last
+	if f.last == nil {
+		f.first = item
 	} else {
-		first.updateFinishTag()
-		heap.Fix(q, 0)
+		f.last.next = item
 	}
+	f.last = item
+	f.addBytes(item.Cost)
+}
+
+func (f *flow) remove(item *Item) {
+	if item.previous == nil {
+		f.first = item.next
+	} else {
+		item.previous.next = item.next
+	}
+	if item.next == nil {
+		f.last = item.previous
+	} else {
+		item.next.previous = item.previous
+	}
+	item.flow, item.previous, item.next = nil, nil, nil
+	f.addBytes(-item.Cost)
+}
+
+func (f *flow) pop() *Item {
+	item := f.first
+	f.remove(item)
 	return item
+}
+
+// queueKind names one of a group's queues of tenants.
+type queueKind uint8
+
+const (
+	// establishedQueue has the tenants whose buckets cover all their queued appends. The fullest bucket is first.
+	establishedQueue queueKind = iota
+	// promotionQueue has the backlogged tenants, by the time at which their share covers their next append.
+	promotionQueue
+	// pointQueue has the tenants of both, in start-time fair order.
+	pointQueue
+	// chunkQueue has the tenants with bulk work, in start-time fair order.
+	chunkQueue
+	// firstUploadQueue and furtherUploadQueue have the tenants without and with a started upload, in that order too.
+	firstUploadQueue
+	furtherUploadQueue
+	queueKindCount
+)
+
+// queueEntry is a tenant's position in a tenantQueue. It keeps its tag while it is in none.
+type queueEntry struct {
+	tag    float64
+	tenant *Tenant
+	queue  *tenantQueue
+	index  int
+}
+
+// moveTo puts the entry in queue with tag, and reports whether it was not there before.
+func (e *queueEntry) moveTo(queue *tenantQueue, tag float64) (isNew bool) {
+	if e.queue == queue {
+		e.tag = tag
+		heap.Fix(queue, e.index)
+		return false
+	}
+	e.leaveQueue()
+	e.tag = tag
+	heap.Push(queue, e)
+	return true
+}
+
+func (e *queueEntry) leaveQueue() {
+	if e.queue != nil {
+		heap.Remove(e.queue, e.index)
+	}
+}
+
+// tenantQueue implements heap.Interface, by tag.
+type tenantQueue []*queueEntry
+
+func (q *tenantQueue) Len() int           { return len(*q) }
+func (q *tenantQueue) Less(i, j int) bool { return (*q)[i].tag < (*q)[j].tag }
+
+func (q *tenantQueue) Swap(i, j int) {
+	entries := *q
+	entries[i], entries[j] = entries[j], entries[i]
+	entries[i].index, entries[j].index = i, j
+}
+
+func (q *tenantQueue) Push(value any) {
+	entry := value.(*queueEntry)
+	entry.queue, entry.index = q, len(*q)
+	*q = append(*q, entry)
+}
+
+func (q *tenantQueue) Pop() any {
+	last := len(*q) - 1
+	(*q)[last].queue = nil
+	(*q)[last], *q = nil, (*q)[:last]
+	return nil
 }

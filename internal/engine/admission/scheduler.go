@@ -1,17 +1,19 @@
 // Package admission decides which waiting writes a node's leaders propose next. It has no I/O and no clock.
 //
-// Work is served in three bands. Point writes of tenants within their share never wait for a window.
-// Other point writes and bulk chunks are elastic: each band is a weighted fair queue, and is served
-// only while the Window of each replica's disk has room. Whatever is already in a socket, the Raft
-// log or a flush is ahead of every later write, so the windows keep that queue short.
+// Whatever is already in a socket, the Raft log or a flush is ahead of every later write, so each write passes the
+// Window of its replicas' disks, which keeps that queue short. A tenant's token bucket decides the band of the window
+// that a point append uses, and weighted fair queues divide the capacity beyond the shares.
+//
+//	append ─> token bucket ─┬─ covered ─────> in-share window ───┬─> entry
+//	                        └─> fair queue ─> over-share window ─┤
+//	upload ─> slot ─> chunks ─> fair queue ─> bulk window ───────┘
 package admission
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // Policy selects the admission algorithm.
@@ -34,7 +36,7 @@ func ParsePolicy(name string) (Policy, error) {
 	return Policy(index), nil
 }
 
-// Band is a priority level.
+// Band is a part of a Window, with its own delay limit.
 type Band uint8
 
 // The bands.
@@ -45,236 +47,131 @@ const (
 	bandCount
 )
 
-// elasticClass is a claim on a Window. The classes are served in this order.
-type elasticClass uint8
-
-const (
-	bulkFloor      elasticClass = iota // A quarter of the window, so that floods do not starve imports.
-	overSharePoint                     // The rest of the window.
-	bulkRemainder                      // What point writes leave of it.
-)
-
-const (
-	// minPointLimit is the least value of Scheduler.pointLimit.
-	minPointLimit = 512 << 10
-
-	// maxFloorTime bounds the floor of the over-share band, in time at the usual in-share rate.
-	maxFloorTime      = 24 * time.Millisecond
-	usualRateRiseTime = time.Second
-	usualRateFallTime = 5 * time.Second
-	// lastingBacklogTime is how long point writes must have been backlogged before other nodes yield to them.
-	lastingBacklogTime = 300 * time.Millisecond
-)
+// queueBands is the band that each queue's items use.
+var queueBands = [queueKindCount]Band{establishedQueue: InShare, promotionQueue: InShare, pointQueue: OverShare, chunkQueue: Bulk}
 
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
+	timing
 	policy Policy
 	groups []*Group
+	now    time.Duration // Of the last StartRound.
 
-	virtualTimes   [bandCount]float64
-	uploadTime     float64       // Virtual time of the upload queues.
-	hasBacklog     bool          // The last Dispatch left point writes waiting for a window.
-	contendedUntil time.Duration // Shortly after hasBacklog was last set.
-	fairRate       float64       // What the backlogged tenants were served at the last Tick, per unit of weight.
-	backlogSince   time.Duration // The last Tick at which the node was not contended.
-	// NeighborFairRate is the lowest GetFairRate above 0 among the nodes that share a disk with this one's groups, or 0.
-	NeighborFairRate float64
+	// arrivals has the tenants whose queue was empty before their last append, from arrivalIndex on. While the windows
+	// have room, they are served in this order and never enter a tenantQueue.
+	arrivals     []*Tenant
+	arrivalIndex int
+	// maxOvertakingRate is the highest rate per unit of weight with which an arrival overtakes the established queues.
+	maxOvertakingRate float64
+	// candidates has the groups that may have an item to dequeue in this round.
+	candidates [queueKindCount][]*Group
 
-	// pointBytes is the uncommitted in-share cost of the groups that commit on time. Above pointLimit,
-	// which is a multiple of its usual value, a burst is building a queue that no delay shows yet.
-	pointBytes, pointLimit int
-	usualPointBytes        float64
-	surgeUntil             time.Duration // Shortly after a write last found pointBytes above pointLimit.
+	// The virtual times of the fair queues, in cost per unit of weight.
+	pointTime, chunkTime, uploadTime float64
+	// promotionTime is the clock of the promotion queues, in seconds. It slows down while the shares exceed the capacity,
+	// so that each backlogged tenant gets the same fraction of its share.
+	promotionTime float64
 
-	admittedInShareBytes int     // Since the last Tick.
-	isLoadUsual          bool    // The in-share rate before the last Tick was at most rateHeadroom times usualPointRate.
-	usualPointRate       float64 // Of in-share admissions. It rises within usualRateRiseTime and falls within usualRateFallTime.
+	inShare          inShareWindow
+	fairRate         fairRateMeter
+	neighborFairRate float64
+	probeClockOffset time.Duration
+	uploads          uploadSlots
+}
+
+// fairRateMeter measures the cost per second and unit of weight that the fair queue gives a backlogged tenant.
+type fairRateMeter struct {
+	average float64 // Without a backlog, it follows the highest rate of any tenant.
+	latest  float64 // Of the last tick period, if point appends waited throughout it; otherwise 0.
+
+	// Of the current tick period.
+	startTime      time.Duration
+	startPointTime float64
+	highestRate    float64
+	hasDrained     bool
 }
 
 // NewScheduler returns a scheduler without groups.
-func NewScheduler(policy Policy) *Scheduler {
-	return &Scheduler{policy: policy, pointLimit: minPointLimit}
+func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
+	return &Scheduler{policy: policy, timing: timing{latencyTarget}, inShare: inShareWindow{bandWindow: newBandWindow()}}
 }
+
+// SetLatencyTarget changes the commit latency from which the delay limits and the other times derive.
+func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) { s.latencyTarget = latencyTarget }
 
 // AddGroup adds a group whose log is committed up to its last index.
 func (s *Scheduler) AddGroup(source Source, lastIndex uint64) *Group {
 	g := &Group{scheduler: s, source: source, ledger: []ledgerEntry{{index: lastIndex}}, committedCount: 1}
-	g.elastic[OverShare].virtualTime, g.elastic[Bulk].virtualTime = &s.virtualTimes[OverShare], &s.virtualTimes[Bulk]
-	g.uploads.virtualTime = &s.uploadTime
 	s.groups = append(s.groups, g)
 	return g
 }
 
-// RemoveGroup drops a group with its queues and all that it has outstanding.
+// RemoveGroup drops a group with all that it has outstanding. The caller cancels its items and releases its uploads.
 func (s *Scheduler) RemoveGroup(g *Group) {
 	s.groups = slices.DeleteFunc(s.groups, func(other *Group) bool { return other == g })
-	for _, member := range g.members {
-		member.Window.outstanding = [bandCount]int{} // The next Dispatch derives it again.
-	}
+	g.isBlocked = true
 }
 
-// HasQueuedItems reports whether Dispatch may have work.
-func (s *Scheduler) HasQueuedItems() bool {
-	return slices.ContainsFunc(s.groups, func(g *Group) bool {
-		return !g.inShare.isEmpty() || g.elastic[OverShare].Len() > 0 || g.elastic[Bulk].Len() > 0
-	})
-}
-
-// Dispatch passes every item that may be proposed now to its group's Source.Admit, which can queue further items.
-func (s *Scheduler) Dispatch(now time.Duration) {
-	for _, g := range s.groups {
-		g.blocked = g.source.IsBlocked()
-		g.members = g.source.AppendMembers(g.members[:0])
-		for _, member := range g.members {
-			member.Window.outstanding = [bandCount]int{}
-			member.Window.refillPacing(now)
-		}
-	}
-	for _, g := range s.groups {
-		g.refreshMembers(now)
-	}
-	s.serveInShare()
-	// An admitted item can queue its successor in any band, so an ordered chain alternates between them.
-	for hasServed := true; hasServed; hasServed = s.serveInShare() {
-		for _, class := range []elasticClass{bulkFloor, overSharePoint, bulkRemainder} {
-			s.serveElastic(now, class)
-		}
-	}
-	s.hasBacklog = slices.ContainsFunc(s.groups, func(g *Group) bool {
-		return g.elastic[OverShare].peekFlow() != nil && !g.blocked && !g.isDelayed(now)
-	})
-	if s.hasBacklog {
-		s.contendedUntil = now + overShareMemory
-	}
-}
-
-// serveInShare serves the in-share band, and reports whether it had any item.
-func (s *Scheduler) serveInShare() (hasServed bool) {
-	for _, g := range s.groups {
-		for count := 0; !g.blocked && !g.inShare.isEmpty(); count++ {
-			if count%cpucache.BatchSize == 0 {
-				g.source.PrefetchItems(g.inShare.peekItems(cpucache.BatchSize))
-			}
-			g.admit(g.inShare.pop())
-			hasServed = true
-		}
-	}
-	return hasServed
-}
-
-// serveElastic serves the band of class in tag order, and skips the groups without credit.
-func (s *Scheduler) serveElastic(now time.Duration, class elasticClass) {
-	band := Bulk
-	if class == overSharePoint {
-		band = OverShare
-	}
-	for _, g := range s.groups {
-		g.hasRoom = !g.blocked
-	}
-	for {
-		g, first := s.findNextFlow(func(g *Group) *fairQueue { return &g.elastic[band] })
-		if g == nil {
-			return
-		}
-		if g.hasRoom = g.checkRoom(class); !g.hasRoom {
-			continue
-		}
-		item := g.elastic[band].dequeue()
-		if band == OverShare {
-			first.tenant.drainRate.Add(now, item.Cost)
-		}
-		g.admit(item)
-	}
-}
-
-// findNextFlow returns the flow with the lowest finish tag among the groups that have room.
-func (s *Scheduler) findNextFlow(getQueue func(*Group) *fairQueue) (bestGroup *Group, best *flow) {
-	for _, g := range s.groups {
-		if !g.hasRoom {
-			continue
-		}
-		if first := getQueue(g).peekFlow(); first != nil && (best == nil || first.finishTag < best.finishTag) {
-			bestGroup, best = g, first
-		}
-	}
-	return bestGroup, best
-}
-
-// DequeueUpload returns the next bulk append to start, in weighted fair order, or nil. It skips the
-// groups that accept rejects.
-func (s *Scheduler) DequeueUpload(accept func(Source) bool) *Item {
-	for _, g := range s.groups {
-		g.hasRoom = g.uploads.Len() > 0 && accept(g.source)
-	}
-	g, _ := s.findNextFlow(func(g *Group) *fairQueue { return &g.uploads })
-	if g == nil {
-		return nil
-	}
-	return g.uploads.dequeue()
-}
-
-// getOverShareFloor returns what the over-share band may have outstanding on w, whatever its size. It
-// follows the usual in-share load, so that the tenants which a stall or a rise in delay has pushed out
-// of that band keep their throughput and drain again.
-func (s *Scheduler) getOverShareFloor(w *Window) int {
-	displacedBytes := int(s.usualPointRate*min(2*w.delay, maxFloorTime).Seconds()) - w.outstanding[InShare]
-	return max(int((1-w.Headroom)*minOverShareBytes), int(s.usualPointBytes), displacedBytes)
-}
-
-// Refresh updates the congestion signal. The caller calls it after each batch of commits.
-func (s *Scheduler) Refresh(now time.Duration) {
-	s.pointBytes = 0
-	for _, g := range s.groups {
-		if !g.blocked && !g.isDelayed(now) {
-			s.pointBytes += g.countUncommittedPointBytes()
-		}
-	}
-}
-
-// Tick does the periodic work, and returns the weight of the tenants that have elastic work waiting.
-func (s *Scheduler) Tick(now, period time.Duration) (backloggedWeight uint64) {
-	weight := 0.0
-	var pointWeight, pointRate float64
-	for _, g := range s.groups {
-		for _, backlogged := range g.elastic[OverShare].flows {
-			pointWeight, pointRate = pointWeight+backlogged.tenant.weight, pointRate+backlogged.tenant.drainRate.Get(now)
-		}
-		weight += g.tick(now, period)
-	}
-	if pointWeight > 0 {
-		s.fairRate = pointRate / pointWeight
-	}
-	// An overload holds pointBytes at the limit, and must lower it instead of raising it.
-	sample := float64(s.pointBytes)
-	if s.pointBytes > s.pointLimit {
-		sample = s.usualPointBytes
-	}
-	if slices.ContainsFunc(s.groups, func(g *Group) bool { return g.hasStandingQueue(now) && !g.isDelayed(now) }) {
-		sample = 0
-	}
-	s.usualPointBytes += (sample - s.usualPointBytes) / 10
-	s.pointLimit = max(minPointLimit, int(4*s.usualPointBytes))
-	s.updateUsualRate(period)
-	if now >= s.contendedUntil {
-		s.backlogSince = now
-	}
-	return uint64(weight)
-}
-
-func (s *Scheduler) updateUsualRate(period time.Duration) {
-	rate, averagingTime := float64(s.admittedInShareBytes)/period.Seconds(), usualRateRiseTime
-	if rate < s.usualPointRate {
-		averagingTime = usualRateFallTime
-	}
-	s.isLoadUsual = rate <= rateHeadroom*s.usualPointRate
-	s.usualPointRate += (rate - s.usualPointRate) * float64(period) / float64(averagingTime)
-	s.admittedInShareBytes = 0
-}
-
-// GetFairRate returns what the tenants with a lasting backlog of point writes are served per unit of weight, or 0.
-func (s *Scheduler) GetFairRate(now time.Duration) float64 {
-	if now-s.backlogSince < lastingBacklogTime {
+// GetFairRate returns the cost per second and unit of weight that backlogged tenants get, or 0 if there is none.
+// The caller sends it and GetProbeClock to the neighbors: the other schedulers that write to one of this one's disks.
+func (s *Scheduler) GetFairRate() float64 {
+	if s.fairRate.latest == 0 {
 		return 0
 	}
-	return s.fairRate
+	return s.fairRate.average
+}
+
+// GetProbeClock returns the time by which the scheduler starts its probes.
+func (s *Scheduler) GetProbeClock(now time.Duration) time.Duration { return now + s.probeClockOffset }
+
+// RecordProbeClock adopts a neighbor's probe clock if it is ahead, so that all neighbors probe together.
+func (s *Scheduler) RecordProbeClock(now, probeClock time.Duration) {
+	s.probeClockOffset = max(s.probeClockOffset, probeClock-now)
+}
+
+// Tick does the periodic work. neighborFairRate is the lowest GetFairRate above 0 among the neighbors, or 0.
+func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
+	s.neighborFairRate = neighborFairRate
+	for _, g := range s.groups {
+		g.pruneLedger(now)
+	}
+	meter := &s.fairRate
+	period := now - meter.startTime
+	if period <= 0 {
+		return
+	}
+	sample := max((s.pointTime-meter.startPointTime)/period.Seconds(), 1)
+	latest := sample
+	if meter.hasDrained || !s.hasWaitingPoints() {
+		sample, latest = max(sample, meter.highestRate), 0
+	}
+	average := sample + (meter.average-sample)*math.Exp(-float64(period)/float64(rateTimeConstant))
+	*meter = fairRateMeter{
+		highestRate: meter.highestRate / 2, average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
+	}
+}
+
+func (s *Scheduler) hasWaitingPoints() bool {
+	return slices.ContainsFunc(s.groups, func(g *Group) bool { return len(g.queues[pointQueue]) > 0 && !g.isBlocked })
+}
+
+// getLowestFairRate returns the lowest fair rate among this scheduler and its neighbors, or +Inf if none has a backlog.
+func (s *Scheduler) getLowestFairRate() float64 {
+	lowest := math.Inf(1)
+	if s.fairRate.latest > 0 {
+		lowest = s.fairRate.average
+	}
+	if s.neighborFairRate > 0 && s.neighborFairRate < lowest {
+		return s.neighborFairRate
+	}
+	return lowest
+}
+
+// getYieldFactor scales the over-share allowance of a leader whose backlog is served faster than a neighbor's.
+// That neighbor's window then grows at the expense of this one's, until the rates are equal.
+func (s *Scheduler) getYieldFactor() float64 {
+	if s.neighborFairRate == 0 || s.fairRate.latest <= s.neighborFairRate {
+		return 1
+	}
+	return (1 + s.neighborFairRate/s.fairRate.latest) / 2
 }

@@ -1,30 +1,9 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
-const (
-	// burstBytes and burstTime size the burst that a tenant may send within its share when the node is congested.
-	burstBytes = 32 << 10
-	burstTime  = 15 * time.Millisecond
-	// surgeBurstBytes replaces burstBytes while the node exceeds its pointLimit, since many tenants may then be bursting at once.
-	surgeBurstBytes = 8 << 10
-	// rateHeadroom lets a tenant's rate vary around its uncontendedRate.
-	rateHeadroom = 1.25
-	// leadBytes is how far a tenant may be ahead of the backlogged tenants' service, per unit of its
-	// weight and in total, and still count as within its max-min share.
-	leadBytes = 32 << 10
-	// neighborRateFactor is how far a tenant's rate may exceed the fair rate of another node.
-	neighborRateFactor = 2
-	// overShareMemory is how long a tenant, or the node, counts as recently backlogged.
-	overShareMemory = 100 * time.Millisecond
-	// minDrainSampleTime is the time in the over-share band from which a tenant's drain rate is known.
-	minDrainSampleTime = 50 * time.Millisecond
-	// limitBurstTime sizes the burst of limit_rate.
-	limitBurstTime = 250 * time.Millisecond
-)
+// maxPointBytes is the highest cost of a point append or a chunk.
+const maxPointBytes = 64 << 10
 
 // Share is a tenant's configuration, with rates in cost per second.
 type Share struct {
@@ -38,160 +17,198 @@ type Tenant struct {
 	group                             *Group
 	weight, guaranteedRate, limitRate float64
 
-	shareBucket Bucket
-	// uncontendedRate is what the tenant has been sending without a standing queue and within its
-	// max-min share. It refills shareBucket during a short congestion, and decays during a long one.
-	uncontendedRate Rate
-	drainRate       Rate          // Of overShare.
-	overShareUntil  time.Duration // Shortly after its last write in the over-share band.
-	overShareSince  time.Duration // When it entered that band.
-	pointLimit      Bucket
-	bulkLimit       Bucket
+	points      flow
+	queuedSince time.Duration // When points was last empty.
+	isArrival   bool          // It is in Scheduler.arrivals.
+	// isBacklogged is set from when points exceeds shareBucket until points is empty. The share then goes to
+	// promotions instead of the bucket.
+	isBacklogged bool
+	shareBucket  Bucket
+	shareRate    float64 // As of shareBucket's last refill.
+	// establishedRate counts the point appends that were admitted promptly, so it decays during a backlog.
+	establishedRate Rate
+	// shareEntry is in the conforming queue, the promotion queue or Group.limitedTenants.
+	shareEntry, pointEntry queueEntry
+	pointLimit, bulkLimit  Bucket
 
-	overShare, chunks, uploads flow
+	chunks, uploads                         flow
+	chunkEntry, uploadEntry                 queueEntry
+	acceptedUploadCount, startedUploadCount int
 }
 
 // AddTenant returns the state of a new tenant of g.
 func (g *Group) AddTenant(share Share) *Tenant {
 	t := &Tenant{group: g}
-	t.overShare.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
+	t.points.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
+	t.shareEntry.tenant, t.pointEntry.tenant, t.chunkEntry.tenant, t.uploadEntry.tenant = t, t, t, t
+	t.chunks.totalBytes = &g.queuedChunkBytes
 	t.SetShare(share)
 	return t
 }
 
-// InheritRate gives the tenant the point rate that it had under the previous leader, unless that was about the rate of a backlogged tenant.
-func (t *Tenant) InheritRate(now time.Duration, pointRate float64) {
-	if fairRate := t.group.scheduler.NeighborFairRate; fairRate == 0 || pointRate*neighborRateFactor < fairRate*t.weight {
-		t.uncontendedRate = Rate{perSecond: pointRate, updatedAt: now}
-	}
-}
-
 // SetShare changes the tenant's share, also for its queued items.
 func (t *Tenant) SetShare(share Share) {
-	t.weight, t.guaranteedRate, t.limitRate = float64(max(share.Weight, 1)), float64(share.GuaranteedRate), float64(share.LimitRate)
+	t.weight, t.guaranteedRate = float64(max(share.Weight, 1)), float64(max(share.GuaranteedRate, 1))
+	t.limitRate = float64(share.LimitRate)
 }
 
-// ChargeLimit charges an append to limit_rate. A positive result refuses it, and is its retry hint.
-func (t *Tenant) ChargeLimit(now time.Duration, cost int, isBulk bool) time.Duration {
-	if t.limitRate == 0 {
-		return 0
+// IsBacklogged reports whether the tenant's point appends wait because they exceed its share or its limit_rate.
+func (t *Tenant) IsBacklogged() bool { return t.isBacklogged }
+
+// GetShareRate returns the cost per second up to which the tenant's point appends are in-share at now.
+func (t *Tenant) GetShareRate(now time.Duration) float64 {
+	rate := establishedRateFactor * t.establishedRate.Get(now)
+	if rate <= t.guaranteedRate {
+		return t.guaranteedRate
 	}
-	bucket := &t.pointLimit
-	if isBulk {
-		bucket = &t.bulkLimit
+	if t.limitRate > 0 {
+		rate = min(rate, t.limitRate)
 	}
-	return bucket.Take(now, cost, t.limitRate, t.limitRate*limitBurstTime.Seconds())
+	return min(rate, fairRateFactor*max(t.guaranteedRate, t.weight*t.group.scheduler.getLowestFairRate()))
 }
 
-// IsBacklogged reports whether the tenant has point writes waiting in the over-share band.
-func (t *Tenant) IsBacklogged() bool { return !t.overShare.isEmpty() }
-
-// EstimateDrainTime returns how long backlogBytes of the tenant's point writes will wait, or 0 if it is too early to tell.
-func (t *Tenant) EstimateDrainTime(now time.Duration, backlogBytes int) time.Duration {
-	sampleTime := now - t.overShareSince
-	if sampleTime < minDrainSampleTime {
-		return 0
+// EnqueuePoint queues a point append behind the tenant's earlier ones.
+func (t *Tenant) EnqueuePoint(item *Item) {
+	if t.points.isEmpty() {
+		t.queuedSince = item.ArrivedAt
 	}
-	// drainRate rises from 0, and has reached only this fraction of its value.
-	sampledFraction := -math.Expm1(-float64(sampleTime) / float64(rateTimeConstant))
-	rate := max(t.drainRate.Get(now)/sampledFraction+t.uncontendedRate.Get(now), t.guaranteedRate, 1)
-	return time.Duration(min(float64(backlogBytes)/rate, 3600) * float64(time.Second))
+	if t.points.isEmpty() && !t.isArrival {
+		s := t.group.scheduler
+		s.arrivals, t.isArrival = append(s.arrivals, t), true
+	}
+	t.points.push(item)
 }
 
-// EnqueuePoint queues a point write behind the tenant's earlier ones, in the band that its share decides.
-func (t *Tenant) EnqueuePoint(now time.Duration, item *Item) {
-	g := t.group
-	if g.scheduler.policy == None || t.claimShare(now, item.Cost) {
-		g.pushInShare(item)
-		return
+func (t *Tenant) refillBuckets() {
+	now := t.group.scheduler.now
+	t.establishedRate.Add(now, 0)
+	t.shareRate = t.GetShareRate(now)
+	if t.isBacklogged {
+		t.shareBucket.updatedAt = now
+	} else {
+		t.shareBucket.refill(now, t.shareRate)
 	}
-	if t.IsBacklogged() {
-		t.promoteOldestWrite(now)
-	} else if now >= t.overShareUntil {
-		t.overShareSince = now
-	}
-	t.overShareUntil = now + overShareMemory
-	g.elastic[OverShare].enqueue(&t.overShare, item, OverShare)
-}
-
-// promoteOldestWrite keeps a newly backlogged tenant's uncontendedRate in the in-share band. The over-share band
-// then only has to drain the backlog, which it may never do if it must carry that rate too.
-func (t *Tenant) promoteOldestWrite(now time.Duration) {
-	g := t.group
-	if g.scheduler.GetFairRate(now) > 0 || g.isCongested(now) || t.isAheadOfNeighbors(now) {
-		return
-	}
-	if cost := t.overShare.peek().Cost; t.claimBurst(now, cost, rateHeadroom*t.uncontendedRate.Get(now), surgeBurstBytes-cost) {
-		g.pushInShare(t.overShare.pop())
+	if t.limitRate > 0 {
+		t.pointLimit.refill(now, t.limitRate)
 	}
 }
 
-// claimBurst charges cost to shareBucket, unless the tenant is more than extraBytes and burstTime ahead of rate.
-func (t *Tenant) claimBurst(now time.Duration, cost int, rate float64, extraBytes int) bool {
-	return t.shareBucket.Take(now, cost, rate, float64(extraBytes)+rate*burstTime.Seconds()) == 0
+// getBurstBytes returns the size of a token bucket with rate.
+func (t *Tenant) getBurstBytes(rate float64) float64 {
+	return rate * float64(t.group.scheduler.latencyTarget) * (burstTime / float64(time.Second))
 }
 
-// isHeldOverShare reports whether the tenant still competes with the backlogged tenants although its
-// queue is empty, as that of a closed loop with few writes in flight often is. One whose recent writes were mostly
-// in-share has only drained a burst, and would itself be the backlog that holds it.
-func (t *Tenant) isHeldOverShare(now time.Duration) bool {
+// isEstablished reports whether the part of the share that the tenant has been using covers every queued point append.
+func (t *Tenant) isEstablished() bool {
+	rate := min(t.shareRate, establishedRateFactor*t.establishedRate.perSecond)
+	if rate > 0 && t.shareBucket.spent == 0 { // The rate of a tenant that seldom writes is mostly underestimated.
+		rate = t.shareRate
+	}
 	s := t.group.scheduler
-	return now < t.overShareUntil && now < s.contendedUntil && t.exceedsFairRate(now, 0.7*s.fairRate) &&
-		t.drainRate.Get(now) > t.uncontendedRate.Get(now)
+	hasStandingQueue := s.now-t.queuedSince > s.getTime(standingQueueTime)
+	return !t.isBacklogged && !hasStandingQueue && t.shareBucket.spent+float64(t.points.queuedBytes) <= t.getBurstBytes(rate)
 }
 
-// isAheadOfNeighbors reports whether the tenant gets far more than the backlogged tenants of another node. Its
-// writes would otherwise bypass the windows, and cause the delay that holds that node's windows at their floor.
-func (t *Tenant) isAheadOfNeighbors(now time.Duration) bool {
-	fairRate := t.group.scheduler.NeighborFairRate
-	return fairRate > 0 && t.exceedsFairRate(now, neighborRateFactor*fairRate)
+// isWithinShare reports whether the share covers every queued point append. The last one may go into debt.
+func (t *Tenant) isWithinShare() bool {
+	return t.shareBucket.spent+float64(t.points.queuedBytes-t.points.last.Cost) < t.getBurstBytes(t.shareRate)
 }
 
-func (t *Tenant) exceedsFairRate(now time.Duration, fairRate float64) bool {
-	return t.drainRate.Get(now)+t.uncontendedRate.Get(now) > max(t.guaranteedRate, fairRate*t.weight)
-}
-
-// claimShare reports whether a write of cost is within the tenant's share, and if so charges it.
-func (t *Tenant) claimShare(now time.Duration, cost int) bool {
-	g, s := t.group, t.group.scheduler
-	if t.IsBacklogged() || t.isHeldOverShare(now) || t.isAheadOfNeighbors(now) || g.countUncommittedPointBytes() > maxInShareBytes {
+// canPassOnArrival reports whether the oldest point append need not wait. The bursts of tenants that start together
+// can add up to any size, so they leave a part of the window to the established tenants.
+func (t *Tenant) canPassOnArrival() bool {
+	switch {
+	case t.points.isEmpty() || t.isOverLimit() || t.getRatePerWeight() > t.group.scheduler.maxOvertakingRate:
 		return false
+	case t.isEstablished() || t.group.scheduler.policy == None:
+		return t.group.hasInShareRoom(establishedWindowFactor)
+	default:
+		return t.isWithinShare() && t.group.hasInShareRoom(burstWindowFactor)
 	}
-	// While others are backlogged, the virtual time is the service that they get per unit of weight.
-	virtualTime := s.virtualTimes[OverShare]
-	tag := max(t.overShare.startTag, virtualTime)
-	if !s.hasBacklog {
-		tag = virtualTime
-	}
-	isAhead := tag-virtualTime > leadBytes
-	isOverloaded, extraBytes := isAhead || g.hasStandingQueue(now), burstBytes
-	if s.pointBytes > s.pointLimit {
-		isOverloaded, extraBytes, s.surgeUntil = true, surgeBurstBytes, now+overShareMemory
-		if float64(cost) > t.uncontendedRate.Get(now) { // Only a tenant that sends as much in each second may go into debt.
-			extraBytes -= cost
-		}
-	}
-	// After a surge, closed loops would refill the queue as soon as it fell below the limit.
-	if isOverloaded || g.isDelayed(now) || now < s.surgeUntil {
-		if !t.claimBurst(now, cost, max(t.guaranteedRate, rateHeadroom*t.uncontendedRate.Get(now)), extraBytes) {
-			return false
-		}
-	}
-	if !isOverloaded {
-		t.uncontendedRate.Add(now, cost)
-	}
-	t.overShare.startTag = tag + float64(cost)/t.weight
-	return true
 }
 
-// EnqueueChunk queues bulk work behind the tenant's earlier bulk work.
-func (t *Tenant) EnqueueChunk(item *Item) {
-	if t.group.scheduler.policy == None {
-		t.group.pushInShare(item)
+func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
+
+func (t *Tenant) isOverLimit() bool {
+	return t.limitRate > 0 && t.pointLimit.spent > t.getBurstBytes(t.limitRate)
+}
+
+// dequeuePoint removes and charges the oldest point append. The buckets must have been refilled in this round.
+func (t *Tenant) dequeuePoint(band Band) *Item {
+	s, item := t.group.scheduler, t.points.pop()
+	item.band, item.isOverShare = band, t.isBacklogged
+	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes(t.shareRate)) + float64(item.Cost)
+	if t.limitRate > 0 {
+		t.pointLimit.spent += float64(item.Cost)
+	}
+	if !t.isBacklogged || s.now-item.ArrivedAt <= s.getTime(promptTime) {
+		t.establishedRate.Add(s.now, item.Cost)
+		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
+	}
+	return item
+}
+
+// dequeueScheduledPoint is dequeuePoint for the first tenant in the queue of kind.
+func (t *Tenant) dequeueScheduledPoint(kind queueKind) *Item {
+	g, s := t.group, t.group.scheduler
+	t.refillBuckets()
+	item := t.dequeuePoint(queueBands[kind])
+	if kind == pointQueue {
+		s.pointTime = max(s.pointTime, t.pointEntry.tag)
+	}
+	// A promotion counts as fair service too, so a backlog gets the larger of the two rates. The lead that a large share
+	// gains over the virtual time is bounded.
+	if kind != establishedQueue {
+		startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
+		g.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
+	}
+	if kind == promotionQueue && !t.points.isEmpty() {
+		t.schedulePromotion(t.shareEntry.tag)
+	}
+	t.schedulePoints()
+	return item
+}
+
+// schedulePoints puts the tenant in the queues that its point appends wait in.
+func (t *Tenant) schedulePoints() {
+	g, s := t.group, t.group.scheduler
+	if t.points.isEmpty() {
+		t.unscheduleEmptyFlows()
 		return
 	}
-	t.group.elastic[Bulk].enqueue(&t.chunks, item, Bulk)
+	switch t.refillBuckets(); {
+	case t.isOverLimit():
+		t.isBacklogged = true
+		t.pointEntry.leaveQueue()
+		t.shareEntry.moveTo(&g.limitedTenants, float64(s.now+t.estimateLimitDelay(0)+time.Microsecond))
+		return
+	case t.isEstablished():
+		g.schedule(establishedQueue, &t.shareEntry, t.getRatePerWeight())
+		return
+	case t.shareEntry.queue != &g.queues[promotionQueue]:
+		t.isBacklogged = true
+		t.schedulePromotion(s.promotionTime)
+	}
+	if t.pointEntry.queue == nil {
+		g.schedule(pointQueue, &t.pointEntry, max(t.pointEntry.tag, s.pointTime))
+	}
 }
 
-// EnqueueUpload queues a whole bulk append for Scheduler.DequeueUpload.
-func (t *Tenant) EnqueueUpload(item *Item) { t.group.uploads.enqueue(&t.uploads, item, Bulk) }
+// schedulePromotion makes the oldest append due once the share has covered it, counted from startTime.
+func (t *Tenant) schedulePromotion(startTime float64) {
+	t.group.schedule(promotionQueue, &t.shareEntry, startTime+float64(t.points.first.Cost)/t.shareRate)
+}
+
+func (t *Tenant) unscheduleEmptyFlows() {
+	if t.points.isEmpty() {
+		t.isBacklogged = false
+		t.shareEntry.leaveQueue()
+		t.pointEntry.leaveQueue()
+	}
+	if t.chunks.isEmpty() {
+		t.chunkEntry.leaveQueue()
+	}
+	if t.uploads.isEmpty() {
+		t.uploadEntry.leaveQueue()
+	}
+}

@@ -1,9 +1,7 @@
 package groupstate
 
 import (
-	"cmp"
 	"fmt"
-	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
@@ -120,8 +118,6 @@ func (s *State) applyPendingAppends(indexes *Indexes) {
 	for index, logID := range logIDs {
 		log, envelope := s.getLog(logID), &appends[index].envelope
 		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(log.TenantID, envelope.Key)})
-		log.pointRate.Add(time.Duration(cmp.Or(s.Elapsed, envelope.CommitTime)),
-			ComputeAppendCost(envelope.BodyBytes, envelope.RecordCount, envelope.Headers))
 	}
 	indexes.Keys.PrefetchPuts(keys)
 	for index, logID := range logIDs {

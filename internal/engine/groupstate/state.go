@@ -14,7 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -43,10 +42,6 @@ type Log struct {
 	// KeyHorizonDate is the time of KeyHorizon by the clocks at its expiry: their time minus its age. 0 if unknown.
 	KeyHorizonDate int64
 	Timeline       Timeline
-
-	// pointRate has the group's elapsed clock, or else commit times, as its clock.
-	// It is not encoded, so replicas can differ in it.
-	pointRate admission.Rate
 }
 
 // Encode appends the log's description, without KeyHorizonDate and Timeline, to buffer.
@@ -127,9 +122,6 @@ func New() *State {
 
 // ListLogIDs returns the sorted IDs of the logs.
 func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
-
-// GetPointRate returns the cost per second of the log's point appends at unixNano, which must not precede its last commit time.
-func (l *Log) GetPointRate(unixNano int64) float64 { return l.pointRate.Get(time.Duration(unixNano)) }
 
 // CountRetainedBytes returns the stored size of all appends that are not trimmed.
 func (s *State) CountRetainedBytes() (totalBytes uint64) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
@@ -60,7 +61,7 @@ func (s *Set) submitAppend(request *nodeapi.Append, prepared *submission, now ti
 	op := &operation{set: s, request: request, key: prepared.key, arrivedAt: arrivedAt, deadline: arrivedAt + maxQueueTime}
 	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
 	if request.Records == nil {
-		op.upload, op.deadline = &upload{}, now+maxUploadQueueTime
+		op.upload, op.deadline = &upload{slot: admission.Upload{Cost: op.item.Cost, Owner: op}}, now+maxUploadQueueTime
 		s.uploads.byRequest[request] = op
 	}
 	op.deadline = op.limitDeadline(op.deadline)
@@ -123,43 +124,6 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 		}
 		op.stage = stageWaiting
 		op.checkPredecessor()
-	}
-}
-
-// checkLimits refuses an append that its tenant's queue or limit_rate cannot take.
-func (op *operation) checkLimits() *fairlogv1.Failure {
-	t := op.tenant
-	if failure := t.checkSpace(op); failure != nil {
-		return failure
-	}
-	if op.upload != nil {
-		if t.pendingUploadCount >= maxTenantUploads {
-			return t.refuseAsThrottled(250*time.Millisecond, "the tenant has too many bulk appends waiting")
-		}
-	} else if t.pendingBytes > minTenantQueueBytes+op.item.Cost {
-		now := t.set.loop.Now()
-		if t.pendingBytes > maxTenantQueueBytes || t.set.queuedBytes > maxNodeQueueBytes ||
-			t.share.IsBacklogged() && t.share.EstimateDrainTime(now, t.pendingBytes) > maxQueueTime*3/4 {
-			return t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and its queue is full")
-		}
-	}
-	if t.record.LimitRate > 0 {
-		if delay := t.share.ChargeLimit(t.set.loop.Now(), op.item.Cost, op.upload != nil); delay > 0 {
-			return t.refuseAsThrottled(delay, "the tenant is over its limit_rate")
-		}
-	}
-	if op.upload != nil {
-		op.upload.counted = true
-		t.pendingUploadCount++
-	}
-	return nil
-}
-
-func (op *operation) enqueue() {
-	if op.upload != nil {
-		op.tenant.share.EnqueueUpload(&op.item)
-	} else {
-		op.tenant.share.EnqueuePoint(op.set.loop.Now(), &op.item)
 	}
 }
 

@@ -22,7 +22,7 @@ func (s *Set) Audit() Audit {
 		audit.BatchBytes += len(term.next.batch)
 		audit.RequestCount += term.countBarriers() + len(term.proposals) + len(term.locks) + len(term.pending.list())
 		for _, t := range term.tenants {
-			audit.RequestCount += t.queryCount + t.pendingUploadCount
+			audit.RequestCount += t.queryCount + t.share.CountUploads()
 			audit.WatcherCount += t.watchers.Len()
 		}
 	}

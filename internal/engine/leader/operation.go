@@ -12,14 +12,10 @@ import (
 
 const (
 	// maxQueueTime bounds the wait of a point append or ResolveKey before its proposal.
-	maxQueueTime = time.Second
-	// A tenant's point writes are refused above maxTenantQueueBytes, or above minTenantQueueBytes if they
-	// would wait too long or the node's queues exceed maxNodeQueueBytes.
-	minTenantQueueBytes = 64 << 10
-	maxTenantQueueBytes = 4 << 20
-	maxNodeQueueBytes   = 96 << 20
-	// maxTenantPendingBytes also bounds what waits for a key, a disk read or a barrier.
-	maxTenantPendingBytes = 3 * maxTenantQueueBytes
+	maxQueueTime = admission.MaxQueueTime
+	// maxTenantPendingBytes bounds what waits for a key, a disk read or a barrier. It exceeds a tenant's
+	// largest admission queue, so the retry of a stored append is answered although that queue is full.
+	maxTenantPendingBytes = 12 << 20
 	// maxKeyWaiters bounds the attempts that wait for one key, and so the work that the release of its lock causes.
 	maxKeyWaiters = 16
 	// overloadRetryDelay is the retry hint at those two bounds.
@@ -275,15 +271,10 @@ func (op *operation) refuseAsExpired(now time.Duration) {
 	t := op.tenant
 	switch {
 	case op.stage >= stageProposed:
-	case t.term.IsBlocked() || op.upload == nil && !t.share.IsBacklogged() && op.item.GetBand() == admission.InShare:
+	case t.term.IsBlocked() || op.upload == nil && !t.share.IsBacklogged():
 		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d could not take the request within %v",
 			t.term.groupID, (now - op.arrivedAt).Round(time.Millisecond)).WithRetryAfter(t.set.addJitter(100 * time.Millisecond)))
 	default:
-		op.refuse(t.refuseAsThrottled(t.estimateRetryDelay(now), "the tenant is over its share, and the append waited too long"))
+		op.refuse(t.refuseAsThrottled(t.share.EstimateRetryDelay(now, t.pendingBytes), "the tenant is over its share, and the append waited too long"))
 	}
-}
-
-// estimateRetryDelay returns the time in which half of the tenant's queue drains.
-func (t *tenant) estimateRetryDelay(now time.Duration) time.Duration {
-	return min(max(t.share.EstimateDrainTime(now, t.pendingBytes)/2, 5*time.Millisecond), maxQueueTime/2)
 }

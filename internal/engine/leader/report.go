@@ -102,6 +102,7 @@ func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
 		P99Ms: float64(t.usage.meter.FindRecentP99().Microseconds()) / 1000, QueuedBytes: uint64(t.pendingBytes),
 		Throttled: t.isThrottled(now), RefusalCounts: t.usage.meter.GetRefusals().GetByName(),
 		MissedTarget: t.usage.meter.IsMissingTarget(), OverQuota: t.isOverQuota(),
+		ShareRate: uint64(t.share.GetShareRate(now)),
 	}
 }
 

@@ -22,9 +22,6 @@ import (
 )
 
 const (
-	// proposalInterval is the least time between proposal rounds while an earlier round is
-	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
-	proposalInterval = 2 * time.Millisecond
 	// maxResumedPerRound bounds the waiting operations that one round checks again.
 	maxResumedPerRound = 256
 )
@@ -72,12 +69,13 @@ type Set struct {
 	terms  []*Term // Sorted by group ID.
 	routes routeTable
 
-	resumed       []*operation // Must check their predecessor again.
-	lastRoundAt   time.Duration
-	roundTimerSet bool
-	queuedBytes   int // Sum of the tenants' pendingBytes.
-	uploads       uploadSet
-	statistics    statistics
+	resumed        []*operation // Must check their predecessor again.
+	lastRoundAt    time.Duration
+	roundTimerSet  bool
+	hasSpentBudget bool // The last round stopped at maxAdmittedPerRound.
+	queuedBytes    int  // Sum of the tenants' pendingBytes.
+	uploads        uploadSet
+	statistics     statistics
 }
 
 // NewSet returns a Set without Terms.
@@ -127,27 +125,6 @@ func (s *Set) checkResumed() {
 		op := s.resumed[0]
 		s.resumed[0], s.resumed = nil, s.resumed[1:]
 		op.checkPredecessor()
-	}
-}
-
-func (s *Set) proposeAdmitted(now time.Duration) {
-	s.startUploads(now)
-	if s.scheduler.HasQueuedItems() {
-		isBusy := slices.ContainsFunc(s.terms, (*Term).HasProposals)
-		if wait := s.lastRoundAt + proposalInterval - now; wait > 0 && isBusy {
-			if !s.roundTimerSet {
-				s.roundTimerSet = true
-				s.loop.After(wait, func() { s.roundTimerSet = false })
-			}
-			return
-		}
-		s.scheduler.Dispatch(now)
-		s.startUploads(now)
-	}
-	for _, term := range s.terms {
-		if term.ProposeEntry() {
-			s.lastRoundAt = now
-		}
 	}
 }
 

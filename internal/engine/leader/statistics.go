@@ -17,8 +17,7 @@ type statistics struct {
 	electionCount uint64
 }
 
-// tenantUsage holds a leader's measurements of one tenant. Unlike groupstate.Log.GetPointRate, its rates do not
-// depend on any wall clock.
+// tenantUsage holds a leader's measurements of one tenant.
 type tenantUsage struct {
 	pointRate, bulkRate admission.Rate
 	meter               usage.Meter
@@ -55,7 +54,7 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 		t.usage.bulkRate.Add(now, cost)
 		return
 	}
-	isInShare := op.item.GetBand() == admission.InShare
+	isInShare := !op.item.IsOverShare()
 	t.usage.meter.CountPoint(cost, latency, isInShare)
 	t.usage.pointRate.Add(now, cost)
 	if isInShare {

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -32,8 +31,7 @@ type tenant struct {
 	endByte   uint64
 	clock     logClock
 
-	pendingBytes       int // The cost of the operations that are not yet proposed.
-	pendingUploadCount int
+	pendingBytes int // The cost of the operations that are not yet proposed.
 
 	fenceLimit admission.Bucket
 	queryCount int       // Unanswered reads, lookups and trims.
@@ -53,7 +51,6 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 		if log := term.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
 			t.resumeClock(log)
-			t.share.InheritRate(term.set.loop.Now(), log.GetPointRate(cmp.Or(term.state.Elapsed, term.state.LastTime)))
 		}
 		term.tenants, term.tenantsByLog[logID] = append(term.tenants, t), t
 	} else {

@@ -120,23 +120,6 @@ func (term *Term) AppendMembers(members []admission.Member) []admission.Member {
 	return term.group.AppendMembers(members)
 }
 
-// admittable is the Owner of an admission.Item.
-type admittable interface {
-	// addToBatch reports whether it added commands to its Term's next entry.
-	addToBatch() bool
-}
-
-// Admit implements admission.Source.
-func (term *Term) Admit(item *admission.Item) bool {
-	if !item.Owner.(admittable).addToBatch() {
-		return false
-	}
-	if len(term.next.batch) >= targetEntryBytes {
-		term.ProposeEntry()
-	}
-	return true
-}
-
 // GetCredits returns the group's admission state.
 func (term *Term) GetCredits() *admission.Group { return term.credits }
 

@@ -10,21 +10,10 @@ import (
 )
 
 const (
-	maxTenantUploads   = 64
 	maxUploadQueueTime = 30 * time.Second
 	// An upload is aborted if its client sends nothing for this long.
 	uploadIdleTimeout = 5 * time.Second
-	// grantAheadBytes is how far a client may send ahead of the proposals, in steps of grantStepBytes.
-	grantAheadBytes = 1 << 20
-	grantStepBytes  = 256 << 10
-	minChunkBytes   = fairlogv1.MaxChunkBytes / 2
-
-	// A node finishes targetUploadCount uploads at a time. One that has not advanced for
-	// uploadStallTime makes room for another, up to the two limits.
-	targetUploadCount = 4
-	uploadStallTime   = 100 * time.Millisecond
-	maxGroupUploads   = 16
-	maxNodeUploads    = 64
+	minChunkBytes     = fairlogv1.MaxChunkBytes / 2
 )
 
 // uploadSet holds a node's bulk appends.
@@ -37,7 +26,7 @@ type uploadSet struct {
 // writes pass. The entry of the last chunk publishes the append and assigns its offsets.
 type upload struct {
 	id                                       uint64 // 0 until it has a grant.
-	counted                                  bool   // In its tenant's pendingUploadCount.
+	slot                                     admission.Upload
 	grantedBytes, receivedBytes, stagedBytes uint32
 	partial                                  []byte // Received, and less than a whole chunk.
 	chunks                                   []*chunk
@@ -52,35 +41,12 @@ type chunk struct {
 
 // startUploads grants credit to the next bulk appends, in weighted fair order.
 func (s *Set) startUploads(now time.Duration) {
-	set := &s.uploads
-	if len(set.byRequest) <= len(set.active) {
-		return
-	}
-	advancingCount := 0
-	for _, op := range set.active {
-		if now-op.upload.advancedAt < uploadStallTime {
-			advancingCount++
-		}
-	}
-	for ; advancingCount < targetUploadCount && len(set.active) < maxNodeUploads; advancingCount++ {
-		item := s.scheduler.DequeueUpload(func(source admission.Source) bool { return source.(*Term).canStartUpload() })
-		if item == nil {
-			return
-		}
-		op := item.Owner.(*operation)
+	for slot := s.scheduler.StartUpload(); slot != nil; slot = s.scheduler.StartUpload() {
+		op := slot.Owner.(*operation)
 		op.upload.id = op.tenant.term.next.allocateUploadID()
-		set.active = append(set.active, op)
+		s.uploads.active = append(s.uploads.active, op)
 		op.recordUploadProgress(now)
 	}
-}
-
-// listUploads returns the group's uploads that have a grant.
-func (term *Term) listUploads() []*operation {
-	return slices.DeleteFunc(slices.Clone(term.set.uploads.active), func(op *operation) bool { return op.tenant.term != term })
-}
-
-func (term *Term) canStartUpload() bool {
-	return !term.IsBlocked() && len(term.listUploads()) < maxGroupUploads
 }
 
 // recordUploadProgress extends the upload's deadline and its grant.
@@ -88,7 +54,10 @@ func (op *operation) recordUploadProgress(now time.Duration) {
 	u := op.upload
 	u.advancedAt = now
 	op.tenant.term.pending.setDeadline(op, op.limitDeadline(now+maxUploadQueueTime))
-	if grant := min((u.stagedBytes+grantAheadBytes)/grantStepBytes*grantStepBytes, op.request.BodyBytes); grant > u.grantedBytes {
+	// A grant is a whole number of chunks, and rises by a quarter of its lead at a time.
+	leadBytes := uint32(op.set.scheduler.GetGrantBytes())
+	grant := min((u.stagedBytes+leadBytes)/fairlogv1.MaxChunkBytes*fairlogv1.MaxChunkBytes, op.request.BodyBytes)
+	if grant > u.grantedBytes && grant >= min(u.grantedBytes+leadBytes/4, op.request.BodyBytes) {
 		u.grantedBytes = grant
 		op.request.Sink.GrantBytes(op.request, grant)
 	}
@@ -115,9 +84,14 @@ func (s *Set) AddChunk(request *nodeapi.Append, data []byte) {
 		return
 	}
 	next := &chunk{op: op, data: data}
-	next.item.Owner, next.item.Cost = next, max(1, int(int64(op.item.Cost)*int64(len(data))/int64(request.BodyBytes)))
+	next.item.Owner, next.item.Cost = next, max(1, op.computeUploadCost(uint32(len(data))))
 	u.chunks = append(u.chunks, next)
-	op.tenant.share.EnqueueChunk(&next.item)
+	u.slot.EnqueueChunk(&next.item)
+}
+
+// computeUploadCost returns the part of a bulk append's cost that sizeBytes of its body have.
+func (op *operation) computeUploadCost(sizeBytes uint32) int {
+	return int(int64(op.item.Cost) * int64(sizeBytes) / int64(max(op.request.BodyBytes, 1)))
 }
 
 // CancelAppend implements nodeapi.Engine.
@@ -151,9 +125,7 @@ func (c *chunk) addToBatch() bool {
 // releaseUpload frees what a bulk append holds, once it has been published or refused.
 func (op *operation) releaseUpload() {
 	u, set := op.upload, &op.set.uploads
-	if u.counted {
-		op.tenant.pendingUploadCount--
-	}
+	u.slot.Release(op.computeUploadCost(op.request.BodyBytes - u.receivedBytes))
 	for _, queued := range u.chunks {
 		queued.item.Cancel()
 	}

@@ -105,7 +105,7 @@ func New(config Config) (*Node, error) {
 		id: config.NodeID, loop: config.Loop, store: config.Store, transport: config.Transport, metadata: config.Metadata,
 		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
 		groupsByID: map[uint32]*group{},
-		scheduler:  admission.NewScheduler(config.Admission),
+		scheduler:  admission.NewScheduler(config.Admission, config.Metadata.GetLatencyTarget()),
 		marks:      witness.NewExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}
 	n.peers = peers.NewSet(peers.Config{
@@ -163,7 +163,6 @@ func (n *Node) finishBatch() {
 		g.advanceSnapshot(now)
 	}
 	n.sendEntries()
-	n.scheduler.Refresh(now)
 	n.store.WAL.Flush()
 	n.announceChanges(now)
 	n.peers.FlushOutboxes()
@@ -199,7 +198,8 @@ func (n *Node) runTick() {
 	n.TickUploads(now)
 	n.tickSnapshotCopies()
 	n.startNextRepair()
-	n.self.Status.BackloggedWeight = n.scheduler.Tick(now, tickPeriod)
+	n.scheduler.SetLatencyTarget(n.metadata.GetLatencyTarget())
+	n.scheduler.Tick(now, n.findNeighborFairRate(now))
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()

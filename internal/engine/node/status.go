@@ -19,6 +19,7 @@ const (
 
 func (h peerHost) CompleteStatus(status *peerpb.Status) {
 	status.UnixNano, status.ClusterUnixNano = h.loop.UnixNano(), h.clock.GetAnnouncedTime()
+	status.ProbeClockNs = int64(h.scheduler.GetProbeClock(h.loop.Now()))
 }
 
 func (h peerHost) HandleStatus(p *peers.Peer, previous *peerpb.Status, change witness.Change) {
@@ -26,6 +27,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, previous *peerpb.Status, change wi
 	n.clock.ObservePeer(p.ID, status.UnixNano, status.ClusterUnixNano)
 	n.balance.hasNewStablePeer = n.balance.hasNewStablePeer || p.SharesGroup && status.Stable && !previous.Stable
 	n.applyStatus(n.loop.Now(), p)
+	n.scheduler.RecordProbeClock(n.loop.Now(), time.Duration(status.ProbeClockNs))
 	n.handleWitnessChange(p.ID, change)
 	n.metadataCache.FetchIfNewer(p.ID, status.MetadataVersion)
 }
@@ -37,10 +39,7 @@ func (n *Node) applyStatus(now time.Duration, p *peers.Peer) {
 	if status.Slow {
 		p.LastSlowAt = now
 	}
-	ownWeight := n.self.Status.BackloggedWeight
 	p.Window.Headroom = status.Headroom
-	p.Window.Contended = status.FeedingWeight > 0
-	p.Window.WeightShare = float64(ownWeight+1) / float64(max(ownWeight, status.FeedingWeight)+1)
 }
 
 // announceChanges sends a status at once if the disk has turned slow or fast, or the metadata has changed.
@@ -60,13 +59,11 @@ func (n *Node) announceChanges(now time.Duration) {
 // between the metadata group and the other nodes.
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
-	status.SpaceLevel, status.FeedingWeight = uint32(n.store.GetSpace().Level), status.BackloggedWeight
-	status.Headroom, status.FairRate = n.store.GetPacer().GetHeadroom(), n.scheduler.GetFairRate(now)
-	n.scheduler.NeighborFairRate = n.findNeighborFairRate(now)
+	status.SpaceLevel = uint32(n.store.GetSpace().Level)
+	status.Headroom, status.FairRate = n.store.GetPacer().GetHeadroom(), n.scheduler.GetFairRate()
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {
-			status.FeedingWeight += p.Status.BackloggedWeight
 			feederCount++
 		}
 	}
@@ -78,7 +75,7 @@ func (n *Node) tickPeers(now time.Duration) {
 	}
 }
 
-// findNeighborFairRate returns the value of admission.Scheduler.NeighborFairRate.
+// findNeighborFairRate returns the lowest fair rate above 0 among the nodes that share a group, or 0.
 func (n *Node) findNeighborFairRate(now time.Duration) (lowest float64) {
 	for _, p := range n.peers.ListPeers() {
 		if rate := p.Status.FairRate; p != n.self && p.SharesGroup && p.IsHeard(now, maxStatusAge) && rate > 0 && (lowest == 0 || rate < lowest) {

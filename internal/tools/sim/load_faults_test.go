@@ -53,20 +53,6 @@ func TestLeaderHandsOffWhenItsDiskFallsBehindWithoutASlowFlush(t *testing.T) {
 	})
 }
 
-func TestFollowerKnowsEachTenantsPointRate(t *testing.T) {
-	runLoadScript(t, func(s *script) {
-		s.startPayments(paymentInterval)
-		s.startImports(1)
-		s.advance(2 * time.Second)
-		state, totalRate := s.b.process.engine.GetGroupState(1), 0.0
-		for _, log := range state.Logs {
-			totalRate += log.GetPointRate(state.LastTime)
-		}
-		expected := float64(fairlogv1.ComputeCost(1000, 1)) / paymentInterval.Seconds()
-		s.assertTrue(totalRate > 0.9*expected && totalRate < 1.1*expected, "point rate = %.0f, expected about %.0f", totalRate, expected)
-	})
-}
-
 func TestLeaderChangeDuringAnImportWithSlowDisksKeepsInFlightBytesBounded(t *testing.T) {
 	runLoadScript(t, func(s *script) {
 		imports := s.startImports(16)

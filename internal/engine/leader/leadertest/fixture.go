@@ -61,8 +61,9 @@ func New(t testing.TB, tenantNames ...string) *Fixture {
 	}
 	f.indexes = groupstate.Indexes{Logs: f.store.Logs, Keys: f.store.Keys}
 	f.Set = leader.NewSet(leader.Config{
-		NodeID: 1, Host: f, Loop: f.Loop, Metadata: f.Metadata, Scheduler: admission.NewScheduler(admission.Fair),
-		Clock: clock.New(f.Loop), Logs: f.store.Logs, Keys: f.store.Keys, Random: random,
+		NodeID: 1, Host: f, Loop: f.Loop, Metadata: f.Metadata,
+		Scheduler: admission.NewScheduler(admission.Fair, f.Metadata.GetLatencyTarget()),
+		Clock:     clock.New(f.Loop), Logs: f.store.Logs, Keys: f.store.Keys, Random: random,
 	})
 	f.Term = f.Set.StartTerm(GroupID, f, f, f.State)
 	f.Loop.SetBatchHook(func() { f.Set.RunRound(f.Loop.Now()) })

@@ -195,10 +195,6 @@ type Status struct {
 	Stable      bool   `protobuf:"varint,12,opt,name=stable,proto3" json:"stable,omitempty"`
 	Load        uint64 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`
 	LeaderCount uint32 `protobuf:"varint,14,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	// The weight of the sender's tenants that have elastic work waiting.
-	BackloggedWeight uint64 `protobuf:"varint,15,opt,name=backlogged_weight,json=backloggedWeight,proto3" json:"backlogged_weight,omitempty"`
-	// The sum of backlogged_weight over the nodes that feed the sender's disk.
-	FeedingWeight uint64 `protobuf:"varint,16,opt,name=feeding_weight,json=feedingWeight,proto3" json:"feeding_weight,omitempty"`
 	// The payload that the receiver may have in flight to the sender.
 	SendWindowBytes uint64 `protobuf:"varint,17,opt,name=send_window_bytes,json=sendWindowBytes,proto3" json:"send_window_bytes,omitempty"`
 	// The sender runs on a copied data directory, which may lack its last writes.
@@ -207,8 +203,10 @@ type Status struct {
 	CommitDelayMicroseconds uint64 `protobuf:"varint,19,opt,name=commit_delay_microseconds,json=commitDelayMicroseconds,proto3" json:"commit_delay_microseconds,omitempty"`
 	// The fraction by which elastic work should stay below its limits on the sender's disk, which has been stalling.
 	Headroom float64 `protobuf:"fixed64,20,opt,name=headroom,proto3" json:"headroom,omitempty"`
-	// The cost per second and unit of weight at which the sender serves a lasting backlog of point writes; 0 without one.
+	// The cost per second and unit of weight at which the sender serves a backlog of point writes; 0 without one.
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
+	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
+	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
 	// The highest format version that the sender supports. 0 means 1.
 	MaxFormatVersion uint32 `protobuf:"varint,22,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// The sender's reading of the cluster's time; 0 until it has one. unix_nano is its wall clock.
@@ -352,20 +350,6 @@ func (x *Status) GetLeaderCount() uint32 {
 	return 0
 }
 
-func (x *Status) GetBackloggedWeight() uint64 {
-	if x != nil {
-		return x.BackloggedWeight
-	}
-	return 0
-}
-
-func (x *Status) GetFeedingWeight() uint64 {
-	if x != nil {
-		return x.FeedingWeight
-	}
-	return 0
-}
-
 func (x *Status) GetSendWindowBytes() uint64 {
 	if x != nil {
 		return x.SendWindowBytes
@@ -397,6 +381,13 @@ func (x *Status) GetHeadroom() float64 {
 func (x *Status) GetFairRate() float64 {
 	if x != nil {
 		return x.FairRate
+	}
+	return 0
+}
+
+func (x *Status) GetProbeClockNs() int64 {
+	if x != nil {
+		return x.ProbeClockNs
 	}
 	return 0
 }
@@ -939,7 +930,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xb7\x06\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x95\x06\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -958,16 +949,15 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bstopping\x18\v \x01(\bR\bstopping\x12\x16\n" +
 	"\x06stable\x18\f \x01(\bR\x06stable\x12\x12\n" +
 	"\x04load\x18\r \x01(\x04R\x04load\x12!\n" +
-	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12+\n" +
-	"\x11backlogged_weight\x18\x0f \x01(\x04R\x10backloggedWeight\x12%\n" +
-	"\x0efeeding_weight\x18\x10 \x01(\x04R\rfeedingWeight\x12*\n" +
+	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12*\n" +
 	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12\x17\n" +
 	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12:\n" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x12\x1a\n" +
 	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
-	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12,\n" +
+	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12$\n" +
+	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
-	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNano\"I\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\"I\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"b\n" +

@@ -60,13 +60,12 @@ func (m *Status) CloneVT() *Status {
 	r.Stable = m.Stable
 	r.Load = m.Load
 	r.LeaderCount = m.LeaderCount
-	r.BackloggedWeight = m.BackloggedWeight
-	r.FeedingWeight = m.FeedingWeight
 	r.SendWindowBytes = m.SendWindowBytes
 	r.IsCopy = m.IsCopy
 	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
 	r.Headroom = m.Headroom
 	r.FairRate = m.FairRate
+	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.ClusterUnixNano = m.ClusterUnixNano
 	if rhs := m.Mark; rhs != nil {
@@ -390,6 +389,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProbeClockNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeClockNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.VerifiedMark) > 0 {
 		i -= len(m.VerifiedMark)
 		copy(dAtA[i:], m.VerifiedMark)
@@ -454,18 +460,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.FeedingWeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedingWeight))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.BackloggedWeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackloggedWeight))
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.LeaderCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCount))
@@ -1107,12 +1101,6 @@ func (m *Status) SizeVT() (n int) {
 	if m.LeaderCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderCount))
 	}
-	if m.BackloggedWeight != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackloggedWeight))
-	}
-	if m.FeedingWeight != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedingWeight))
-	}
 	if m.SendWindowBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SendWindowBytes))
 	}
@@ -1137,6 +1125,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.VerifiedMark)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProbeClockNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeClockNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1897,44 +1888,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BackloggedWeight", wireType)
-			}
-			m.BackloggedWeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BackloggedWeight |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FeedingWeight", wireType)
-			}
-			m.FeedingWeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FeedingWeight |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendWindowBytes", wireType)
@@ -2087,6 +2040,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				m.VerifiedMark = []byte{}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeClockNs", wireType)
+			}
+			m.ProbeClockNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3914,44 +3886,6 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BackloggedWeight", wireType)
-			}
-			m.BackloggedWeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BackloggedWeight |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FeedingWeight", wireType)
-			}
-			m.FeedingWeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FeedingWeight |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendWindowBytes", wireType)
@@ -4101,6 +4035,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VerifiedMark = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeClockNs", wireType)
+			}
+			m.ProbeClockNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,156 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// HasQueuedItems reports whether a round may have work.
+func (s *Scheduler) HasQueuedItems() bool {
+	return len(s.arrivals) > 0 || slices.ContainsFunc(s.groups, func(g *Group) bool {
+		return len(g.limitedTenants) > 0 || slices.ContainsFunc(g.queues[:], func(q tenantQueue) bool { return len(q) > 0 })
+	})
+}
+
+// StartRound reads the state of the groups. The caller then calls DequeueItem and StartUpload until they return nil or its
+// work budget is spent, and may queue and cancel items between the calls.
+func (s *Scheduler) StartRound(now time.Duration) {
+	elapsed := now - s.now
+	s.now = now
+	s.refreshWindows()
+	for _, g := range s.groups {
+		for len(g.limitedTenants) > 0 && g.limitedTenants[0].tag <= float64(now) {
+			g.limitedTenants[0].tenant.schedulePoints()
+		}
+		for kind := range queueKindCount {
+			if len(g.queues[kind]) > 0 {
+				s.addCandidate(kind, g)
+			}
+		}
+	}
+	s.advanceClocks(elapsed)
+	s.maxOvertakingRate = math.Inf(1)
+	if s.findLowestTag(establishedQueue) != nil {
+		s.maxOvertakingRate = s.fairRate.highestRate / 2
+	}
+}
+
+func (s *Scheduler) refreshWindows() {
+	period := s.getTime(probePeriod)
+	probeStart := s.now - (s.now+s.probeClockOffset)%period
+	s.inShare.outstandingBytes = 0
+	s.inShare.startProbe(probeStart, period)
+	for _, g := range s.groups {
+		g.isBlocked = g.source.IsBlocked()
+		g.members = g.source.AppendMembers(g.members[:0])
+		for _, member := range g.members {
+			for band := range member.Window.bands {
+				member.Window.bands[band].outstandingBytes = 0
+			}
+			member.Window.startProbe(probeStart, period)
+		}
+	}
+	for _, g := range s.groups {
+		g.countOutstanding(s.now)
+	}
+}
+
+func (s *Scheduler) advanceClocks(elapsed time.Duration) {
+	promotionTime := s.promotionTime + elapsed.Seconds()
+	if first := s.findLowestTag(promotionQueue); first != nil {
+		promotionTime = min(promotionTime, first.tag+s.latencyTarget.Seconds())
+	}
+	s.promotionTime = max(s.promotionTime, promotionTime)
+	if first := s.findLowestTag(pointQueue); first != nil {
+		s.pointTime = max(s.pointTime, first.tag)
+	} else {
+		s.fairRate.hasDrained = true
+	}
+}
+
+// DequeueItem returns the next item that may be proposed, or nil. If the caller adds it to an entry, it calls
+// Group.RecordAdmission before the next DequeueItem and before Group.RecordProposal.
+func (s *Scheduler) DequeueItem() *Item {
+	if item := s.dequeueArrival(); item != nil {
+		return item
+	}
+	for t := s.findNextTenant(establishedQueue); t != nil; t = s.findNextTenant(establishedQueue) {
+		if t.refillBuckets(); t.isEstablished() {
+			return t.dequeueScheduledPoint(establishedQueue)
+		}
+		t.schedulePoints()
+	}
+	if t := s.findNextTenant(promotionQueue); t != nil {
+		return t.dequeueScheduledPoint(promotionQueue)
+	}
+	if t := s.findNextTenant(pointQueue); t != nil {
+		return t.dequeueScheduledPoint(pointQueue)
+	}
+	if t := s.findNextTenant(chunkQueue); t != nil {
+		return t.dequeueChunk()
+	}
+	return nil
+}
+
+// dequeueArrival returns an in-share append that need not wait, and schedules the arrivals before it.
+func (s *Scheduler) dequeueArrival() *Item {
+	for len(s.arrivals) > 0 {
+		t := s.arrivals[s.arrivalIndex]
+		t.refillBuckets()
+		if !t.canPassOnArrival() {
+			s.popArrival().schedulePoints()
+			continue
+		}
+		item := t.dequeuePoint(InShare)
+		if t.points.isEmpty() {
+			s.popArrival()
+		}
+		return item
+	}
+	return nil
+}
+
+func (s *Scheduler) popArrival() *Tenant {
+	t := s.arrivals[s.arrivalIndex]
+	t.isArrival, s.arrivals[s.arrivalIndex] = false, nil
+	if s.arrivalIndex++; s.arrivalIndex > len(s.arrivals)/2 {
+		s.arrivals, s.arrivalIndex = slices.Delete(s.arrivals, 0, s.arrivalIndex), 0
+	}
+	return t
+}
+
+// findNextTenant returns the first tenant in the queues of kind that may be served now, or nil.
+func (s *Scheduler) findNextTenant(kind queueKind) *Tenant {
+	isExhausted := func(g *Group) bool {
+		queue := g.queues[kind]
+		return len(queue) == 0 || kind == promotionQueue && queue[0].tag > s.promotionTime || !g.hasRoom(kind)
+	}
+	for len(s.candidates[kind]) > 0 {
+		if first := s.findLowestTag(kind); first != nil && !isExhausted(first.tenant.group) {
+			return first.tenant
+		}
+		s.candidates[kind] = slices.DeleteFunc(s.candidates[kind], func(g *Group) bool {
+			g.isCandidate[kind] = !isExhausted(g)
+			return !g.isCandidate[kind]
+		})
+	}
+	return nil
+}
+
+// findLowestTag returns the first entry in the queues of kind among the candidates that are not blocked, or nil.
+func (s *Scheduler) findLowestTag(kind queueKind) (first *queueEntry) {
+	for _, g := range s.candidates[kind] {
+		if queue := g.queues[kind]; len(queue) > 0 && !g.isBlocked && (first == nil || queue[0].tag < first.tag) {
+			first = queue[0]
+		}
+	}
+	return first
+}
+
+func (s *Scheduler) addCandidate(kind queueKind, g *Group) {
+	if !g.isCandidate[kind] {
+		g.isCandidate[kind] = true
+		s.candidates[kind] = append(s.candidates[kind], g)
+	}
+}

@@ -1,0 +1,96 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+)
+
+const (
+	// proposalInterval is the least time between proposal rounds while an earlier round is
+	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
+	proposalInterval = 2 * time.Millisecond
+	// maxAdmittedPerRound bounds the items that one round adds to entries.
+	maxAdmittedPerRound = 2048
+)
+
+// admittable is the Owner of an admission.Item.
+type admittable interface {
+	getTerm() *Term
+	// addToBatch reports whether it added commands to its Term's next entry.
+	addToBatch() bool
+}
+
+func (op *operation) getTerm() *Term    { return op.tenant.term }
+func (c *chunk) getTerm() *Term         { return c.op.getTerm() }
+func (step *importStep) getTerm() *Term { return step.target.term }
+
+func (s *Set) proposeAdmitted(now time.Duration) {
+	if s.scheduler.HasQueuedItems() {
+		isBusy := !s.hasSpentBudget && slices.ContainsFunc(s.terms, (*Term).HasProposals)
+		if wait := s.lastRoundAt + proposalInterval - now; wait > 0 && isBusy {
+			if !s.roundTimerSet {
+				s.roundTimerSet = true
+				s.loop.After(wait, func() { s.roundTimerSet = false })
+			}
+			return
+		}
+		s.scheduler.StartRound(now)
+		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {
+			s.loop.Post(func() {}) // The next round continues.
+		}
+		s.startUploads(now)
+	}
+	for _, term := range s.terms {
+		if term.ProposeEntry() {
+			s.lastRoundAt = now
+		}
+	}
+}
+
+// admitItems adds what the scheduler releases to the Terms' entries, and reports whether it stopped at its budget.
+func (s *Set) admitItems() (hasSpentBudget bool) {
+	for range maxAdmittedPerRound {
+		item := s.scheduler.DequeueItem()
+		if item == nil {
+			return false
+		}
+		owner := item.Owner.(admittable)
+		if term := owner.getTerm(); owner.addToBatch() {
+			term.credits.RecordAdmission(item)
+			if len(term.next.batch) >= targetEntryBytes {
+				term.ProposeEntry()
+			}
+		}
+	}
+	return true
+}
+
+// checkLimits refuses an append that the disks, or its tenant's quota, queue or limit_rate, cannot take.
+func (op *operation) checkLimits() *fairlogv1.Failure {
+	t := op.tenant
+	if failure := t.checkSpace(op); failure != nil {
+		return failure
+	}
+	var refusal admission.Refusal
+	if op.upload != nil {
+		refusal = t.share.AcceptUpload(t.set.loop.Now(), &op.upload.slot)
+	} else if queuedBytes := t.pendingBytes - op.item.Cost; t.share.MayRefusePoint(queuedBytes) {
+		refusal = t.share.CheckPoint(t.set.loop.Now(), queuedBytes, t.set.queuedBytes)
+	}
+	if refusal.IsRefused() {
+		return t.refuseAsThrottled(refusal.RetryAfter, refusal.Message)
+	}
+	return nil
+}
+
+func (op *operation) enqueue() {
+	if op.upload != nil {
+		op.upload.slot.Enqueue()
+		return
+	}
+	op.item.ArrivedAt = op.arrivedAt
+	op.tenant.share.EnqueuePoint(&op.item)
+}
