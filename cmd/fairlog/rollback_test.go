@@ -86,13 +86,17 @@ func (r *rollbackTest) startLoad() (verify func()) {
 }
 
 // losePayments leaves 100 acknowledged payments on the current node only, which is down, and returns them.
-func (r *rollbackTest) losePayments(isReboot bool) string {
+// It does the same to lostTenantCount new tenants.
+func (r *rollbackTest) losePayments(isReboot bool, lostTenantCount int) string {
 	r.requireNoError(r.cluster.SetFaults(r.ctx, isolatedNodeID, &fairlogv1.SetFaultsRequest{Partition: true}))
 	r.requireNoError(r.cluster.Kill(restoredNodeID))
 	oldCopy, err := r.cluster.CopyDataDirectory(restoredNodeID)
 	r.requireNoError(err)
 	r.requireNoError(r.cluster.Restart(restoredNodeID))
 	payments := r.appendPayments("second-", 100)
+	for index := range lostTenantCount {
+		r.checkCommand(fmt.Sprint("tenant create lost-", index, " --endpoints ", r.cluster.GetEndpoints()[currentNodeID-1]), "", 0, "")
+	}
 	r.requireNoError(r.cluster.Kill(currentNodeID))
 	r.requireNoError(r.cluster.RestoreDataDirectory(restoredNodeID, oldCopy))
 	if isReboot {
@@ -125,7 +129,7 @@ func TestRestoredSnapshotLosesNothingAcknowledged(t *testing.T) {
 		t.Run(fmt.Sprint("reboot=", isReboot), func(t *testing.T) {
 			r := startRollbackTest(t)
 			verifyLoad := r.startLoad()
-			expected := r.appendPayments("first-", 3) + r.losePayments(isReboot)
+			expected := r.appendPayments("first-", 3) + r.losePayments(isReboot, 1)
 			ctx, cancel := context.WithTimeout(r.ctx, 4*time.Second)
 			defer cancel()
 			if page, err := r.sdk.Read(ctx, client.ReadRequest{Tenant: "payments"}); err == nil {
@@ -164,12 +168,14 @@ func TestTwoZonesResumeAfterRebootsOnceTheirDisksAreConfirmed(t *testing.T) {
 func TestFalseConfirmationStopsOnlyTheDivergedReplica(t *testing.T) {
 	r := startRollbackTest(t)
 	expected := r.appendPayments("first-", 3)
-	r.losePayments(true)
+	r.losePayments(true, 8)
 	r.waitForProblem(restoredNodeID, "run 'fairlog node confirm-disk 2'")
 	r.checkCommand("node confirm-disk 2", "", 0, "")
 	expected += r.appendPayments("third-", 3)
+	r.checkCommand("tenant create later", "", 0, "")
 	r.requireNoError(r.cluster.Restart(currentNodeID))
 	r.waitForProblem(currentNodeID, "Node 1 does not vote in group 1: it has committed entry")
+	r.checkCommand("tenant list", "", 0, "later") // The minority's metadata has a higher version.
 	r.checkStdout("read payments", expected+r.appendPayments("fourth-", 3))
 	for _, node := range r.cluster.GetDescription().Nodes {
 		if paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "quarantine*")); len(paths) > 0 || node.PID == 0 {

@@ -18,7 +18,7 @@ type Indexes struct {
 	Keys   *keyindex.Index
 	Hasher keyindex.Hasher
 	// ApplyMetadata applies an encoded metadatapb.Command, which was committed at index.
-	ApplyMetadata func(index uint64, command []byte)
+	ApplyMetadata func(index, term uint64, command []byte)
 	// ObserveAppend, if set, receives the envelope of each applied append.
 	ObserveAppend func(tenantID uint64, envelope record.Append)
 
@@ -80,7 +80,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 			s.MetadataVersion = max(s.MetadataVersion, subject)
 		case commandMetadata:
 			s.MetadataVersion = index
-			indexes.ApplyMetadata(index, reader.ReadBytes())
+			indexes.ApplyMetadata(index, term, reader.ReadBytes())
 		default:
 			s.applyLogCommand(indexes, kind, subject, &reader)
 		}

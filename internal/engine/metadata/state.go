@@ -31,6 +31,7 @@ func GetNodeID(replicaID uint64) uint32 { return uint32(replicaID & MaxNodeID) }
 // may call the other methods. Returned messages and slices are immutable.
 type State struct {
 	version         atomic.Uint64
+	term            atomic.Uint64
 	topologyVersion atomic.Uint64
 	formatVersion   atomic.Uint32 // As in metadatapb.Cluster.
 	latencyTargetNs atomic.Int64  // As in metadatapb.Cluster.
@@ -63,6 +64,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextID, s.pointCapacity = cluster.NextId, cluster.PointCapacity
+	s.term.Store(cluster.Term)
 	s.formatVersion.Store(cluster.FormatVersion)
 	s.latencyTargetNs.Store(cluster.LatencyTargetNs)
 	s.orderedTenants = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool { return a.Name < b.Name })
@@ -88,7 +90,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	cluster := &metadatapb.Cluster{
-		Version: s.version.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
+		Version: s.version.Load(), Term: s.term.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
@@ -167,6 +169,12 @@ func (s *State) revokeToken(tokenID string) *fairlogv1.Failure {
 
 // GetVersion returns the Raft index of the last applied command.
 func (s *State) GetVersion() uint64 { return s.version.Load() }
+
+// GetTerm returns the Raft term of the last applied command, or 0 if it is unknown.
+func (s *State) GetTerm() uint64 { return s.term.Load() }
+
+// SetTerm records the Raft term of the last applied command.
+func (s *State) SetTerm(term uint64) { s.term.Store(term) }
 
 // GetTopologyVersion returns a counter that grows when nodes or groups change. It is local to s.
 func (s *State) GetTopologyVersion() uint64 { return s.topologyVersion.Load() }

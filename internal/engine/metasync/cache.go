@@ -71,7 +71,7 @@ type versionWaiter struct {
 }
 
 // ApplyCommand applies the command that was committed at version, unless a peer has supplied it already.
-func (c *Cache) ApplyCommand(version uint64, encoded []byte) {
+func (c *Cache) ApplyCommand(version, term uint64, encoded []byte) {
 	previousVersion := c.state.GetVersion()
 	if version <= previousVersion {
 		c.lastResult = fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "the metadata leader changed")
@@ -82,7 +82,10 @@ func (c *Cache) ApplyCommand(version uint64, encoded []byte) {
 		panic(fmt.Sprintf("decode committed metadata command of version %d: %v", version, err))
 	}
 	c.lastResult = c.state.Apply(version, command)
-	c.history = append(c.history, &peerpb.MetadataChange{PreviousVersion: previousVersion, Version: version, Command: slices.Clone(encoded)})
+	c.history = append(c.history, &peerpb.MetadataChange{
+		PreviousVersion: previousVersion, PreviousTerm: c.state.GetTerm(), Version: version, Term: term, Command: slices.Clone(encoded),
+	})
+	c.state.SetTerm(term)
 	for c.historyBytes += len(encoded) + historyChangeBytes; c.historyBytes > maxHistoryBytes; c.history = c.history[1:] {
 		c.historyBytes -= len(c.history[0].Command) + historyChangeBytes
 	}
@@ -111,13 +114,13 @@ func (c *Cache) fetchMetadata(nodeID uint32) {
 			return
 		}
 		cluster := &metadatapb.Cluster{}
-		if cluster.UnmarshalVT(response.Data) == nil && cluster.Version > c.state.GetVersion() {
+		if cluster.UnmarshalVT(response.Data) == nil && c.isSupersededBy(cluster) {
 			c.state.Restore(cluster)
 			c.history, c.historyBytes = nil, 0
 		}
 		for _, change := range response.Changes {
-			if change.PreviousVersion == c.state.GetVersion() {
-				c.ApplyCommand(change.Version, change.Command)
+			if c.isContinuedBy(change) {
+				c.ApplyCommand(change.Version, change.Term, change.Command)
 			}
 		}
 		c.releaseWaiters(c.loop.Now())
@@ -125,6 +128,18 @@ func (c *Cache) fetchMetadata(nodeID uint32) {
 			c.FetchIfNewer(c.newest.nodeID, c.newest.version)
 		}
 	})
+}
+
+// isSupersededBy reports whether cluster is newer than this node's metadata. A higher version of a lower term
+// belongs to a history that the metadata group has lost.
+func (c *Cache) isSupersededBy(cluster *metadatapb.Cluster) bool {
+	return cluster.Version > c.state.GetVersion() && (cluster.Term == 0 || cluster.Term >= c.state.GetTerm())
+}
+
+// isContinuedBy reports whether change was applied to exactly this node's metadata.
+func (c *Cache) isContinuedBy(change *peerpb.MetadataChange) bool {
+	term := c.state.GetTerm()
+	return change.PreviousVersion == c.state.GetVersion() && (change.PreviousTerm == term || min(change.PreviousTerm, term) == 0)
 }
 
 // ServeFetch answers another node's GET_METADATA.

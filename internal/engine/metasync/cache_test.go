@@ -43,7 +43,7 @@ func newCaches(t *testing.T) (*eventloop.Manual, *Cache, *mockCaller) {
 }
 
 func createTenant(cache *Cache, name string) {
-	cache.ApplyCommand(cache.state.GetVersion()+1, codec.MustMarshal(leadertest.MakeTenantCreation(name, 1)))
+	cache.ApplyCommand(cache.state.GetVersion()+1, 2, codec.MustMarshal(leadertest.MakeTenantCreation(name, 1)))
 }
 
 func TestCacheFetchesWholeMetadataAndThenOnlyChanges(t *testing.T) {

@@ -173,3 +173,15 @@ func (c *testCluster) checkApplied(id uint64, expected ...string) {
 		c.t.Fatalf("replica %d applied %q, expected %q", id, actual, expected)
 	}
 }
+
+// addCurrentLearner adds replica 4, which desired names, and returns once it has caught up with leader 1.
+func (c *testCluster) addCurrentLearner(desired []uint64) *testMember {
+	leader, learner := c.members[1].replica, &testMember{cluster: c}
+	c.members[4] = learner
+	learner.restart(4, nil)
+	leader.ProposeNextChange(desired, nil)
+	c.tickReplica(1, 4*probeTicks)
+	leader.OfferSnapshot(leader.CaptureSnapshot([]byte("state")))
+	c.tickReplica(1, 4*probeTicks)
+	return learner
+}

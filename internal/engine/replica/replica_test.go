@@ -166,14 +166,8 @@ func TestLearnerReplacesAVoterAfterASnapshot(t *testing.T) {
 
 func TestLearnerAppliesItsPromotionOnlyFromACandidateWithTheSameEntry(t *testing.T) {
 	cluster := startLedCluster(t)
-	leader, learner := cluster.members[1].replica, &testMember{cluster: cluster}
-	cluster.members[4] = learner
-	learner.restart(4, nil)
 	desired := []uint64{1, 2, 4}
-	leader.ProposeNextChange(desired, nil)
-	cluster.tickReplica(1, 4*probeTicks)
-	leader.OfferSnapshot(leader.CaptureSnapshot([]byte("state")))
-	cluster.tickReplica(1, 4*probeTicks)
+	leader, learner := cluster.members[1].replica, cluster.addCurrentLearner(desired)
 	leader.ProposeNextChange(desired, nil)
 	cluster.deliverAll()
 	// Replica 2 learns that the joint configuration is committed, and the learner does not.

@@ -144,3 +144,41 @@ func TestCheckpointKeepsTheTermsOfCompactedEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
+	cluster := startLedCluster(t)
+	m, term := cluster.members[2], cluster.members[1].replica.GetTerm()
+	m.rollBack(0)
+	m.replica.AbstainThrough(term)
+	m.rollBack(uint64(len(m.walBytes)))
+	cluster.sent = nil
+	cluster.deliverMessage(&Message{Type: raftpb.MsgVote, From: 3, To: 2, Term: term, LogTerm: 1, Index: 1})
+	if cluster.deliverAll(); len(cluster.sent) != 1 || !cluster.sent[0].Reject {
+		t.Fatalf("messages = %+v, expected one rejection", cluster.sent)
+	}
+}
+
+func TestReplicaBelowItsFloorNeverCampaigns(t *testing.T) {
+	cluster := startLedCluster(t)
+	r := cluster.members[2].replica
+	r.SetFloor(Position{Term: r.GetTerm(), Index: r.GetLastIndex() + 1})
+	cluster.sent = nil
+	r.Campaign()
+	cluster.deliverMessage(&Message{Type: raftpb.MsgTimeoutNow, From: 1, To: 2, Term: r.GetTerm()})
+	if cluster.deliverAll(); len(cluster.sent) > 0 {
+		t.Fatalf("messages = %+v, expected none", cluster.sent)
+	}
+}
+
+func TestPossibleVotersIncludeAnUnappliedPromotionAndBothHalves(t *testing.T) {
+	cluster := startLedCluster(t)
+	leader, desired := cluster.members[1].replica, []uint64{1, 2, 4}
+	cluster.addCurrentLearner(desired)
+	leader.ProposeNextChange(desired, nil)
+	for _, state := range []string{"proposed", "applied"} {
+		if actual, expected := leader.ListPossibleVoters(), []uint64{1, 2, 3, 4}; !slices.Equal(actual, expected) {
+			t.Errorf("possible voters once the joint configuration is %s = %v, expected %v", state, actual, expected)
+		}
+		cluster.deliverAll()
+	}
+}

@@ -42,7 +42,6 @@ type Memory struct {
 	locks         map[string]bool
 	hook          Hook
 	generation    uint64 // Handles and locks of earlier generations are invalid.
-	lastInode     uint64
 	capacityBytes int64
 	usedBytes     int64 // Sum of the sizes of the linked files.
 	isCopyOnWrite bool
@@ -68,8 +67,7 @@ func NewMemory(random *rand.Rand) *Memory {
 }
 
 func (m *Memory) newInode(isDirectory bool) *inode {
-	m.lastInode++
-	node := &inode{number: m.lastInode}
+	node := &inode{}
 	if isDirectory {
 		node.entries, node.durableEntries = map[string]*inode{}, map[string]*inode{}
 	}
@@ -313,16 +311,6 @@ func (m *Memory) GetFileBytes(path string) int64 {
 		return node.sizeBytes
 	}
 	return 0
-}
-
-// GetInode implements FS.
-func (m *Memory) GetInode(path string) (uint64, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if _, node := m.resolvePath(path); node != nil {
-		return node.number, nil
-	}
-	return 0, wrapPathError("stat", path, fs.ErrNotExist)
 }
 
 // GetSpace implements FS.

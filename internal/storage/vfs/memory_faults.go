@@ -76,27 +76,18 @@ func (m *Memory) tearPage(durable, written *page) *page {
 	return &torn
 }
 
-// Clone returns a file-level copy of the visible content: all of it is durable, and every inode
-// number is new. The copy has no hook and no locks.
-func (m *Memory) Clone() *Memory { return m.cloneTree(false) }
-
-// CloneKeepingInodes is like Clone but keeps the inode numbers, as a block-level snapshot does.
-func (m *Memory) CloneKeepingInodes() *Memory { return m.cloneTree(true) }
-
-func (m *Memory) cloneTree(keepsInodes bool) *Memory {
+// Clone returns a copy of the visible content, all of which is durable. The copy has no hook and no locks.
+func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory(rand.New(rand.NewPCG(m.random.Uint64(), m.random.Uint64())))
-	clone.lastInode, clone.capacityBytes, clone.usedBytes = m.lastInode, m.capacityBytes, m.usedBytes
+	clone.capacityBytes, clone.usedBytes = m.capacityBytes, m.usedBytes
 	clone.isCopyOnWrite = m.isCopyOnWrite
 	var copyEntries func(source, destination *inode)
 	copyEntries = func(source, destination *inode) {
 		for _, name := range slices.Sorted(maps.Keys(source.entries)) {
 			original := source.entries[name]
 			node := clone.newInode(original.entries != nil)
-			if keepsInodes {
-				node.number = original.number
-			}
 			node.pages, node.sizeBytes, node.durableSizeBytes = slices.Clone(original.pages), original.sizeBytes, original.sizeBytes
 			node.durableLink = link{destination, name}
 			destination.entries[name], destination.durableEntries[name] = node, node

@@ -15,7 +15,6 @@ type page [BlockBytes]byte
 
 // inode is a file or, if entries is not nil, a directory of a Memory.
 type inode struct {
-	number      uint64
 	durableLink link
 	isRemoved   bool
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"sync"
@@ -85,13 +84,6 @@ func (osFS) Lock(path string) (io.Closer, error) {
 		err = ErrLocked
 	}
 	return nil, errors.Join(fmt.Errorf("lock %q: %w", path, err), file.Close())
-}
-
-// GetInode includes the creation time, because a file that replaces a deleted one often reuses its
-// inode number.
-func (osFS) GetInode(path string) (uint64, error) {
-	number, creationNanoseconds, err := statInode(path)
-	return number ^ bits.Reverse64(uint64(creationNanoseconds)), wrapPathError("stat", path, err)
 }
 
 func (osFS) GetSpace(path string) (freeBytes, totalBytes uint64, err error) {

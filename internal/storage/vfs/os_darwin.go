@@ -27,12 +27,6 @@ func (f osFile) Allocate(sizeBytes int64) error {
 
 func sleepThread(duration time.Duration) { time.Sleep(duration) }
 
-func statInode(path string) (number uint64, creationNanoseconds int64, err error) {
-	var stat unix.Stat_t
-	err = unix.Stat(path, &stat)
-	return stat.Ino, stat.Btim.Nano(), err
-}
-
 func sleepLikeRead(duration time.Duration) { sleepThread(duration) }
 
 func populateHugePage([]byte) {}

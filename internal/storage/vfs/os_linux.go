@@ -40,13 +40,6 @@ func sleepThread(duration time.Duration) {
 	_ = unix.Nanosleep(&interval, nil) // The caller repeats an interrupted sleep.
 }
 
-// statInode returns a creation time of zero on a filesystem that does not record one.
-func statInode(path string) (number uint64, creationNanoseconds int64, err error) {
-	var stat unix.Statx_t
-	err = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat)
-	return stat.Ino, time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano(), err
-}
-
 // populateHugePage faults data in from a system call. A goroutine in a page fault, which can take 20 ms for a huge page
 // in a virtual machine, would extend the runtime's stop-the-world pauses. Both calls are hints, so their errors are ignored.
 func populateHugePage(data []byte) {

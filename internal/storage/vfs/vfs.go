@@ -42,8 +42,6 @@ type FS interface {
 	SyncDirectory(path string) error
 	// Lock takes an exclusive lock on path, or fails if another process holds it.
 	Lock(path string) (io.Closer, error)
-	// GetInode returns a number that differs between a file and its copy.
-	GetInode(path string) (uint64, error)
 	GetSpace(path string) (freeBytes, totalBytes uint64, err error)
 }
 

@@ -26,14 +26,10 @@ func TestMemoryAndOSAgree(t *testing.T) {
 				t.Errorf("error for a missing file = %v, expected ErrNotExist", err)
 			}
 			disktest.Check(vfs.AllocateFile(disk, directory+"/file", 2*vfs.BlockBytes))
-			inode := disktest.Must(disk.GetInode(directory + "/file"))
 			file, block := disktest.Must(disk.Open(directory+"/file", vfs.Direct)), vfs.AllocateAligned(vfs.BlockBytes)
 			copy(block, "data")
 			disktest.Must(file.WriteAt(block, vfs.BlockBytes))
 			disktest.Check(disk.Rename(directory+"/file", directory+"/renamed"))
-			if actual := disktest.Must(disk.GetInode(directory + "/renamed")); actual != inode {
-				t.Errorf("inode after a write and a rename = %d, expected %d", actual, inode)
-			}
 			lock := disktest.Must(disk.Lock(directory + "/lock"))
 			if _, err := disk.Lock(directory + "/lock"); !errors.Is(err, vfs.ErrLocked) {
 				t.Errorf("error of a second Lock = %v, expected ErrLocked", err)
@@ -105,13 +101,13 @@ func TestMemoryEnforcesAlignmentAndCapacity(t *testing.T) {
 func TestClonesAreIndependent(t *testing.T) {
 	disk := newMemory(1)
 	disktest.Check(vfs.WriteFileAtomically(disk, "/file", []byte("a")))
-	copied, snapshot, inode := disk.Clone(), disk.CloneKeepingInodes(), disktest.Must(disk.GetInode("/file"))
+	copied := disk.Clone()
 	disktest.Check(disk.FlipBit("/file", 0, 1))
-	for source, expected := range map[*vfs.Memory]string{disk: "c", copied: "a", snapshot: "a"} {
+	for source, expected := range map[*vfs.Memory]string{disk: "c", copied: "a"} {
 		source.Crash()
-		actual, hasSameInode := string(disktest.Must(vfs.ReadFile(source, "/file"))), disktest.Must(source.GetInode("/file")) == inode
-		if actual != expected || hasSameInode == (source == copied) {
-			t.Errorf("content = %q, expected %q; same inode = %t", actual, expected, hasSameInode)
+		actual := string(disktest.Must(vfs.ReadFile(source, "/file")))
+		if actual != expected {
+			t.Errorf("content = %q, expected %q", actual, expected)
 		}
 	}
 }

@@ -59,6 +59,7 @@ func (s *simulation) listFaults() []fault {
 		{"full disk", 2, alwaysPossible(s.fillDisk)},
 		{"backup and later restore", 6, s.scheduleRollback},
 		{"restore of any backup", 3, s.restoreAnyBackup},
+		{"membership change with a restore", 3, s.rollBackDuringMembershipChange},
 		{"repeated restarts", 2, alwaysPossible(s.restartRepeatedly)},
 		{"confirmed disk", 1, s.confirmDisk},
 		{"consecutive wipes", 1, s.wipeConsecutively},

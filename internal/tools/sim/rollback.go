@@ -7,6 +7,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -142,6 +143,19 @@ func (s *simulation) scheduleRollback(m *machine) bool {
 		}
 	})
 	return true
+}
+
+// rollBackDuringMembershipChange moves replicas within the zone of m. At one of the configuration changes, it either
+// restores a member at once, or takes a backup of it that will lack the remaining changes.
+func (s *simulation) rollBackDuringMembershipChange(m *machine) bool {
+	s.injector.trigger = &trigger{messageType: raftpb.MsgApp, skipCount: s.random.IntN(8), inject: func(member *machine) {
+		if s.drawChance(0.5) {
+			s.restoreAnyBackup(member)
+		} else {
+			s.scheduleRollback(member)
+		}
+	}}
+	return s.drawChance(0.7) && s.addRandomNode(m) || s.retireNode(m)
 }
 
 func (s *simulation) setZoneIsolated(zone string, isCut bool) {

@@ -12,6 +12,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
 )
 
 func runWithAndWithoutReboot(t *testing.T, body func(s *script, isReboot bool)) {
@@ -197,5 +198,36 @@ func TestReplicaThatAnOldDiskCreatesAgainWaitsToo(t *testing.T) {
 		s.b.restartNode()
 		s.advance(5 * time.Second)
 		s.assertTrue(s.c.process.engine.GetGroupState(2) != nil && s.findLeader(2) == nil, "group 2 is missing or has a leader")
+	})
+}
+
+// The old disk has forgotten the election that replaced a, and no Raft message of the new leader reminds it.
+func TestOldDiskDoesNotFollowAReplacedLeader(t *testing.T) {
+	runWithAndWithoutReboot(t, func(s *script, isReboot bool) {
+		b := s.b.takeBackup()
+		s.a.setIsolated(true)
+		s.a.process.isPaused = true
+		s.dropMessages(s.b, raftpb.MsgPreVote)
+		s.submitTo(s.waitForLeader(s.a), s.newPayment()).expectSuccess()
+		s.b.rollBackDisk(b, isReboot)
+		s.healNetwork()
+		for _, m := range s.machines {
+			s.getLink(s.c.id, m.id).dropsFrame = func(_ transport.Class, frame []byte) bool { return frame[0] == raftFrameKind }
+		}
+		s.advance(10 * time.Millisecond)
+		s.b.restartNode()
+		s.a.process.resumeLoop()
+		s.submitTo(s.a, s.newPayment()).expectReason(fairlogv1.Reason_LEADERSHIP_LOST)
+	})
+}
+
+func TestOldDiskCatchesUpWithAnIdleLeaderThatHoldsItsLostAcknowledgment(t *testing.T) {
+	runWithAndWithoutReboot(t, func(s *script, isReboot bool) {
+		b := s.b.takeBackup()
+		s.appendRecords(20)
+		s.advance(100 * time.Millisecond)
+		s.b.rollBackDisk(b, isReboot)
+		s.b.restartNode()
+		s.waitFor("the catch-up", s.b.isReadyInAllGroups)
 	})
 }

@@ -14,6 +14,9 @@ import (
 // snapshots and membership changes, which a fault at a random time rarely does.
 type trigger struct {
 	messageType raftpb.MessageType // MsgApp stands for one with a configuration change.
+	skipCount   int                // Matching messages that pass first.
+	// inject, if set, replaces the random fault.
+	inject func(m *machine)
 }
 
 func (s *simulation) armTrigger(m *machine) {
@@ -27,8 +30,12 @@ func (s *simulation) armTrigger(m *machine) {
 // fireTrigger injects a fault at the sender or receiver of message, if the trigger waits for it.
 func (s *simulation) fireTrigger(sender *process, message *replica.Message) {
 	isChange := func(entry replica.Entry) bool { return entry.Type != raftpb.EntryNormal }
-	if armed := s.injector.trigger; armed == nil || armed.messageType != message.Type ||
+	armed := s.injector.trigger
+	if armed == nil || armed.messageType != message.Type ||
 		message.Type == raftpb.MsgApp && !slices.ContainsFunc(message.Entries, isChange) {
+		return
+	}
+	if armed.skipCount--; armed.skipCount >= 0 {
 		return
 	}
 	if s.drawChance(0.6) {
@@ -40,6 +47,10 @@ func (s *simulation) fireTrigger(sender *process, message *replica.Message) {
 			return
 		}
 		s.recordEvent("fault: triggered by a message", m.id)
+		if armed.inject != nil {
+			armed.inject(m)
+			return
+		}
 		switch s.random.IntN(8) {
 		case 0:
 			s.pauseNode(m)

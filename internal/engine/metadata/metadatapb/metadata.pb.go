@@ -84,6 +84,8 @@ type Cluster struct {
 	RevokedTokenIds []string  `protobuf:"bytes,6,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
 	// Point cost per second that each node's disk is rated for. Guaranteed rates divide it.
 	PointCapacity uint64 `protobuf:"varint,7,opt,name=point_capacity,json=pointCapacity,proto3" json:"point_capacity,omitempty"`
+	// Raft term of the command at version; 0 if unknown.
+	Term uint64 `protobuf:"varint,60,opt,name=term,proto3" json:"term,omitempty"`
 	// The format version that every registered node supports. 0 means 1.
 	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The p99 commit latency that in-share appends are to meet. 0 selects the default.
@@ -168,6 +170,13 @@ func (x *Cluster) GetRevokedTokenIds() []string {
 func (x *Cluster) GetPointCapacity() uint64 {
 	if x != nil {
 		return x.PointCapacity
+	}
+	return 0
+}
+
+func (x *Cluster) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1219,7 +1228,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xb2\x03\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xc6\x03\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -1227,7 +1236,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x17.fairlog.metadata.GroupR\x06groups\x122\n" +
 	"\atenants\x18\x05 \x03(\v2\x18.fairlog.metadata.TenantR\atenants\x12*\n" +
 	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12%\n" +
-	"\x0epoint_capacity\x18\a \x01(\x04R\rpointCapacity\x12%\n" +
+	"\x0epoint_capacity\x18\a \x01(\x04R\rpointCapacity\x12\x12\n" +
+	"\x04term\x18< \x01(\x04R\x04term\x12%\n" +
 	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\x12*\n" +
 	"\x11latency_target_ns\x18\t \x01(\x03R\x0flatencyTargetNs\x12;\n" +
 	"\n" +

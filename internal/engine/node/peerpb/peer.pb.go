@@ -197,8 +197,6 @@ type Status struct {
 	LeaderCount uint32 `protobuf:"varint,14,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// The payload that the receiver may have in flight to the sender.
 	SendWindowBytes uint64 `protobuf:"varint,17,opt,name=send_window_bytes,json=sendWindowBytes,proto3" json:"send_window_bytes,omitempty"`
-	// The sender runs on a copied data directory, which may lack its last writes.
-	IsCopy bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// The recent mean time from proposal to commit at the sender's leaders; 0 if they commit too little to tell.
 	CommitDelayMicroseconds uint64 `protobuf:"varint,19,opt,name=commit_delay_microseconds,json=commitDelayMicroseconds,proto3" json:"commit_delay_microseconds,omitempty"`
 	// The fraction by which elastic work should stay below its limits on the sender's disk, which has been stalling.
@@ -355,13 +353,6 @@ func (x *Status) GetSendWindowBytes() uint64 {
 		return x.SendWindowBytes
 	}
 	return 0
-}
-
-func (x *Status) GetIsCopy() bool {
-	if x != nil {
-		return x.IsCopy
-	}
-	return false
 }
 
 func (x *Status) GetCommitDelayMicroseconds() uint64 {
@@ -864,8 +855,11 @@ type MetadataChange struct {
 	PreviousVersion uint64                 `protobuf:"varint,1,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
 	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Command         []byte                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The Raft terms of the two versions; 0 if unknown.
+	PreviousTerm  uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataChange) Reset() {
@@ -919,6 +913,20 @@ func (x *MetadataChange) GetCommand() []byte {
 	return nil
 }
 
+func (x *MetadataChange) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
+func (x *MetadataChange) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_internal_engine_node_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
@@ -930,7 +938,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x95\x06\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x82\x06\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -950,14 +958,13 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x06stable\x18\f \x01(\bR\x06stable\x12\x12\n" +
 	"\x04load\x18\r \x01(\x04R\x04load\x12!\n" +
 	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12*\n" +
-	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12\x17\n" +
-	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12:\n" +
+	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12:\n" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x12\x1a\n" +
 	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
-	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\"I\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"I\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"b\n" +
@@ -1012,11 +1019,13 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x1a\n" +
-	"\btimeline\x18\x14 \x01(\fR\btimeline\"o\n" +
+	"\btimeline\x18\x14 \x01(\fR\btimeline\"\xa8\x01\n" +
 	"\x0eMetadataChange\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
-	"\acommand\x18\x03 \x01(\fR\acommandB;Z9github.com/hollowmere/fairlog/internal/engine/node/peerpbb\x06proto3"
+	"\acommand\x18\x03 \x01(\fR\acommand\x12#\n" +
+	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04termB;Z9github.com/hollowmere/fairlog/internal/engine/node/peerpbb\x06proto3"
 
 var (
 	file_internal_engine_node_peerpb_peer_proto_rawDescOnce sync.Once

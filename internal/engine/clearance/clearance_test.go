@@ -1,0 +1,199 @@
+package clearance
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+const ownBootID = 20
+
+// fixture is node 1 after a reboot, with one replica whose applied voters are 1, 2 and 3. A replica's ID is
+// that of its node. The fixture is the Host and the Witnesses of its Set.
+type fixture struct {
+	replica.Host
+	t       *testing.T
+	set     *Set
+	replica *replica.Replica
+	cluster *metadatapb.Cluster
+	now     time.Duration
+
+	testimonies         map[uint32]witness.Testimony
+	peerMetadataVersion uint64
+	durableWaiters      []func()
+	sentAnswerCount     int
+}
+
+func newFixture(t *testing.T, members ...uint64) *fixture {
+	f := &fixture{t: t, testimonies: map[uint32]witness.Testimony{}, cluster: &metadatapb.Cluster{
+		Version: 1, FormatVersion: metadata.FormatVersion2,
+		Groups: []*metadatapb.Group{{DesiredReplicas: members[:3], MemberReplicas: members}},
+	}}
+	for nodeID := range uint32(5) {
+		f.cluster.Nodes = append(f.cluster.Nodes, &metadatapb.Node{Id: nodeID + 1, DiskId: 1})
+	}
+	boots := []storage.Boot{{ID: 10, Number: 1}, {ID: ownBootID, Number: 2}}
+	f.set = NewSet(Config{
+		NodeID: 1, Host: f, Witnesses: f, Mark: continuity.Resume(make([]uint64, continuity.WordCount), 1, 1, boots),
+		Metadata: metadata.NewState(), Logger: slog.New(slog.DiscardHandler),
+	})
+	f.set.Metadata.Restore(f.cluster)
+	f.replica = replica.New(replica.Options{Host: f, Random: rand.New(rand.NewPCG(1, 1))}, 1, []uint64{1, 2, 3})
+	f.set.AddReplica(0, f.replica)
+	return f
+}
+
+func (f *fixture) SendEnvelope(_ uint32, envelope *peerpb.Envelope) {
+	f.sentAnswerCount += len(envelope.ClearanceAnswer.GetReplicas())
+}
+
+func (f *fixture) AppendRecord(_, _ []byte) wal.Location        { return wal.Location{} }
+func (f *fixture) GetPeerMetadataVersion(uint32) uint64         { return f.peerMetadataVersion }
+func (f *fixture) IsMetadataCurrent() bool                      { return true }
+func (f *fixture) SyncMetadata(func(*fairlogv1.Failure))        {}
+func (f *fixture) WaitUntilDurable(done func())                 { f.durableWaiters = append(f.durableWaiters, done) }
+func (f *fixture) HandleStart(uint32)                           {}
+func (f *fixture) GetOwnMark() witness.Mark                     { return witness.Mark{BootID: ownBootID} }
+func (f *fixture) GetTestimony(nodeID uint32) witness.Testimony { return f.testimonies[nodeID] }
+func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool      { return bootID == 1 }
+
+func (f *fixture) receiveAnswers(states ...*peerpb.ReplicaState) {
+	for _, state := range states {
+		testimony := f.testimonies[uint32(state.ReplicaId)]
+		testimony.DiskID = 1
+		f.testimonies[uint32(state.ReplicaId)] = testimony
+		f.set.HandleAnswer(f.now, &peerpb.ClearanceAnswer{BootId: ownBootID, Replicas: []*peerpb.ReplicaState{state}})
+	}
+}
+
+// expectStarted lets every timeout pass first.
+func (f *fixture) expectStarted(expected bool) {
+	f.t.Helper()
+	f.set.Metadata.Restore(f.cluster)
+	for range 2 {
+		f.now += time.Hour
+		f.set.Tick(f.now)
+	}
+	if actual := f.replica.IsStarted(); actual != expected {
+		f.t.Fatalf("IsStarted = %t, expected %t; problems: %v", actual, expected, f.set.ListProblems())
+	}
+}
+
+func makeState(replicaID, appliedIndex uint64, voters ...uint64) *peerpb.ReplicaState {
+	return &peerpb.ReplicaState{ReplicaId: replicaID, Term: 5, LastTerm: 4, LastIndex: appliedIndex, AppliedIndex: appliedIndex, Voters: voters}
+}
+
+func TestNewestConfigurationDecidesWhoMustAnswer(t *testing.T) {
+	f := newFixture(t, 1, 2, 3, 4, 5)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3), makeState(3, 20, 1, 2, 3, 4))
+	f.expectStarted(false)
+	if problems := f.set.ListProblems(); len(problems) != 1 || !strings.Contains(problems[0].Message, "an answer from node 4.") {
+		t.Fatalf("problems = %v, expected one that names node 4", problems)
+	}
+	f.receiveAnswers(makeState(4, 30, 1, 3, 4))
+	if f.expectStarted(true); f.replica.GetTerm() != 5 || f.replica.GetFloor() != (replica.Position{Term: 4, Index: 30}) {
+		t.Fatalf("term = %d and floor = %v, expected the highest of the answers", f.replica.GetTerm(), f.replica.GetFloor())
+	}
+}
+
+func TestMembersAnswerForVotersThatHaveBeenDeleted(t *testing.T) {
+	f := newFixture(t, 1, 4, 5)
+	f.expectStarted(false)
+	f.receiveAnswers(makeState(4, 30, 1, 4, 5), makeState(5, 30, 1, 4, 5))
+	f.expectStarted(true)
+}
+
+func TestOnlyARegisteredLossExcusesAVoter(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+	f.testimonies[3] = witness.Testimony{DiskID: 2}
+	f.expectStarted(false)
+	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, DiskId: 2, FirstReplicaId: 1 << 16}
+	f.expectStarted(true)
+}
+
+func TestAnswerToAnEarlierBootIsIgnored(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+	f.set.HandleAnswer(0, &peerpb.ClearanceAnswer{BootId: 10, Replicas: []*peerpb.ReplicaState{makeState(3, 10, 1, 2, 3)}})
+	f.expectStarted(false)
+}
+
+func TestFloorFallsWhenItsOnlyLogIsLost(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3), makeState(3, 11, 1, 2, 3))
+	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
+	if f.expectStarted(true); f.replica.GetFloor().Index != 10 || f.set.AreAllCleared() {
+		t.Fatalf("floor = %v, expected index 10 and a replica that is still catching up", f.replica.GetFloor())
+	}
+}
+
+func TestOnlyAnAdmittedBootIsAnsweredAndOnlyWithDurableState(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.set.HandleQuestion(2, &peerpb.ClearanceQuestion{BootId: 2, GroupIds: []uint32{0}})
+	f.set.HandleQuestion(3, &peerpb.ClearanceQuestion{BootId: 1, GroupIds: []uint32{0}})
+	if f.sentAnswerCount != 0 || len(f.durableWaiters) != 1 {
+		t.Fatalf("%d answers were sent and %d wait for the disk, expected 0 and 1", f.sentAnswerCount, len(f.durableWaiters))
+	}
+	if f.durableWaiters[0](); f.sentAnswerCount != 1 {
+		t.Fatalf("answer count = %d, expected 1", f.sentAnswerCount)
+	}
+}
+
+func TestTwoOldDisksWaitUntilTheOperatorAcceptsDataLoss(t *testing.T) {
+	// If the other old disk is the only witness, its mark can be from a rollback that has healed.
+	for witnessID, expected := range map[uint32]bool{2: false, 3: true} {
+		f, old := newFixture(t, 1, 2, 3), makeState(3, 10, 1, 2, 3)
+		old.IsRolledBack = true
+		f.testimonies[witnessID] = witness.Testimony{LostMark: witness.Mark{BootID: 15}}
+		f.receiveAnswers(makeState(2, 10, 1, 2, 3), old)
+		if failure := f.set.ConfirmDisk(0, false); failure.GetReason() != fairlogv1.Reason_FAILED_PRECONDITION {
+			t.Fatalf("failure of ConfirmDisk = %v, expected FAILED_PRECONDITION", failure)
+		}
+		f.expectStarted(expected)
+		f.set.ConfirmDisk(f.now, true)
+		f.expectStarted(true)
+	}
+}
+
+func TestConfirmedDiskNeedsAMajorityAndSkipsTheTermsOfALostHistory(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.set.ConfirmDisk(0, false)
+	f.expectStarted(false)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+	if f.expectStarted(true); f.replica.GetTerm() < 1<<20 {
+		t.Fatalf("term = %d, expected at least 2^20", f.replica.GetTerm())
+	}
+}
+
+func TestMajoritySufficesWhileAMemberMayHaveFormatVersion1(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.cluster.FormatVersion = metadata.FormatVersion1
+	f.testimonies[2], f.peerMetadataVersion = witness.Testimony{DiskID: 1}, 2
+	f.expectStarted(false) // The newer metadata can have a newer format version.
+	f.testimonies[3], f.peerMetadataVersion = witness.Testimony{DiskID: 1}, 1
+	f.expectStarted(false) // Both members can answer.
+	f.testimonies[3] = witness.Testimony{DiskID: 1, IsLegacy: true}
+	f.expectStarted(true)
+}
+
+func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
+	for term, expected := range map[uint64]bool{1: true, 2: false} {
+		f := newFixture(t, 1, 2, 3)
+		f.set.Mark = continuity.Resume(make([]uint64, continuity.WordCount), 1, 1, []storage.Boot{{ID: ownBootID, Number: 1}})
+		f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 2, Term: term})
+		f.expectStarted(expected)
+	}
+}
