@@ -46,8 +46,8 @@ func (c *Client) AppendRecord(ctx context.Context, tenant string, record []byte)
 	return c.Append(ctx, AppendRequest{Tenant: tenant, Records: [][]byte{record}})
 }
 
-// AppendAsync starts an append, and blocks only while the client's buffer is full. Concurrent appends
-// can be stored in any order; a Writer keeps their order.
+// AppendAsync starts an append, and blocks only while its tenant's part of the client's buffer is full.
+// Concurrent appends can be stored in any order; a Writer keeps their order.
 //
 // done receives what Append would return. It runs exactly once, on any goroutine, and before
 // AppendAsync returns if the append is refused locally. It must not block, because it delays other

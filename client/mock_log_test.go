@@ -44,7 +44,7 @@ func (n *mockNode) completeAppend(request *fairlogv1.AppendRequest, injected fau
 	if injected.failure != nil {
 		result = &fairlogv1.AppendResult{Failure: injected.failure}
 	}
-	result.RequestId = request.RequestId
+	result.RequestId, result.WindowBytes = request.RequestId, injected.windowBytes
 	return result
 }
 

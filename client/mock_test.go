@@ -47,6 +47,7 @@ type fault struct {
 	skipStore    bool
 	dropResult   bool
 	resetStream  bool
+	windowBytes  uint32
 	withholdLast bool // An upload's last chunk is never granted.
 }
 

@@ -19,8 +19,8 @@ func (c *Client) Append(ctx context.Context, request AppendRequest) (AppendResul
 	return c.awaitCall(call)
 }
 
-// AppendAsync starts an append, and blocks only while the client's buffer is full. Concurrent appends
-// can be stored in any order; a Writer keeps their order.
+// AppendAsync starts an append, and blocks only while its tenant's part of the client's buffer is full.
+// Concurrent appends can be stored in any order; a Writer keeps their order.
 //
 // done receives what Append would return. It runs exactly once, on any goroutine, and before
 // AppendAsync returns if the append is refused locally. It must not block, because it delays other
@@ -64,7 +64,7 @@ func (c *Client) prepareAppend(call *call) *fairlogv1.Failure {
 	costBytes, failure := computeAppendCost(&call.request)
 	call.costBytes = costBytes
 	if call.request.Bulk || costBytes > fairlogv1.MaxPointCost {
-		call.class, call.run = classBulk, (&upload{call: call}).runAttempt
+		call.class, call.run = classBulk, (&upload{client: c, call: call}).runAttempt
 	}
 	if callFailure := c.prepareCall(call); callFailure != nil {
 		return callFailure
@@ -72,18 +72,22 @@ func (c *Client) prepareAppend(call *call) *fairlogv1.Failure {
 	return failure
 }
 
-// chargeBudget acquires buffer space for an append, and reports whether it had to wait. If the
-// call's context ends first, nothing is acquired, and activateCall finishes the call.
+// chargeBudget acquires space for an append in its tenant's part of the buffer, and reports whether it
+// had to wait. If the call's context ends first, nothing is acquired, and activateCall finishes the call.
 func (c *Client) chargeBudget(call *call) (hasWaited bool) {
-	budget, budgetBytes := c.getBudget(call.class)
-	chargedBytes := call.costBytes
-	if call.class == classBulk {
-		chargedBytes = max(chargedBytes, minUploadCharge)
+	tenant := c.tenants.peekTenant(call.request.Tenant)
+	if tenant == nil {
+		c.mutex.Lock()
+		tenant = c.tenants.getTenant(call.request.Tenant)
+		c.mutex.Unlock()
 	}
-	chargedBytes = min(chargedBytes, budgetBytes)
-	hasWaited = !budget.TryAcquire(int64(chargedBytes))
-	if !hasWaited || budget.Acquire(call.ctx, int64(chargedBytes)) == nil {
-		call.chargedBytes = chargedBytes
+	buffer, chargedBytes := &tenant.pointBuffer, call.costBytes
+	if call.class == classBulk {
+		buffer, chargedBytes = &tenant.uploadBuffer, max(chargedBytes, minUploadCharge)
+	}
+	hasWaited = !buffer.TryAcquire(chargedBytes)
+	if !hasWaited || buffer.Acquire(call.ctx, chargedBytes) == nil {
+		call.buffer, call.chargedBytes = buffer, chargedBytes
 	}
 	return hasWaited
 }

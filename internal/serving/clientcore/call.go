@@ -9,6 +9,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 )
 
 // never is a time that is not reached. Adding a timeout to it does not overflow.
@@ -30,7 +31,7 @@ type callState uint8
 
 const (
 	stateDetached callState = iota // Between two states, under the mutex.
-	stateWaiting                   // In a list, for a route, a leader or the end of a hold.
+	stateWaiting                   // In a list, for a route, a leader, its window or the end of a hold.
 	stateBlocked                   // Waiting for its predecessor in a Writer.
 	stateQueued                    // In the queue of an append stream.
 	stateInFlight                  // Taken from that queue, and possibly sent.
@@ -54,8 +55,11 @@ type call struct {
 	run        runFunc
 	policy     RetryPolicy
 
-	costBytes    int
-	chargedBytes int // Acquired from the budget of class.
+	costBytes      int
+	chargedBytes   int // Acquired from buffer.
+	buffer         *fairpool.Holder
+	isBehindWindow bool // Its last dispatch found the window full.
+	isInWindow     bool
 
 	done           func(AppendResult, error)
 	finishedSignal chan struct{} // Closed when a blocking call finishes.
@@ -175,6 +179,7 @@ func (l *callList) drainCalls(visit func(*call)) {
 
 // detach removes the call from its list or stream.
 func (c *call) detach() {
+	c.leaveWindow()
 	if c.list != nil {
 		c.list.removeCall(c)
 	}

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"golang.org/x/sys/cpu"
 )
 
@@ -23,13 +23,11 @@ const maxLockSpinCount = 20000
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	config       Config
-	startTime    time.Time
-	ctx          context.Context // Canceled by Close.
-	cancel       context.CancelFunc
-	pointBudget  *semaphore.Weighted
-	uploadBudget *semaphore.Weighted
-	tenants      tenantCache
+	config    Config
+	startTime time.Time
+	ctx       context.Context // Canceled by Close.
+	cancel    context.CancelFunc
+	tenants   tenantCache
 
 	_           cpu.CacheLinePad // Every append reads the fields above, and every batch writes those below.
 	undelivered sync.WaitGroup   // Calls whose results have not been delivered.
@@ -45,7 +43,8 @@ type Client struct {
 	finishedCalls callList      // Delivered by unlockAndDeliver.
 	streamToWake  *appendStream // Woken by unlockAndDeliver, because waking a goroutine can take a system call.
 	streamCount   int           // Of open append streams.
-	heldBytes     int           // Cost of the point appends in all holds.
+	heldBytes     int           // Cost of the point appends that wait in holds and windows.
+	openedWindows []*window     // Filled by unlockAndDeliver.
 	sweepTimer    *time.Timer
 	sweepTime     time.Duration // When sweepTimer fires, or never.
 	minSweepTime  time.Duration // Limits the share of time spent in sweeps.
@@ -69,13 +68,12 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	}
 	config.applyDefaults()
 	c := &Client{
-		config:       config,
-		startTime:    time.Now(),
-		pointBudget:  semaphore.NewWeighted(int64(config.MaxBufferedBytes)),
-		uploadBudget: semaphore.NewWeighted(int64(config.MaxUploadBytes)),
-		sweepTime:    never,
-		groups:       map[uint32]*group{},
-		nodesByID:    map[uint32]*node{},
+		config:    config,
+		startTime: time.Now(),
+		tenants:   tenantCache{pointBuffer: fairpool.New(config.MaxBufferedBytes), uploadBuffer: fairpool.New(config.MaxUploadBytes)},
+		sweepTime: never,
+		groups:    map[uint32]*group{},
+		nodesByID: map[uint32]*node{},
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
@@ -135,24 +133,18 @@ func (c *Client) lockAt(now time.Duration) {
 
 // unlockAndDeliver releases the mutex, and then runs the callbacks of the calls that finished under it.
 func (c *Client) unlockAndDeliver() {
+	c.fillWindows()
 	next, stream := c.finishedCalls.first, c.streamToWake
 	c.finishedCalls, c.streamToWake = callList{}, nil
 	c.mutex.Unlock()
 	if stream != nil {
 		stream.wakeSender()
 	}
-	// One update for all point appends keeps the budget and undelivered uncontended.
-	pointBytes, pointCount := 0, 0
+	// A callback that appends must not wait for the space of a call that is delivered after it.
 	for finished := next; finished != nil; finished = finished.next {
-		if finished.class == classPoint && finished.writer == nil {
-			pointBytes, finished.chargedBytes = pointBytes+finished.chargedBytes, 0
-			if finished.isCounted {
-				pointCount, finished.isCounted = pointCount+1, false
-			}
+		if finished.writer == nil {
+			finished.releaseBuffer()
 		}
-	}
-	if pointBytes > 0 {
-		c.pointBudget.Release(int64(pointBytes))
 	}
 	for next != nil {
 		finished := next
@@ -163,17 +155,11 @@ func (c *Client) unlockAndDeliver() {
 			c.deliverResult(finished)
 		}
 	}
-	if pointCount > 0 {
-		c.undelivered.Add(-pointCount)
-	}
 }
 
 // deliverResult frees the call's buffer space, so that its callback can append again, and runs the callback.
 func (c *Client) deliverResult(finished *call) {
-	if finished.chargedBytes > 0 {
-		budget, _ := c.getBudget(finished.class)
-		budget.Release(int64(finished.chargedBytes))
-	}
+	finished.releaseBuffer()
 	if finished.done != nil {
 		finished.done(finished.result, finished.err)
 	}
@@ -186,12 +172,11 @@ func (c *Client) deliverResult(finished *call) {
 	}
 }
 
-// getBudget returns the semaphore that bounds the unfinished appends of class, and its size.
-func (c *Client) getBudget(class callClass) (*semaphore.Weighted, int) {
-	if class == classBulk {
-		return c.uploadBudget, c.config.MaxUploadBytes
+func (c *call) releaseBuffer() {
+	if c.chargedBytes > 0 {
+		c.buffer.Release(c.chargedBytes)
+		c.chargedBytes = 0
 	}
-	return c.pointBudget, c.config.MaxBufferedBytes
 }
 
 // sleep waits for delay, or until the client is closed.

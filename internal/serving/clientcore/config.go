@@ -24,8 +24,8 @@ type Config struct {
 	// Retry is the policy of calls that do not have their own.
 	Retry RetryPolicy
 
-	// MaxBufferedBytes limits the cost of unfinished point appends. At the limit, appends block.
-	// The default is 256 MiB.
+	// MaxBufferedBytes limits the cost of unfinished point appends. One tenant may use a quarter of it, and
+	// n tenants 1/(n+3) each. At its limit, a tenant's appends block. The default is 256 MiB.
 	MaxBufferedBytes int
 	// MaxUploadBytes is the same limit for bulk appends, each of which counts as at least 1 MiB.
 	// The default is 1 GiB.

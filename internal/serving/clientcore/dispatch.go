@@ -94,7 +94,7 @@ func (c *Client) dispatchCall(call *call) {
 	if call.writer != nil && !c.orderCall(call) {
 		return
 	}
-	call.dispatchTime = c.now
+	call.dispatchTime, call.isBehindWindow = c.now, false
 	if call.attemptDeadline == never {
 		call.attemptDeadline = addTimeout(c.now, call.policy.Timeout)
 	}
@@ -108,7 +108,7 @@ func (c *Client) dispatchCall(call *call) {
 		return
 	}
 	node := c.routeCall(call)
-	if node == nil {
+	if node == nil || call.class == classPoint && !c.enterWindow(call) {
 		return
 	}
 	call.node = node

@@ -66,15 +66,21 @@ func (c *Client) releaseHold(slot **hold) {
 	hold.calls.drainCalls(c.dispatchCall)
 }
 
-// holdCall adds a detached call to hold, or refuses it if held appends use too much of the buffer.
-// A Writer has only its first append in a hold, and its refusal would end the Writer.
+// holdCall adds a detached call to hold, or refuses it.
 func (c *Client) holdCall(call *call, hold *hold) {
-	isFull := hold.calls.costBytes >= c.config.MaxBufferedBytes/tenantHoldDivisor || c.heldBytes >= c.config.MaxBufferedBytes/totalHoldDivisor
-	if isFull && call.class == classPoint && call.writer == nil {
+	if c.mustRefuseWaiting(call, &hold.calls) {
 		c.finishCall(call, hold.newRefusal(c.now), nil)
 		return
 	}
 	waitInList(&hold.calls, call)
+}
+
+// mustRefuseWaiting reports whether the throttled appends in list, or in all lists, use too much of the buffer
+// for call to join them. A Writer has only its first append in a list, and its refusal would end the Writer.
+func (c *Client) mustRefuseWaiting(call *call, list *callList) bool {
+	bufferBytes := c.config.MaxBufferedBytes
+	isFull := list.costBytes >= bufferBytes/tenantHoldDivisor || c.heldBytes >= bufferBytes/totalHoldDivisor
+	return isFull && call.class == classPoint && call.writer == nil
 }
 
 // newRefusal returns the failure that started the hold, with the remaining time as its hint.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,8 +30,8 @@ const (
 	// A node that is down is probed on demand, after downProbeDelay, for up to downProbeTimeout.
 	downProbeDelay   = 5 * time.Millisecond
 	downProbeTimeout = time.Second
-	// reconnectAfter is how long a node is down before its connections are replaced, in case they are half-open.
-	reconnectAfter = 10 * time.Second
+	// A connection that delivers nothing for reconnectFactor times SilenceTimeout is replaced, in case it is half-open.
+	reconnectFactor = 4
 )
 
 // lane selects one of a node's connections. Uploads have their own, so that they do not queue ahead of point appends.
@@ -47,11 +48,14 @@ type node struct {
 	address string
 
 	// Protected by Client.mutex.
-	stream       *appendStream
-	responseTime time.Duration
-	isDown       bool
-	downTime     time.Duration
-	isProbing    bool
+	stream        *appendStream
+	responseTime  time.Duration
+	isDown        bool
+	downTime      time.Duration
+	isProbing     bool
+	isProbingBulk bool
+
+	bulkResponseTime atomic.Int64 // A time.Duration like responseTime, for laneBulk.
 
 	connectionMutex sync.Mutex
 	connections     [laneCount]*grpc.ClientConn
@@ -83,13 +87,17 @@ func (c *Client) getConnection(node *node, lane lane) (*grpc.ClientConn, error) 
 }
 
 func (n *node) closeConnections() {
+	for lane := range laneCount {
+		n.closeConnection(lane)
+	}
+}
+
+func (n *node) closeConnection(lane lane) {
 	n.connectionMutex.Lock()
 	defer n.connectionMutex.Unlock()
-	for lane, connection := range n.connections {
-		if connection != nil {
-			_ = connection.Close() // Fails only if it is closed already.
-			n.connections[lane] = nil
-		}
+	if connection := n.connections[lane]; connection != nil {
+		_ = connection.Close() // Fails only if it is closed already.
+		n.connections[lane] = nil
 	}
 }
 
@@ -155,6 +163,9 @@ func (c *Client) markNodeDown(node *node, failure *fairlogv1.Failure) {
 		node.isDown, node.downTime = true, c.now
 	}
 	if node.stream != nil {
+		for _, call := range node.stream.inFlight.getCalls() {
+			call.leaveWindow() // A last attempt stays at the node, and must not delay appends to the next leader.
+		}
 		node.stream.queue.drainCalls(c.dispatchCall)
 		c.closeInbox(&node.stream.inbox)
 	}
@@ -167,7 +178,7 @@ func (c *Client) probeNode(node *node) {
 	}
 	node.isProbing = true
 	startTime, wasDown := c.now, node.isDown
-	mustReconnect := wasDown && c.now-node.downTime > reconnectAfter
+	mustReconnect := wasDown && c.now-node.downTime > reconnectFactor*c.config.SilenceTimeout
 	if mustReconnect {
 		node.downTime = c.now
 	}
@@ -180,7 +191,7 @@ func (c *Client) probeNode(node *node) {
 		if mustReconnect {
 			node.closeConnections()
 		}
-		_, err := c.requestRoutes(node, timeout, nil, grpc.WaitForReady(wasDown))
+		_, err := c.requestRoutes(node, laneMain, timeout, nil, grpc.WaitForReady(wasDown))
 		c.lock()
 		defer c.unlockAndDeliver()
 		node.isProbing = false
@@ -199,9 +210,29 @@ func (c *Client) probeNode(node *node) {
 	}()
 }
 
+// probeBulkConnection replaces the connection of the node's uploads if it delivers nothing, not even the answer to a probe.
+func (c *Client) probeBulkConnection(node *node) {
+	if node.isProbingBulk {
+		return
+	}
+	node.isProbingBulk = true
+	startTime := c.now
+	go func() {
+		_, err := c.requestRoutes(node, laneBulk, reconnectFactor*c.config.SilenceTimeout, nil)
+		isTimeout := GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT
+		if isTimeout && time.Duration(node.bulkResponseTime.Load()) <= startTime {
+			node.closeConnection(laneBulk)
+		}
+		c.lock()
+		defer c.mutex.Unlock()
+		node.isProbingBulk = false
+		node.bulkResponseTime.Store(int64(c.now))
+	}()
+}
+
 // requestRoutes calls GetRoutes on one node.
-func (c *Client) requestRoutes(node *node, timeout time.Duration, tenants []string, options ...grpc.CallOption) (*fairlogv1.GetRoutesResponse, error) {
-	connection, err := c.getConnection(node, laneMain)
+func (c *Client) requestRoutes(node *node, lane lane, timeout time.Duration, tenants []string, options ...grpc.CallOption) (*fairlogv1.GetRoutesResponse, error) {
+	connection, err := c.getConnection(node, lane)
 	if err != nil {
 		return nil, err
 	}

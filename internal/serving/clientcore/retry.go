@@ -122,6 +122,9 @@ func (c *Client) describeUnsentCall(call *call) *fairlogv1.Failure {
 	if hold := getHold(call); hold != nil {
 		return hold.newRefusal(c.now)
 	}
+	if call.isBehindWindow && call.tenant.window.isGranted {
+		return windowRefusal.CloneVT()
+	}
 	message := "no node was reached in time"
 	if !call.isAnyNode {
 		message = "the leader of tenant " + call.tenant.name + " was not reached in time"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 )
 
 const (
@@ -24,6 +25,9 @@ type tenant struct {
 	// lastStream took the tenant's latest point append, and is nil after a hold starts. It does not need Client.mutex.
 	lastStream atomic.Pointer[appendStream]
 
+	// The tenant's parts of the client's two buffers. They do not need Client.mutex.
+	pointBuffer, uploadBuffer fairpool.Holder
+
 	name         string
 	id           uint64
 	group        *group // Nil while the route is unknown.
@@ -31,6 +35,7 @@ type tenant struct {
 	isUnresolved bool     // In Client.unresolvedTenants.
 	waitingCalls callList // For the route.
 	holds        [classCount]*hold
+	window       window
 }
 
 // routeCall returns the node for a detached call, or makes the call wait and returns nil.

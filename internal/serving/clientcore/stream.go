@@ -273,6 +273,7 @@ func (s *appendStream) receiveResults(rpc grpc.ClientStream, token string) error
 			// The result of an attempt that has timed out has no call.
 			if call := s.inFlight.findCall(result.RequestId); call != nil && !call.isEncoding() {
 				call.detach()
+				call.tenant.window.applyResult(call, result)
 				if failure := call.applyResult(result); failure != nil {
 					c.handleFailure(call, failure)
 				} else {

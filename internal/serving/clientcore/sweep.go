@@ -45,6 +45,10 @@ func (c *Client) sweepCalls() {
 		if call.isAtNode() && max(call.dispatchTime, call.node.responseTime) <= probeTime {
 			c.probeNode(call.node)
 		}
+		isUploading := call.class == classBulk && call.state == stateRunning
+		if isUploading && max(call.dispatchTime, time.Duration(call.node.bulkResponseTime.Load())) <= probeTime {
+			c.probeBulkConnection(call.node)
+		}
 	}
 	c.sweepTime = never
 	c.minSweepTime = c.now + max(minSweepGap, sweepGapFactor*(time.Since(c.startTime)-c.now))

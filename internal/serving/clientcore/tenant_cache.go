@@ -4,6 +4,8 @@ import (
 	"maps"
 	"strings"
 	"sync/atomic"
+
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 )
 
 // maxCachedTenants bounds the route cache, which is emptied when it is full.
@@ -12,6 +14,8 @@ const maxCachedTenants = 1 << 20
 // tenantCache holds the tenants by name. Every method except peekTenant requires Client.mutex.
 // A sync.Map has slower lookups. See journal/sdk-batching.md.
 type tenantCache struct {
+	pointBuffer, uploadBuffer *fairpool.Pool
+
 	tenants map[string]*tenant
 	// snapshot is an immutable copy of tenants. It is replaced after len(tenants) misses, which amortizes the copy.
 	snapshot  atomic.Pointer[map[string]*tenant]
@@ -36,6 +40,7 @@ func (c *tenantCache) getTenant(name string) *tenant {
 			c.snapshot.Store(nil)
 		}
 		cached = &tenant{name: strings.Clone(name), resolveTime: -minResolveInterval}
+		cached.pointBuffer.Pool, cached.uploadBuffer.Pool = c.pointBuffer, c.uploadBuffer
 		c.tenants[cached.name] = cached
 	case cached != c.peekTenant(name):
 		if c.missCount++; c.missCount >= len(c.tenants) {

@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"context"
-	"encoding/binary"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,6 +18,7 @@ const chunkFieldNumber = 2
 
 // upload sends a bulk append. Its attempts run one at a time.
 type upload struct {
+	client    *Client
 	call      *call
 	digest    uint64
 	bodyBytes int // 0 before the first attempt.
@@ -42,54 +42,33 @@ func (u *upload) runAttempt(ctx context.Context, connection *grpc.ClientConn, te
 	sendError := rpc.Send(&fairlogv1.UploadRequest{Header: &fairlogv1.UploadHeader{
 		Append: header, RecordCount: uint32(len(request.Records)), BodyBytes: uint32(u.bodyBytes), Digest: u.digest,
 	}})
-	body, sentBytes := bodyReader{records: request.Records}, 0
+	chunker := record.NewChunker(request.Records, u.bodyBytes, fairlogv1.MaxChunkBytes)
 	for {
 		response, err := rpc.Recv()
 		if err != nil {
-			return sentBytes == u.bodyBytes, err
+			return chunker.GetProducedBytes() == u.bodyBytes, err
 		}
+		u.call.node.bulkResponseTime.Store(int64(time.Since(u.client.startTime)))
 		if response.Result != nil {
 			if failure := u.call.applyResult(response.Result); failure != nil {
 				return true, NewError(failure)
 			}
 			return true, nil
 		}
-		for grantedBytes := min(int(response.GrantedBytes), u.bodyBytes); sendError == nil && sentBytes < grantedBytes; {
-			chunkBytes := min(grantedBytes-sentBytes, fairlogv1.MaxChunkBytes)
-			sendError = rpc.SendMsg(encodeChunk(&body, chunkBytes))
-			sentBytes += chunkBytes
+		for grantedBytes := int(response.GrantedBytes); sendError == nil && chunker.GetNextSize(grantedBytes) > 0; {
+			sendError = rpc.SendMsg(encodeChunk(chunker, chunker.GetNextSize(grantedBytes)))
 			if request.OnProgress != nil && sendError == nil {
-				request.OnProgress(sentBytes, u.bodyBytes)
+				request.OnProgress(chunker.GetProducedBytes(), u.bodyBytes)
 			}
 		}
 	}
 }
 
 // encodeChunk returns an UploadRequest with the next chunkBytes of body, which it copies only once.
-func encodeChunk(body *bodyReader, chunkBytes int) grpccodec.Encoded {
+func encodeChunk(body *record.Chunker, chunkBytes int) grpccodec.Encoded {
 	buffer := grpccodec.Pool.Get(protowire.SizeTag(chunkFieldNumber) + protowire.SizeBytes(chunkBytes))
 	prefix := protowire.AppendTag((*buffer)[:0], chunkFieldNumber, protowire.BytesType)
 	prefix = protowire.AppendVarint(prefix, uint64(chunkBytes))
-	body.readFull((*buffer)[len(prefix):])
+	body.FillChunk((*buffer)[len(prefix):])
 	return grpccodec.Encoded{mem.NewBuffer(buffer, grpccodec.Pool)}
-}
-
-// bodyReader produces the body of an upload: for each record, its length as a varint and its bytes.
-type bodyReader struct {
-	records      [][]byte // Not yet started.
-	prefix, data []byte   // The rest of the current record.
-	prefixBuffer [binary.MaxVarintLen64]byte
-}
-
-// readFull fills destination, which must not be longer than the rest of the body.
-func (r *bodyReader) readFull(destination []byte) {
-	for len(destination) > 0 {
-		if len(r.prefix) == 0 && len(r.data) == 0 {
-			r.data, r.records = r.records[0], r.records[1:]
-			r.prefix = binary.AppendUvarint(r.prefixBuffer[:0], uint64(len(r.data)))
-		}
-		prefixBytes := copy(destination, r.prefix)
-		dataBytes := copy(destination[prefixBytes:], r.data)
-		r.prefix, r.data, destination = r.prefix[prefixBytes:], r.data[dataBytes:], destination[prefixBytes+dataBytes:]
-	}
 }

@@ -164,7 +164,10 @@ func (c *Client) orderCall(call *call) bool {
 	return canFollow
 }
 
-func (c *call) waitForPredecessor() { c.state, c.attemptDeadline = stateBlocked, never }
+func (c *call) waitForPredecessor() {
+	c.leaveWindow()
+	c.state, c.attemptDeadline = stateBlocked, never
+}
 
 // namePredecessor sets the after_key and after_request_id of a detached call that stream is about to send. It blocks
 // the call and returns false unless its predecessor, if any, is in flight on stream with another key.

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -26,46 +27,62 @@ const (
 	maxForwardCount = 2
 )
 
-// appendMemory is the reservation of one unary or HTTP append. The classes have separate budgets,
+// appendMemory is the reservation of one unary or HTTP append. The classes have separate pools,
 // so that a tenant's imports never delay its point appends.
 type appendMemory struct {
-	budget         *budget
-	owner          uint64
+	account        *gate.Account
+	resource       gate.Resource
 	sizeBytes      int
 	referenceCount atomic.Int32
 }
 
-// reserveAppendMemory waits for the memory of a request of requestBytes, and of its decoded copy.
-func (s *Server) reserveAppendMemory(ctx context.Context, owner uint64, requestBytes int) (*appendMemory, *fairlogv1.Failure) {
-	memory := &appendMemory{budget: s.pointMemory, owner: owner, sizeBytes: 2*requestBytes + resultBytes}
+// newAppendMemory describes the memory of a request of requestBytes, and of its decoded copy.
+func newAppendMemory(account *gate.Account, requestBytes int) *appendMemory {
+	memory := &appendMemory{account: account, resource: gate.MessageBytes, sizeBytes: 2 * requestBytes}
 	if requestBytes > maxPointRequestBytes {
-		memory.budget = s.bulkMemory
-	}
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-	defer cancel()
-	if failure := memory.budget.acquire(ctx, owner, memory.sizeBytes); failure != nil {
-		return nil, failure
+		memory.resource = gate.BulkBytes
 	}
 	memory.referenceCount.Store(1)
-	return memory, nil
+	return memory
 }
 
-// moveTo moves the reservation to another budget.
-func (m *appendMemory) moveTo(ctx context.Context, target *budget) *fairlogv1.Failure {
-	if m.budget == target {
+// reserveAppendMemory waits for the memory of a request that has not been read.
+func reserveAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*appendMemory, *fairlogv1.Failure) {
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	memory := newAppendMemory(account, requestBytes)
+	return memory, account.Acquire(ctx, memory.resource, memory.sizeBytes)
+}
+
+// reserveGRPCAppendMemory waits only with a reservation for what gRPC buffers meanwhile.
+func reserveGRPCAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*appendMemory, *fairlogv1.Failure) {
+	if memory := newAppendMemory(account, requestBytes); account.GetHolder(memory.resource).TryAcquire(memory.sizeBytes) {
+		return memory, nil
+	}
+	unreadBytes := min(requestBytes, streamWindowBytes)
+	if failure := account.TryAcquire(gate.UnreadBytes, unreadBytes); failure != nil {
+		return nil, failure
+	}
+	defer account.Release(gate.UnreadBytes, unreadBytes)
+	return reserveAppendMemory(ctx, account, requestBytes)
+}
+
+// moveToBulk moves the reservation to the pool of the bulk class.
+func (m *appendMemory) moveToBulk(ctx context.Context) *fairlogv1.Failure {
+	if m.resource == gate.BulkBytes {
 		return nil
 	}
-	if failure := target.acquire(ctx, m.owner, m.sizeBytes); failure != nil {
+	if failure := m.account.Acquire(ctx, gate.BulkBytes, m.sizeBytes); failure != nil {
 		return failure
 	}
-	m.budget.release(m.owner, m.sizeBytes)
-	m.budget = target
+	m.account.Release(m.resource, m.sizeBytes)
+	m.resource = gate.BulkBytes
 	return nil
 }
 
 func (m *appendMemory) release() {
 	if m.referenceCount.Add(-1) == 0 {
-		m.budget.release(m.owner, m.sizeBytes)
+		m.account.Release(m.resource, m.sizeBytes)
 	}
 }
 
@@ -107,17 +124,20 @@ func (s *Server) receiveAppend(ctx context.Context) ([]byte, *appendMemory, *fai
 	if err != nil {
 		return nil, nil, convertReceiveError(err)
 	}
-	// Encoders put the tenant first. It only selects whose budget pays; appendRecords authorizes.
-	owner := c.TenantID
-	if number, wireType, tagBytes := protowire.ConsumeTag(data); owner == sharedOwner && number == tenantField && wireType == protowire.BytesType {
+	// Encoders put the tenant first. It only selects whose account pays; appendRecords authorizes.
+	account := c.account
+	if number, wireType, tagBytes := protowire.ConsumeTag(data); account.IsShared() && number == tenantField && wireType == protowire.BytesType {
 		name, _ := protowire.ConsumeString(data[tagBytes:])
-		owner = s.metadata.GetTenantByName(name).GetId()
+		account = s.gate.GetAccount(s.metadata.GetTenantByName(name).GetId())
 	}
-	memory, failure := s.reserveAppendMemory(ctx, owner, sizeBytes)
+	memory, failure := reserveGRPCAppendMemory(ctx, account, sizeBytes)
 	if failure != nil {
 		return nil, nil, failure
 	}
-	if data, err = messages.appendBytes(data, sizeBytes-len(data)); err != nil {
+	if data, err = messages.appendBytes(data, sizeBytes-len(data)); err == nil {
+		err = messages.readEnd()
+	}
+	if err != nil {
 		memory.release()
 		return nil, nil, convertReceiveError(err)
 	}
@@ -133,10 +153,11 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	request.TenantId = tenant.Id
 	local := s.newAttempt()
 	local.TenantID = tenant.Id
-	isBulk, failure := convertAppend(request, &local.Append)
+	isBulk, failure := convertAppend(request, local.getRequest())
 	if failure != nil {
 		return nil, failure
 	}
+	getCaller(ctx).account.ChargeWork(time.Duration(len(request.Records)) * gate.RecordWork)
 	timeout := defaultTimeout
 	if isBulk {
 		timeout = defaultBulkTimeout
@@ -145,7 +166,7 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	defer cancel()
 	if isBulk {
 		local.Records = nil
-		if failure := memory.moveTo(ctx, s.bulkMemory); failure != nil {
+		if failure := memory.moveToBulk(ctx); failure != nil {
 			return nil, failure
 		}
 	}
@@ -172,20 +193,14 @@ func runAttempt(ctx context.Context, local *attempt, records [][]byte, memory *a
 	if ctx.Err() != nil {
 		return nodeapi.AppendResult{Failure: newTimeoutRefusal()}
 	}
-	var body []byte
-	passedBytes := 0
+	chunker := record.NewChunker(records, int(local.BodyBytes), fairlogv1.MaxChunkBytes)
 	for local.submit(ctx); ; {
 		select {
 		case result := <-local.completion:
 			return result
 		case <-local.grantWakeup:
-			if body == nil {
-				body = record.EncodeBody(make([]byte, 0, local.BodyBytes), records)
-			}
-			for grantedBytes := min(int(local.grantedBytes.Load()), len(body)); passedBytes < grantedBytes; {
-				end := min(passedBytes+fairlogv1.MaxChunkBytes, grantedBytes)
-				local.addChunk(body[passedBytes:end:end])
-				passedBytes = end
+			for grantedBytes := int(local.grantedBytes.Load()); chunker.GetNextSize(grantedBytes) > 0; {
+				local.addChunk(chunker.FillChunk(make([]byte, chunker.GetNextSize(grantedBytes))))
 			}
 		case <-ctx.Done():
 			// The engine holds the records until it completes the attempt.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,20 +11,18 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 const (
-	// A stream is not read while it has more than maxStreamBytes outstanding, or more than
-	// minStreamBytes while the node has more than maxNodeStreamBytes. Because of the minimum,
-	// streams that never read their results cannot stop the others.
-	maxStreamBytes     = 96 << 20
-	minStreamBytes     = 256 << 10
-	maxNodeStreamBytes = 192 << 20
-
-	// resultBytes is charged for each append from its arrival until its result is sent.
-	resultBytes = 384
 	// maxResultsPerMessage keeps a message of failures under the usual 4 MiB receive limit.
-	maxResultsPerMessage = 2048
+	maxResultsPerMessage = 1024
+	// maxUnsentRefusals limits the results that hold no reservation. At the limit the stream is not read.
+	maxUnsentRefusals = 256
+	// maxUnreservedWait is how long a stream may stay unread without a reservation for what gRPC buffers meanwhile.
+	maxUnreservedWait = 250 * time.Millisecond
+	// resultSendTimeout ends a stream whose client does not read, because its results hold their tenants' memory.
+	resultSendTimeout = 10 * time.Second
 )
 
 // appendStream is one AppendStream call. A batchReader submits its appends, the event loop
@@ -37,68 +34,72 @@ type appendStream struct {
 	spaceWakeup chan struct{}
 	wakeSender  func() // Signals sendWakeup.
 
-	mutex            sync.Mutex
-	results          []streamResult
-	unansweredCount  int   // Appends that were accepted and whose result is not sent.
-	outstandingBytes int   // Their size, plus resultBytes each.
-	readingEnded     bool  // No further append is accepted.
-	endError         error // The stream's status once every append is answered.
-	closed           bool  // The handler has returned, and results are dropped.
+	mutex           sync.Mutex
+	completed       []*streamAppend
+	refusals        []streamRefusal
+	unansweredCount int   // Appends that were accepted and whose result is not sent.
+	readingEnded    bool  // No further append is accepted.
+	endError        error // The stream's status once every append is answered.
+	closed          bool  // The handler has returned, and results are dropped.
 }
 
-type streamResult struct {
+// streamRefusal is the result of an append that did not reach the engine.
+type streamRefusal struct {
 	requestID uint64
-	nodeapi.AppendResult
+	failure   *fairlogv1.Failure
 }
 
 // streamAppend is an append of an appendStream, and its own sink.
 type streamAppend struct {
-	nodeapi.Append
-	stream       *appendStream
-	tenant       *streamTenant
-	message      *pinnedMessage // Nil if the append has its own copy of its bytes.
-	encodedBytes int
-	firstRecord  [1][]byte // Backs Records of an append with one record.
-}
+	gate.Append
+	firstRecord    [1][]byte // Backs Records of an append with one record.
+	keyBuffer      [40]byte  // Backs a Key as long as a UUID.
+	stream         *appendStream
+	result         nodeapi.AppendResult
+	afterKeyBuffer [40]byte
 
-// pinnedMessage counts the users of a received message, all of which stays in memory until the last ends.
-type pinnedMessage struct {
-	referenceCount atomic.Int32
-	sizeBytes      int64
-}
-
-// retain adds references, and sizeBytes of memory that stays until the last release. Only the stream's reader calls it.
-func (m *pinnedMessage) retain(s *Server, referenceCount, sizeBytes int) {
-	m.sizeBytes += int64(sizeBytes)
-	m.referenceCount.Add(int32(referenceCount))
-	s.pinnedBytes.Add(int64(sizeBytes))
-}
-
-func (m *pinnedMessage) release(s *Server) {
-	if m != nil && m.referenceCount.Add(-1) == 0 {
-		s.pinnedBytes.Add(-m.sizeBytes)
-	}
+	tenant      *streamTenant
+	message     *pinnedMessage // Nil if the append aliases none.
+	costBytes   int32
+	streamBytes int32 // tenant.unansweredBytes on arrival.
 }
 
 // GrantBytes implements nodeapi.AppendSink. A point append needs no grant.
 func (a *streamAppend) GrantBytes(*nodeapi.Append, uint32) {}
 
-// CompleteAppend implements nodeapi.AppendSink.
+// CompleteAppend implements nodeapi.AppendSink. It leaves all accounting to the sender, off the event loop.
 func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult) {
-	if result.Failure.GetReason() == fairlogv1.Reason_THROTTLED {
-		a.tenant.hint.recordRefusal(readClock(), result.Failure.RetryAfter.AsDuration())
+	a.result = result
+	stream := a.stream
+	stream.mutex.Lock()
+	if stream.closed {
+		stream.mutex.Unlock()
+		a.releaseMemory(gate.ReadClock())
+		return
 	}
-	a.message.release(a.stream.server)
-	a.stream.addResult(a.RequestID, a.encodedBytes, result)
+	stream.completed = append(stream.completed, a)
+	isFirst := len(stream.completed) == 1
+	stream.mutex.Unlock()
+	if isFirst {
+		stream.server.loop.Post(stream.wakeSender) // After the rest of this batch of events, whose results share the message.
+	}
+}
+
+func (a *streamAppend) releaseMemory(now time.Duration) {
+	a.Finish(a.result.Failure, now)
+	a.message.release()
+	a.tenant.unansweredBytes.Add(-a.costBytes)
+}
+
+func (s *Server) newAppendStream(c *caller) *appendStream {
+	stream := &appendStream{server: s, caller: c, sendWakeup: make(chan struct{}, 1), spaceWakeup: make(chan struct{}, 1)}
+	stream.wakeSender = func() { signalWakeup(stream.sendWakeup) }
+	return stream
 }
 
 func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 	ctx := call.Context()
-	stream := &appendStream{
-		server: s, caller: getCaller(ctx),
-		sendWakeup: make(chan struct{}, 1), spaceWakeup: make(chan struct{}, 1),
-	}
-	stream.wakeSender = func() { signalWakeup(stream.sendWakeup) }
+	stream := s.newAppendStream(getCaller(ctx))
 	if failure := stream.caller.requireScope(auth.ScopeAppend); failure != nil {
 		return newStatusError(failure)
 	}
@@ -107,7 +108,7 @@ func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 	if err := call.SendHeader(nil); err != nil {
 		return err
 	}
-	go func() { stream.endReading(newBatchReader(ctx, stream).readMessages()) }()
+	go func() { stream.endReading(newBatchReader(ctx, stream).readMessages(newMessageReader(ctx))) }()
 	return stream.sendResults(call)
 }
 
@@ -115,6 +116,9 @@ func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 func (a *appendStream) sendResults(call grpc.ServerStream) error {
 	ticker := time.NewTicker(tokenCheckInterval)
 	defer ticker.Stop()
+	// Only this goroutine's ticks postpone the watchdog, so it fires if a send blocks.
+	watchdog := time.AfterFunc(resultSendTimeout, a.closeConnection)
+	defer watchdog.Stop()
 	checkStream := func() {
 		if failure := a.server.checkStream(a.caller); failure != nil {
 			a.endReading(newStatusError(failure))
@@ -122,81 +126,104 @@ func (a *appendStream) sendResults(call grpc.ServerStream) error {
 	}
 	defer context.AfterFunc(a.server.stopping, checkStream)()
 
-	var results []streamResult
-	var encoder resultEncoder
+	var (
+		completed []*streamAppend
+		refusals  []streamRefusal
+	)
 	for done := call.Context().Done(); ; {
 		select {
 		case <-a.sendWakeup:
 		case <-ticker.C:
+			watchdog.Reset(resultSendTimeout)
 			checkStream()
+			completed, refusals = nil, nil // Those of a burst do not stay.
 		case <-done:
 			return call.Context().Err()
 		}
 		a.mutex.Lock()
-		results, a.results = a.results, results[:0]
-		a.mutex.Unlock()
-		var err error
-		for start := 0; start < len(results) && err == nil; start += maxResultsPerMessage {
-			err = call.SendMsg(encoder.buildBatch(results[start:min(len(results), start+maxResultsPerMessage)]))
-		}
-		a.mutex.Lock()
-		a.unansweredCount -= len(results)
-		a.addOutstanding(-len(results) * resultBytes)
+		completed, a.completed = a.completed, completed[:0]
+		refusals, a.refusals = a.refusals, refusals[:0]
+		a.unansweredCount -= len(completed) + len(refusals)
 		isFinished, endError := a.readingEnded && a.unansweredCount == 0, a.endError
 		a.mutex.Unlock()
-		if err != nil || isFinished {
+		if len(refusals) > 0 {
+			signalWakeup(a.spaceWakeup)
+		}
+		if err := writeResults(call, completed, refusals); err != nil || isFinished {
 			return cmp.Or(err, endError)
 		}
-		signalWakeup(a.spaceWakeup)
-		if cap(results) > 4*maxResultsPerMessage {
-			results = nil
-		}
+		clear(completed)
+		clear(refusals)
 	}
 }
 
-// acceptAppends waits for space and charges appendCount appends. It returns false if the stream has ended.
-func (a *appendStream) acceptAppends(ctx context.Context, appendCount, encodedBytes int) bool {
+// writeResults releases every append in completed, even after an error.
+func writeResults(call grpc.ServerStream, completed []*streamAppend, refusals []streamRefusal) error {
+	writer, now := resultWriter{call: call}, gate.ReadClock()
+	var message fairlogv1.AppendResult
+	for _, finished := range completed {
+		result := &finished.result
+		fillResult(&message, finished.RequestID, *result)
+		if result.Failure == nil && !result.Duplicate {
+			message.WindowBytes = finished.ComputeWindow(int(finished.streamBytes), result.QueueTime, now)
+		}
+		finished.releaseMemory(now)
+		writer.addResult(&message)
+	}
+	for _, refusal := range refusals {
+		fillResult(&message, refusal.requestID, nodeapi.AppendResult{Failure: refusal.failure})
+		writer.addResult(&message)
+	}
+	return writer.flush()
+}
+
+// acceptAppends counts appendCount appends as unanswered. It returns false if the stream has ended.
+func (a *appendStream) acceptAppends(ctx context.Context, appendCount int) bool {
 	for {
 		a.mutex.Lock()
-		isEnded := a.readingEnded
-		hasSpace := a.outstandingBytes <= minStreamBytes ||
-			a.outstandingBytes <= maxStreamBytes && a.server.streamBytes.Load() <= maxNodeStreamBytes
+		isEnded, hasSpace := a.readingEnded, len(a.refusals) < maxUnsentRefusals
 		if hasSpace && !isEnded {
 			a.unansweredCount += appendCount
-			a.addOutstanding(encodedBytes + appendCount*resultBytes)
 		}
 		a.mutex.Unlock()
 		if hasSpace || isEnded {
 			return !isEnded
 		}
-		select {
-		case <-a.spaceWakeup:
-		case <-ctx.Done():
+		if a.awaitSender(ctx); ctx.Err() != nil {
 			return false
 		}
 	}
 }
 
-// addResult never blocks, except for the mutex.
-func (a *appendStream) addResult(requestID uint64, encodedBytes int, result nodeapi.AppendResult) {
-	a.mutex.Lock()
-	a.addOutstanding(-encodedBytes)
-	if a.closed {
-		a.addOutstanding(-resultBytes)
+// awaitSender waits until the sender has taken the refusals, or closes the connection.
+func (a *appendStream) awaitSender(ctx context.Context) {
+	var timeout <-chan time.Time
+	if unread := a.caller.account.GetHolder(gate.UnreadBytes); unread.TryAcquire(streamWindowBytes) {
+		defer unread.Release(streamWindowBytes)
 	} else {
-		a.results = append(a.results, streamResult{requestID, result})
+		timeout = time.After(maxUnreservedWait)
 	}
-	isFirst := len(a.results) == 1
-	a.mutex.Unlock()
-	if isFirst {
-		a.server.loop.Post(a.wakeSender) // After the rest of this batch of events, whose results share the message.
+	select {
+	case <-a.spaceWakeup:
+	case <-ctx.Done():
+	case <-timeout:
+		a.closeConnection()
 	}
 }
 
-// addOutstanding requires a.mutex.
-func (a *appendStream) addOutstanding(byteCount int) {
-	a.outstandingBytes += byteCount
-	a.server.streamBytes.Add(int64(byteCount))
+// closeConnection ends a stream that cannot send. gRPC would otherwise keep its buffers until the client reads.
+func (a *appendStream) closeConnection() { _ = a.caller.connection.Close() }
+
+func (a *appendStream) addRefusals(refusals []streamRefusal) {
+	if len(refusals) == 0 {
+		return
+	}
+	a.mutex.Lock()
+	if !a.closed {
+		a.refusals = append(a.refusals, refusals...)
+	}
+	a.mutex.Unlock()
+	signalWakeup(a.sendWakeup)
 }
 
 // endReading makes the stream end with err once its accepted appends are answered.
@@ -211,33 +238,11 @@ func (a *appendStream) endReading(err error) {
 
 func (a *appendStream) close() {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	completed := a.completed
 	a.readingEnded, a.closed = true, true
-	a.addOutstanding(-len(a.results) * resultBytes)
-	a.results = nil
-}
-
-// resultEncoder reuses its messages, which the codec has encoded when SendMsg returns.
-type resultEncoder struct {
-	batch    fairlogv1.AppendResultBatch
-	messages []*fairlogv1.AppendResult
-}
-
-func (e *resultEncoder) buildBatch(results []streamResult) *fairlogv1.AppendResultBatch {
-	for len(e.messages) < len(results) {
-		e.messages = append(e.messages, new(fairlogv1.AppendResult))
+	a.completed, a.refusals = nil, nil
+	a.mutex.Unlock()
+	for _, finished := range completed {
+		finished.releaseMemory(gate.ReadClock())
 	}
-	for index, result := range results {
-		fillResult(e.messages[index], result.requestID, result.AppendResult)
-	}
-	e.batch.Results = e.messages[:len(results)]
-	return &e.batch
-}
-
-func fillResult(message *fairlogv1.AppendResult, requestID uint64, result nodeapi.AppendResult) {
-	if result.Failure != nil {
-		result = nodeapi.AppendResult{Failure: result.Failure}
-	}
-	message.RequestId, message.Failure = requestID, result.Failure
-	message.FirstOffset, message.RecordCount, message.Duplicate = result.FirstOffset, result.RecordCount, result.Duplicate
 }

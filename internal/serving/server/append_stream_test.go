@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -105,72 +104,6 @@ func TestUnknownTenantIsLookedUpAndKeepsOrder(t *testing.T) {
 	}
 }
 
-func TestStreamStopsReadingAtItsLimitAndReleasesEverything(t *testing.T) {
-	f := startFixture(t)
-	var held []*nodeapi.Append
-	f.setIntercept(func(_ uint32, request *nodeapi.Append) bool {
-		if string(request.Key) == "held" {
-			held = append(held, request)
-		}
-		return string(request.Key) == "held"
-	})
-	ctx, cancel := context.WithCancel(f.admin)
-	defer cancel()
-	stream := must(f.leader.log.AppendStream(ctx))
-	batch := new(fairlogv1.AppendBatch)
-	for range 16 {
-		batch.Appends = append(batch.Appends, newAppend("alpha", "held", strings.Repeat("x", 60000)))
-	}
-	go func() {
-		for stream.Send(batch) == nil {
-			continue
-		}
-	}()
-	f.waitUntil("the stream is at its limit", func() bool { return f.leader.streamBytes.Load() > maxStreamBytes })
-	if failure := sendBatch(must(f.leader.log.AppendStream(f.admin)), newAppend("beta", "key", "x"))[0].Failure; failure != nil {
-		t.Errorf("append on another stream failed: %v", failure)
-	}
-	time.Sleep(100 * time.Millisecond) // A stream without a limit would grow meanwhile.
-	if actual := f.leader.streamBytes.Load(); actual > maxStreamBytes+maxRequestBytes {
-		t.Errorf("outstanding bytes = %d, expected at most %d", actual, maxStreamBytes+maxRequestBytes)
-	}
-	if actual := f.leader.pinnedBytes.Load(); actual > maxPinnedBytes+maxRequestBytes {
-		t.Errorf("pinned bytes = %d, expected at most %d", actual, maxPinnedBytes+maxRequestBytes)
-	}
-	cancel()
-	f.runOnLoop(func() {
-		f.cluster.intercept = nil
-		for _, request := range held {
-			failAppend(request, newTimeoutRefusal())
-		}
-	})
-	f.waitUntilReleased()
-}
-
-func TestBusyEventLoopLeavesAStreamsBacklogUnread(t *testing.T) {
-	f := startFixture(t)
-	stream := must(f.leader.log.AppendStream(f.admin))
-	batch := new(fairlogv1.AppendBatch)
-	for index := range 8 * maxPostedAppends {
-		batch.Appends = append(batch.Appends, newAppend("alpha", fmt.Sprintf("%04d", index), "x"))
-	}
-	resume := make(chan struct{})
-	f.loop.Post(func() { <-resume })
-	sendErr := stream.Send(batch)
-	// One event is posted, and the next is decoded.
-	expectedBytes := int64(2 * maxPostedAppends * (batch.Appends[0].SizeVT() + resultBytes))
-	f.waitUntil("two events are read", func() bool { return f.leader.streamBytes.Load() >= expectedBytes })
-	time.Sleep(100 * time.Millisecond) // A stream without a limit would be read meanwhile.
-	if actual := f.leader.streamBytes.Load(); actual != expectedBytes || sendErr != nil {
-		t.Errorf("outstanding bytes = %d with send error %v, expected %d and nil", actual, sendErr, expectedBytes)
-	}
-	close(resume)
-	for resultCount := 0; resultCount < len(batch.Appends); {
-		resultCount += len(must(stream.Recv()).Results)
-	}
-	f.waitUntilReleased()
-}
-
 func TestShutdownAndHalfCloseAnswerAppendsInFlight(t *testing.T) {
 	f := startFixture(t)
 	held := make(chan *nodeapi.Append, 2)
@@ -207,32 +140,6 @@ func TestShutdownAndHalfCloseAnswerAppendsInFlight(t *testing.T) {
 	<-stopped
 }
 
-func TestPenaltyAppliesOnlyIfEveryActiveTenantIgnoresHints(t *testing.T) {
-	const retryAfter = 100 * time.Millisecond
-	simulate := func(followsHints, hasOtherTenant bool) (totalDelay time.Duration) {
-		var penalty readPenalty
-		var throttled, other retryHint
-		for now, resumeTime := time.Duration(0), time.Duration(0); now < 5*time.Second; now += 100 * time.Microsecond {
-			if !followsHints || now >= resumeTime {
-				penalty.recordAppend(&throttled, now)
-				throttled.recordRefusal(now, retryAfter)
-				resumeTime = now + retryAfter
-			}
-			if hasOtherTenant && now%(500*time.Millisecond) == 0 {
-				penalty.recordAppend(&other, now)
-			}
-			totalDelay += penalty.takeDelay(now)
-		}
-		return totalDelay
-	}
-	if actual := simulate(false, false); actual < time.Second {
-		t.Errorf("delay of a stream that ignores hints = %v, expected at least 1s", actual)
-	}
-	if actual := simulate(true, false) + simulate(false, true); actual != 0 {
-		t.Errorf("delay of streams with a compliant tenant = %v, expected 0", actual)
-	}
-}
-
 func FuzzSplitBatch(f *testing.F) {
 	f.Add(must(proto.Marshal(&fairlogv1.AppendBatch{Appends: []*fairlogv1.AppendRequest{newAppend("a", "k", "x", ""), {RequestId: 3, Headers: map[string]string{"a": "b"}}}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -250,7 +157,8 @@ func FuzzSplitBatch(f *testing.F) {
 			t.Fatalf("append count = %d, expected %d", len(appends), len(expected.Appends))
 		}
 		for index, request := range expected.Appends {
-			if actual := appends[index]; actual.requestID != request.RequestId || actual.recordCount < len(request.Records) {
+			if actual := appends[index]; actual.requestID != request.RequestId || string(actual.tenantName) != request.Tenant ||
+				actual.tenantID != request.TenantId || actual.recordCount < len(request.Records) {
 				t.Fatalf("summary = %+v for %v", actual.appendSummary, request)
 			}
 		}
@@ -273,11 +181,13 @@ func BenchmarkSubmitBatch(b *testing.B) {
 		batch.Appends = append(batch.Appends, request)
 	}
 	data := must(batch.MarshalVT())
-	stream := &appendStream{server: f.leader.Server, caller: &caller{Claims: must(f.leader.verifier.Verify(f.adminToken))}, closed: true}
+	stream := f.leader.newAppendStream(&caller{Claims: must(f.leader.verifier.Verify(f.adminToken)), account: f.leader.gate.GetAccount(0)})
+	stream.closed = true
 	reader := newBatchReader(f.admin, stream)
+	message := reader.pinMessage(len(data))
 	b.ReportAllocs()
 	for b.Loop() {
-		must(reader.submitMessage(data))
+		must(reader.submitFields(data, message))
 	}
 	f.runOnLoop(func() {})
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(completedCount.Load()), "ns/append")

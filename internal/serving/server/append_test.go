@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -89,11 +90,7 @@ func TestWaitingImportsDelayNeitherPointAppendsNorOtherTenants(t *testing.T) {
 	for index := range 4 {
 		go func() { _, _ = f.leader.log.Append(ctx, newAppend("alpha", fmt.Sprint(index), payload)) }()
 	}
-	f.waitUntil("two imports wait for memory", func() bool {
-		f.leader.bulkMemory.mutex.Lock()
-		defer f.leader.bulkMemory.mutex.Unlock()
-		return f.leader.bulkMemory.waiterCount == 2
-	})
+	f.waitUntil("three imports wait for memory", func() bool { return f.leader.getUsed(gate.UnreadBytes) == 3*streamWindowBytes })
 	must(f.leader.log.Append(f.admin, newAppend("alpha", "point", "x")))
 	must(f.leader.log.Append(f.admin, newAppend("beta", "import", payload)))
 	cancel()

@@ -5,13 +5,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 // attempt is an append that one goroutine waits for, and its own sink.
 type attempt struct {
-	nodeapi.Append
+	gate.Append
 	server       *Server
+	account      *gate.Account
 	grantedBytes atomic.Uint32
 	grantWakeup  chan struct{}
 	completion   chan nodeapi.AppendResult
@@ -23,6 +26,10 @@ func (s *Server) newAttempt() *attempt {
 	return created
 }
 
+func (a *attempt) getRequest() *nodeapi.Append { return &a.Append.Append }
+
+func (a *attempt) isBulk() bool { return a.Records == nil }
+
 // GrantBytes implements nodeapi.AppendSink.
 func (a *attempt) GrantBytes(_ *nodeapi.Append, grantedBytes uint32) {
 	a.grantedBytes.Store(grantedBytes)
@@ -31,6 +38,9 @@ func (a *attempt) GrantBytes(_ *nodeapi.Append, grantedBytes uint32) {
 
 // CompleteAppend implements nodeapi.AppendSink.
 func (a *attempt) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult) {
+	if !a.isBulk() {
+		a.Finish(result.Failure, gate.ReadClock())
+	}
 	a.completion <- result
 }
 
@@ -43,13 +53,25 @@ func (a *attempt) submit(ctx context.Context) {
 			a.Timeout = timeout
 		}
 	}
-	a.server.loop.Post(func() { a.server.engine.SubmitAppends(&a.Append) })
+	a.account = a.server.gate.GetAccount(a.TenantID)
+	if a.isBulk() {
+		a.account.Post(func() { a.server.engine.SubmitAppends(a.getRequest()) })
+		return
+	}
+	costBytes := fairlogv1.ComputeCost(int(a.BodyBytes)+len(a.Headers), int(a.RecordCount))
+	if failure := a.account.AdmitAppend(&a.Append, costBytes, gate.ReadClock()); failure != nil {
+		a.completion <- nodeapi.AppendResult{Failure: failure}
+		return
+	}
+	a.server.gate.SubmitAppends(&a.Append)
 }
 
 func (a *attempt) addChunk(chunk []byte) {
-	a.server.loop.Post(func() { a.server.engine.AddChunk(&a.Append, chunk) })
+	a.account.Post(func() { a.server.engine.AddChunk(a.getRequest(), chunk) })
 }
 
 func (a *attempt) cancel() {
-	a.server.loop.Post(func() { a.server.engine.CancelAppend(&a.Append) })
+	if a.isBulk() {
+		a.account.Post(func() { a.server.engine.CancelAppend(a.getRequest()) })
+	}
 }

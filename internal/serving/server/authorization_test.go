@@ -15,6 +15,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 const denied = fairlogv1.Reason_PERMISSION_DENIED
@@ -157,26 +158,12 @@ func TestOneTenantCannotTakeEveryCall(t *testing.T) {
 	must(f.leader.log.Append(f.withToken(f.createToken("beta", "append").Token), newAppend("beta", "key", "x")))
 }
 
-func TestConnectionsWithoutTokenAreReplacedAtTheLimit(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.MaxConnections = 2 })
-	idle := must(net.Dial("tcp", f.leader.httpAddress))
-	defer func() { _ = idle.Close() }()
-	f.waitUntil("the idle connection is accepted", func() bool { return f.leader.connections.getCount() == 2 })
-	must(fairlogv1.NewLogServiceClient(f.connect(f.leader)).Append(f.admin, newAppend("alpha", "key", "x")))
-	if _, err := idle.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Errorf("read on the idle connection = %v, expected EOF", err)
-	}
-	if _, err := fairlogv1.NewLogServiceClient(f.connect(f.leader)).Append(f.admin, newAppend("alpha", "key", "x")); err == nil {
-		t.Error("a third authenticated connection was accepted with MaxConnections = 2")
-	}
-}
-
 func TestConnectionWithoutTokenHasByteLimit(t *testing.T) {
 	for _, isAuthenticated := range []bool{false, true} {
 		local, remote := net.Pipe()
-		limited := newConnectionTable(1).addConnection(local)
+		limited := (&connectionTable{maxCount: 1}).addConnection(local)
 		if isAuthenticated {
-			limited.markAuthenticated(1)
+			limited.payer.Store(new(gate.Account))
 		}
 		go func() {
 			_, _ = remote.Write(make([]byte, maxUnauthenticatedBytes+1))

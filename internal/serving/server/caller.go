@@ -2,19 +2,24 @@ package server
 
 import (
 	"context"
-	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 // caller is the authenticated sender of one gRPC call or HTTP request.
 type caller struct {
 	*auth.Claims
 	connection *connection
+	// account pays for the call: the token's, or the tenant's once a token for all tenants has named one.
+	account *gate.Account
+	// callHolder has the call's reservation of gate.Calls, if there is one.
+	callHolder atomic.Pointer[gate.Account]
 	mayForward bool
 	watchOnly  bool               // A node's Tail that only waits for records.
 	abort      context.CancelFunc // Cancels the call's context, and with it a blocked receive or send.
@@ -25,32 +30,18 @@ type callerKey struct{}
 // getCaller returns the caller that admitCall put in ctx.
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
-// admitCall authenticates a call and counts it against the node's limits until ctx ends.
-func (s *Server) admitCall(ctx context.Context, authorization string, localAddress net.Addr) (context.Context, *fairlogv1.Failure) {
+// authenticateCall returns the caller that has a valid token in authorization.
+func (s *Server) authenticateCall(authorization string, source *connection) (*caller, *fairlogv1.Failure) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		s.counters.authenticationFailures.Inc()
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, `the request has no "Authorization: Bearer TOKEN" header`)
 	}
 	claims, err := s.verifier.Verify(token)
 	if err != nil {
-		s.counters.authenticationFailures.Inc()
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%v", err)
 	}
-	admitted := &caller{Claims: claims, connection: localAddress.(connectionAddress).connection, mayForward: claims.NodeID == 0}
-	if failure := s.checkToken(admitted); failure != nil {
-		s.counters.authenticationFailures.Inc()
-		return nil, failure
-	}
-	if !admitted.connection.markAuthenticated(claims.TenantID) {
-		return nil, newThrottled("the tenant has 1/%d of this node's %d connections", tenantDivisor, s.options.MaxConnections)
-	}
-	if !s.calls.tryAcquire(claims.TenantID, 1) {
-		return nil, newThrottled("too many concurrent calls: this node allows %d, and one tenant 1/%d of them", s.options.MaxCalls, tenantDivisor)
-	}
-	context.AfterFunc(ctx, func() { s.calls.release(claims.TenantID, 1) })
-	ctx, admitted.abort = context.WithCancel(ctx)
-	return context.WithValue(ctx, callerKey{}, admitted), nil
+	c := &caller{Claims: claims, connection: source, account: s.gate.GetAccount(claims.TenantID), mayForward: claims.NodeID == 0}
+	return c, s.checkToken(c)
 }
 
 // checkToken refuses a token that has expired or was revoked.
@@ -114,20 +105,23 @@ func (s *Server) lookUpTenant(c *caller, name string, tenantID uint64) (*metadat
 	return tenant, nil
 }
 
-// authorizeTenant is lookUpTenant with a scope check. It updates the metadata before it reports TENANT_NOT_FOUND.
+// authorizeTenant is lookUpTenant with a scope check, and makes the tenant pay for the call.
+// It updates the metadata before it reports TENANT_NOT_FOUND.
 func (s *Server) authorizeTenant(ctx context.Context, scopes auth.Scopes, name string, tenantID uint64) (*metadatapb.Tenant, *fairlogv1.Failure) {
 	c := getCaller(ctx)
 	if failure := c.requireScope(scopes); failure != nil {
 		return nil, failure
 	}
 	tenant, failure := s.lookUpTenant(c, name, tenantID)
-	if !isTenantMissing(failure) {
-		return tenant, failure
+	if isTenantMissing(failure) {
+		if failure = s.syncMetadata(ctx); failure == nil {
+			tenant, failure = s.lookUpTenant(c, name, tenantID)
+		}
 	}
-	if failure := s.syncMetadata(ctx); failure != nil {
+	if failure != nil {
 		return nil, failure
 	}
-	return s.lookUpTenant(c, name, tenantID)
+	return tenant, s.chargeTenant(ctx, tenant.Id)
 }
 
 func isTenantMissing(failure *fairlogv1.Failure) bool {

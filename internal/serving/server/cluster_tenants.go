@@ -73,7 +73,8 @@ func (s clusterService) GetRoutes(ctx context.Context, request *fairlogv1.GetRou
 	}
 	response, replicasByGroup := new(fairlogv1.GetRoutesResponse), map[uint32][]uint32{}
 	isSynced := false
-	for _, name := range request.Tenants {
+	slices.Sort(request.Tenants)
+	for _, name := range slices.Compact(request.Tenants) {
 		tenant, failure := s.lookUpTenant(getCaller(ctx), name, 0)
 		if isTenantMissing(failure) && !isSynced {
 			if failure := s.syncMetadata(ctx); failure != nil {

@@ -1,11 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 // maxUnauthenticatedBytes is what a connection may send before one of its requests has a valid
@@ -15,19 +20,15 @@ const maxUnauthenticatedBytes = 2 * streamWindowBytes
 
 var errUnauthenticatedBytes = errors.New("connection sent too many bytes without a valid token")
 
-// connectionTable limits the client connections of a node. At the limit, a new connection replaces
-// the oldest one that never presented a valid token, or else is closed.
+// connectionTable limits the client sockets of a node to a few more than the pool gate.Connections.
+// A socket outside that pool can present a token, receive a refusal, and serve an operator. At the
+// limit a new one replaces it: the oldest that was refused, or else the oldest of all.
 type connectionTable struct {
 	maxCount int
 
-	mutex           sync.Mutex
-	count           int
-	countByTenant   map[uint64]int
-	unauthenticated list.List // Of *connection, oldest first.
-}
-
-func newConnectionTable(maxCount int) *connectionTable {
-	return &connectionTable{maxCount: maxCount, countByTenant: map[uint64]int{}}
+	mutex            sync.Mutex
+	count            int
+	pending, refused list.List // Of *connection, oldest first.
 }
 
 func (t *connectionTable) wrapListener(listener net.Listener) net.Listener {
@@ -40,12 +41,12 @@ func (t *connectionTable) getCount() int {
 	return t.count
 }
 
-// addConnection returns nil if the table is full of authenticated connections.
+// addConnection returns nil if the table is full and has no connection to replace.
 func (t *connectionTable) addConnection(socket net.Conn) *connection {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.count >= t.maxCount {
-		oldest := t.unauthenticated.Front()
+		oldest := cmp.Or(t.refused.Front(), t.pending.Front())
 		if oldest == nil {
 			return nil
 		}
@@ -53,23 +54,23 @@ func (t *connectionTable) addConnection(socket net.Conn) *connection {
 		t.removeConnection(evicted)
 		_ = evicted.Conn.Close()
 	}
-	added := &connection{Conn: socket, table: t}
-	added.element = t.unauthenticated.PushBack(added)
+	added := &connection{Conn: socket, table: t, closed: make(chan struct{})}
+	added.moveToList(&t.pending)
 	t.count++
 	return added
 }
 
 // removeConnection requires t.mutex.
 func (t *connectionTable) removeConnection(c *connection) {
-	if c.removed {
+	if c.isRemoved {
 		return
 	}
-	c.removed = true
+	c.isRemoved = true
+	close(c.closed)
 	t.count--
-	if !c.authenticated.Load() {
-		t.unauthenticated.Remove(c.element)
-	} else if t.countByTenant[c.tenantID]--; t.countByTenant[c.tenantID] == 0 {
-		delete(t.countByTenant, c.tenantID)
+	c.moveToList(nil)
+	if c.owner != nil {
+		c.owner.Release(gate.Connections, 1)
 	}
 }
 
@@ -95,13 +96,16 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 type connection struct {
 	net.Conn
 	table                *connectionTable
-	authenticated        atomic.Bool
+	closed               chan struct{}
 	unauthenticatedBytes atomic.Int64
+	// payer is charged for each read, and delays it while it is in debt. It is nil before a valid token.
+	payer atomic.Pointer[gate.Account]
 
 	// Protected by table.mutex.
-	element  *list.Element
-	tenantID uint64 // Of the first valid token.
-	removed  bool
+	list      *list.List // Nil once the connection cannot be replaced.
+	element   *list.Element
+	owner     *gate.Account // Holds the connection's reservation.
+	isRemoved bool
 }
 
 // connectionAddress lets a handler find its connection, of which gRPC exposes only the addresses.
@@ -112,9 +116,13 @@ type connectionAddress struct {
 
 func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
 
+// Read leaves the excess of a tenant that is in debt in the kernel's buffers, and so in its clients.
 func (c *connection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
-	if !c.authenticated.Load() && c.unauthenticatedBytes.Add(int64(byteCount)) > maxUnauthenticatedBytes {
+	switch payer := c.payer.Load(); {
+	case payer != nil && byteCount > 0:
+		payer.AwaitWork(c.closed, gate.SocketReadWork+time.Duration(byteCount)*gate.ByteWork)
+	case payer == nil && c.unauthenticatedBytes.Add(int64(byteCount)) > maxUnauthenticatedBytes:
 		return 0, errUnauthenticatedBytes
 	}
 	return byteCount, err
@@ -127,23 +135,46 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-// markAuthenticated returns false if the tenant already has its part of the node's connections.
-func (c *connection) markAuthenticated(tenantID uint64) bool {
-	if c.authenticated.Load() {
-		return true
+// moveToList requires table.mutex. target may be nil.
+func (c *connection) moveToList(target *list.List) {
+	if c.list == target {
+		return
 	}
-	t := c.table
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if c.removed || c.authenticated.Load() {
-		return true
+	if c.list != nil {
+		c.list.Remove(c.element)
 	}
-	if tenantID != sharedOwner && t.countByTenant[tenantID] >= max(1, t.maxCount/tenantDivisor) {
-		return false
+	if c.list = target; target != nil {
+		c.element = target.PushBack(c)
 	}
-	t.unauthenticated.Remove(c.element)
-	t.countByTenant[tenantID]++
-	c.tenantID = tenantID
-	c.authenticated.Store(true)
-	return true
+}
+
+// reserveFor counts the connection against account, unless it is counted already.
+func (c *connection) reserveFor(account *gate.Account) *fairlogv1.Failure {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	if c.list == nil {
+		return nil
+	}
+	failure := account.TryAcquire(gate.Connections, 1)
+	if failure == nil {
+		c.owner = account
+		c.moveToList(nil)
+	}
+	return failure
+}
+
+// markRefused makes a connection without a reservation the first to be replaced.
+func (c *connection) markRefused() {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	if c.list != nil {
+		c.moveToList(&c.table.refused)
+	}
+}
+
+// markPeer keeps another node's connection without a reservation.
+func (c *connection) markPeer() {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	c.moveToList(nil)
 }

@@ -97,7 +97,7 @@ func newTooLarge(format string, arguments ...any) *fairlogv1.Failure {
 }
 
 func newThrottled(format string, arguments ...any) *fairlogv1.Failure {
-	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, format, arguments...).WithRetryAfter(budgetRetryDelay)
+	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, format, arguments...).WithRetryAfter(throttledRetryDelay)
 }
 
 func newUnavailable(format string, arguments ...any) *fairlogv1.Failure {

@@ -20,8 +20,10 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/serving/usagehistory"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -82,6 +84,7 @@ func startFixture(t testing.TB, changeOptions ...func(*Options)) *fixture {
 		options.Usage = must(usagehistory.Open(usagehistory.Options{
 			FS: vfs.NewOS(), Directory: t.TempDir(), Source: usagehistory.Source{NodeID: nodeSpec.ID}, Logger: options.Logger,
 		}))
+		options.Memory = memorylimit.NewPlan(1 << 30)
 		for _, change := range changeOptions {
 			change(&options)
 		}
@@ -157,11 +160,12 @@ func (f *fixture) waitUntilReleased() {
 	f.Helper()
 	for _, node := range f.nodes {
 		f.waitUntil("all request memory is released", func() bool {
-			used := int(node.streamBytes.Load() | node.pinnedBytes.Load())
-			for _, pool := range []*budget{node.pointMemory, node.bulkMemory, node.responseMemory, node.readSlots, node.forwardSlots, node.tailPositions, node.remoteWatches} {
-				used |= pool.getUsed()
+			for resource, pool := range node.gate.DescribePools() {
+				if resource := gate.Resource(resource); pool.Used > 0 && resource != gate.Connections && resource != gate.Calls {
+					return false
+				}
 			}
-			return used == 0
+			return true
 		})
 	}
 }
@@ -176,6 +180,14 @@ func (f *fixture) expectFailure(description string, actual *fairlogv1.Failure, o
 func (f *fixture) expectRefusal(description string, err error, reason fairlogv1.Reason) {
 	f.Helper()
 	f.expectFailure(description, client.GetFailure(err), fairlogv1.Outcome_NOT_STORED, reason)
+}
+
+func (n *testNode) getUsed(resource gate.Resource) int {
+	return int(n.gate.DescribePools()[resource].Used)
+}
+
+func (n *testNode) getCapacity(resource gate.Resource) int {
+	return int(n.gate.DescribePools()[resource].Capacity)
 }
 
 func getError[T any](_ T, err error) error { return err }

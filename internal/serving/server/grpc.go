@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,6 +15,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
@@ -21,7 +23,10 @@ const (
 	// The windows are fixed, because gRPC's estimator starts at 64 KiB and sends pings to grow.
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
-	socketBufferBytes     = 128 << 10
+	// Each connection keeps its read buffer, and TLS has one of its own. Write buffers are pooled.
+	readBufferBytes    = 32 << 10
+	tlsReadBufferBytes = 2 << 10
+	writeBufferBytes   = 64 << 10
 
 	maxRequestBytes  = 2 << 20 // Of every message but an AppendRequest.
 	maxHeaderBytes   = 16 << 10
@@ -35,30 +40,30 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(serverCodec{grpccodec.Codec{}}),
 		grpc.InTapHandle(s.admitGRPCCall),
-		grpc.UnaryInterceptor(applyDefaultTimeout),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(socketBufferBytes),
-		grpc.WriteBufferSize(socketBufferBytes),
+		grpc.ReadBufferSize(readBufferBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.MaxConcurrentStreams(uint32(s.options.MaxCalls)),
+		grpc.MaxConcurrentStreams(uint32(s.gate.DescribePools()[gate.Calls].Capacity)),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if s.options.ServerTLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.options.ServerTLS)))
+		options = append(options, grpc.Creds(credentials.NewTLS(s.options.ServerTLS)), grpc.ReadBufferSize(tlsReadBufferBytes))
 	}
-	server := grpc.NewServer(options...)
+	server := streamRegistrar{grpc.NewServer(options...)}
 	server.RegisterService(s.describeLogService(), nil)
 	fairlogv1.RegisterClusterServiceServer(server, clusterService{Server: s})
 	grpc_health_v1.RegisterHealthServer(server, healthService{server: s})
 	reflection.Register(server)
-	return server
+	return server.Server
 }
 
 // admitGRPCCall runs before gRPC creates a stream, so the data of a refused call is never buffered.
+// It runs on the goroutine that reads the connection.
 func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	getHeader := func(name string) string {
 		if values := call.Header[name]; len(values) > 0 {
@@ -67,7 +72,12 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 		return ""
 	}
 	remote, _ := peer.FromContext(ctx)
-	admitted, failure := s.admitCall(ctx, getHeader("authorization"), remote.LocalAddr)
+	admitted, failure := s.admitCall(ctx, callHeader{
+		authorization: getHeader("authorization"),
+		source:        remote.LocalAddr.(connectionAddress).connection,
+		isLogCall:     strings.Contains(call.FullMethodName, fairlogv1.LogService_ServiceDesc.ServiceName),
+		isMultiplexed: true,
+	})
 	if failure != nil {
 		return ctx, newStatusError(failure)
 	}
@@ -75,12 +85,6 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 	c.mayForward = c.mayForward && getHeader(clientcore.NoForwardHeader) != "1"
 	c.watchOnly = c.NodeID != 0 && getHeader(watchOnlyHeader) == "1"
 	return admitted, nil
-}
-
-func applyDefaultTimeout(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	ctx, cancel := withDefaultTimeout(ctx, defaultTimeout)
-	defer cancel()
-	return handler(ctx, request)
 }
 
 // describeLogService registers every method with a stream handler, which is the same on the wire,

@@ -30,6 +30,7 @@ func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlog
 		return nil, newUnavailable("the event loop of node %d did not answer in time", s.options.NodeID)
 	}
 	report.Ready = report.Ready && !s.draining.Load()
+	s.addPools(report)
 	if s.options.GetProcessReport != nil {
 		report.Process = s.options.GetProcessReport()
 	}

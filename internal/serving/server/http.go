@@ -6,11 +6,11 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -95,8 +95,15 @@ func (s *Server) newHTTPServer() *http.Server {
 
 func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		localAddress := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-		ctx, failure := s.admitCall(request.Context(), request.Header.Get("Authorization"), localAddress)
+		source := request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection
+		ctx, failure := s.admitCall(request.Context(), callHeader{
+			authorization: request.Header.Get("Authorization"),
+			source:        source,
+			isLogCall:     strings.Contains(request.Pattern, "/records") || strings.Contains(request.Pattern, "/keys"),
+		})
+		if source.payer.Load() != nil {
+			defer source.payer.Store(s.gate.GetAccount(0)) // Behind a proxy, the next request can be another tenant's.
+		}
 		if failure != nil {
 			writeFailure(writer, failure)
 			return

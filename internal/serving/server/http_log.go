@@ -18,15 +18,14 @@ const (
 
 func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
 	ctx := request.Context()
-	tenant, failure := s.authorizeTenant(ctx, auth.ScopeAppend, request.PathValue("tenant"), 0)
-	if failure != nil {
+	if _, failure := s.authorizeTenant(ctx, auth.ScopeAppend, request.PathValue("tenant"), 0); failure != nil {
 		return failure
 	}
 	bodyBytes, failure := measureAppendBody(writer, request)
 	if failure != nil {
 		return failure
 	}
-	memory, failure := s.reserveAppendMemory(ctx, tenant.Id, bodyBytes)
+	memory, failure := reserveAppendMemory(ctx, getCaller(ctx).account, bodyBytes)
 	if failure != nil {
 		return failure
 	}

@@ -28,7 +28,7 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 	}
 	request.TenantId = tenant.Id
 	query := nodeapi.KeyQuery{TenantID: tenant.Id, Resolve: resolve}
-	if query.Key, failure = selectIdempotencyKey(request.IdempotencyKey, request.BinaryIdempotencyKey); failure != nil {
+	if query.Key, failure = selectIdempotencyKey(nil, request.IdempotencyKey, request.BinaryIdempotencyKey); failure != nil {
 		return nil, failure
 	}
 	if query.FirstSentTime, failure = convertFirstSentTime(request.FirstSentTime); failure != nil {

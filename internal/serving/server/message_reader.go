@@ -26,12 +26,20 @@ type transportStream interface {
 	Read(byteCount int) (mem.BufferSlice, error)
 }
 
+// errNoTransportStream can follow only from an upgrade of grpc-go, and then fails every test of a call.
+var errNoTransportStream = newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_INTERNAL,
+	"the server stream of grpc-go %s lacks ReadMessageHeader or Read", grpc.Version))
+
 func newMessageReader(ctx context.Context) *messageReader {
-	return &messageReader{stream: grpc.ServerTransportStreamFromContext(ctx).(transportStream)}
+	stream, _ := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	return &messageReader{stream: stream}
 }
 
 // readSize returns the size of the next message, or io.EOF after the last one.
 func (r *messageReader) readSize(maxBytes int) (int, error) {
+	if r.stream == nil {
+		return 0, errNoTransportStream
+	}
 	if err := r.stream.ReadMessageHeader(r.header[:]); err != nil {
 		return 0, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 const (
@@ -22,7 +23,6 @@ const (
 type counters struct {
 	authenticationFailures prometheus.Counter
 	forwardedRequests      prometheus.Counter
-	readPenaltySeconds     prometheus.Counter
 }
 
 func newCounters() *counters {
@@ -32,7 +32,6 @@ func newCounters() *counters {
 	return &counters{
 		authenticationFailures: newCounter("authentication_failures_total", "Calls with a missing, invalid, expired or revoked token."),
 		forwardedRequests:      newCounter("forwarded_requests_total", "Requests forwarded to a leader."),
-		readPenaltySeconds:     newCounter("read_penalty_seconds_total", "Time for which streams that ignore retry hints were not read."),
 	}
 }
 
@@ -40,7 +39,7 @@ func (s *Server) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		s.counters.authenticationFailures, s.counters.forwardedRequests, s.counters.readPenaltySeconds, reportCollector{s},
+		s.counters.authenticationFailures, s.counters.forwardedRequests, reportCollector{s},
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount, ErrorHandling: promhttp.ContinueOnError})
 }
@@ -55,13 +54,7 @@ func (reportCollector) Describe(chan<- *prometheus.Desc) {}
 func (c reportCollector) Collect(output chan<- prometheus.Metric) {
 	s, metrics := c.server, metricWriter{output}
 	metrics.addGauge("connections", "Open gRPC and HTTP connections.", float64(s.connections.getCount()))
-	metrics.addGauge("calls", "Open streams and running requests.", float64(s.calls.getUsed()))
-	for pool, usedBytes := range map[string]int{
-		"append_stream": int(s.streamBytes.Load()), "point": s.pointMemory.getUsed(),
-		"bulk": s.bulkMemory.getUsed(), "response": s.responseMemory.getUsed(),
-	} {
-		metrics.addGauge("request_memory_bytes", "Memory reserved by requests and responses.", float64(usedBytes), "pool", pool)
-	}
+	metrics.addGate(s.gate)
 	report, _ := s.getReport(context.Background())
 	metrics.addGauge("ready", "1 if the node has caught up and may vote.", convertBool(report.GetReady()))
 	if report == nil {
@@ -90,6 +83,22 @@ func (c reportCollector) Collect(output chan<- prometheus.Metric) {
 
 // metricWriter takes labels as alternating names and values.
 type metricWriter struct{ output chan<- prometheus.Metric }
+
+func (m metricWriter) addGate(g *gate.Gate) {
+	pools := g.DescribePools()
+	for _, pool := range pools {
+		m.addGauge("pool_used", "Reservations of a resource that clients share.", float64(pool.Used), "pool", pool.Name)
+		m.addGauge("pool_capacity", "Limit of that resource.", float64(pool.Capacity), "pool", pool.Name)
+		m.addCounter("pool_refusals_total", "Reservations that the pool refused.", float64(pool.RefusalCount), "pool", pool.Name)
+	}
+	m.addGauge("calls", "Open streams and running requests.", float64(pools[gate.Calls].Used))
+	for name, resource := range map[string]gate.Resource{
+		"append_stream": gate.AppendBytes, "point": gate.MessageBytes, "bulk": gate.BulkBytes, "response": gate.ResponseBytes,
+	} {
+		m.addGauge("request_memory_bytes", "Memory reserved by requests and responses.", float64(pools[resource].Used), "pool", name)
+	}
+	m.addGauge("tenants_at_processor_limit", "Tenants whose calls wait for processor time.", float64(g.GetDelayedCount()))
+}
 
 func (m metricWriter) addNode(report *fairlogv1.NodeReport) {
 	m.addGauge("metadata_version", "Index of the last applied metadata command.", float64(report.MetadataVersion))

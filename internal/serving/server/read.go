@@ -13,12 +13,14 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 const (
 	defaultReadBytes = 1 << 20
 	maxReadBytes     = 16 << 20
+	maxResponseBytes = 100 << 20 // Of the largest append.
 	// smallResponseBytes is the size up to which a response needs no reservation, so that clients
 	// that do not read never stop the others. The limit on calls bounds these responses.
 	smallResponseBytes = 32 << 10
@@ -34,15 +36,28 @@ const (
 // page is a ReadResponse with the reservation of its memory.
 type page struct {
 	*fairlogv1.ReadResponse
-	budget        *budget
-	tenantID      uint64
+	account       *gate.Account
 	reservedBytes int
 	isForwarded   bool
 }
 
 func (p *page) release() {
-	p.budget.release(p.tenantID, p.reservedBytes)
-	p.reservedBytes = 0
+	if p.reservedBytes > 0 {
+		p.account.Release(gate.ResponseBytes, p.reservedBytes)
+		p.reservedBytes = 0
+	}
+}
+
+// tryReserve reports whether the page may hold a response of sizeBytes. If not, it has no reservation.
+func (p *page) tryReserve(sizeBytes int) bool {
+	if sizeBytes <= max(smallResponseBytes, p.reservedBytes) {
+		return true
+	}
+	p.release()
+	if p.account.GetHolder(gate.ResponseBytes).TryAcquire(sizeBytes) {
+		p.reservedBytes = sizeBytes
+	}
+	return p.reservedBytes > 0
 }
 
 func (s *Server) serveRead(call grpc.ServerStream) error {
@@ -74,77 +89,101 @@ func limitReadBytes(maxBytes uint32) uint32 {
 	return min(cmp.Or(maxBytes, defaultReadBytes), maxReadBytes)
 }
 
-// readPage reads with the tenant's fair part of the node's read slots and response memory. The
-// size of a response is known only after the read, so one that does not fit is dropped, and read
-// again once its memory is reserved.
+// readPage reads with the caller's part of the node's reads and response memory. The size of a
+// response is known only after the read, so one that does not fit is dropped, and read again once
+// its memory is reserved.
 func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (*page, *fairlogv1.Failure) {
-	result := &page{budget: s.responseMemory, tenantID: request.TenantId}
+	result := &page{account: getCaller(ctx).account}
 	for {
-		response, isForwarded, failure := s.fetchRecords(ctx, request, tailing)
+		sizeBytes, failure := s.readLocally(ctx, request, tailing, result)
+		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
+			sizeBytes, failure = s.readFromLeader(ctx, request, result)
+		}
+		result.account.ChargeWork(time.Duration(min(sizeBytes, maxResponseBytes)) * gate.ByteWork)
 		if failure != nil {
 			result.release()
 			return nil, failure
 		}
-		sizeBytes := response.SizeVT()
-		if sizeBytes > max(smallResponseBytes, result.reservedBytes) {
-			result.release()
-			if !s.responseMemory.tryAcquire(result.tenantID, sizeBytes) {
-				// The log can grow during the wait, so the reservation covers max_bytes.
-				sizeBytes = max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
-				if failure := s.responseMemory.acquire(ctx, result.tenantID, sizeBytes); failure != nil {
-					return nil, failure
-				}
-				result.reservedBytes = sizeBytes
-				continue
-			}
-			result.reservedBytes = sizeBytes
+		if result.ReadResponse != nil {
+			return result, nil
 		}
-		result.ReadResponse, result.isForwarded = response, isForwarded
-		return result, nil
+		// The log can grow during the wait, so the reservation covers max_bytes.
+		sizeBytes = max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
+		if failure := result.account.Acquire(ctx, gate.ResponseBytes, sizeBytes); failure != nil {
+			return nil, failure
+		}
+		result.reservedBytes = sizeBytes
 	}
 }
 
-// fetchRecords reads from the engine or from the leader, and holds a read slot meanwhile.
-func (s *Server) fetchRecords(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (response *fairlogv1.ReadResponse, isForwarded bool, failure *fairlogv1.Failure) {
+// readLocally returns the size of the engine's response, and puts it in target if it fits.
+func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool, target *page) (int, *fairlogv1.Failure) {
 	query := nodeapi.ReadRequest{
 		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
 		MaxBytes: int(request.MaxBytes), Tailing: tailing,
 	}
-	if failure := s.readSlots.acquire(ctx, query.TenantID, 1); failure != nil {
-		return nil, false, failure
+	if failure := startRead(ctx, target.account, gate.Reads); failure != nil {
+		return 0, failure
 	}
+	defer target.account.Release(gate.Reads, 1)
 	result, failure := callEngine(ctx, s, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) { s.engine.Read(query, done) })
-	if failure == nil {
-		response = buildReadResponse(result, query.Offset, query.MaxBytes)
-		response.TenantId, response.LogEpoch = query.TenantID, result.LogEpoch
+	if failure != nil {
+		return 0, failure
 	}
-	s.readSlots.release(query.TenantID, 1)
-	if !shouldForward(ctx, failure) {
-		return response, false, failure
+	target.account.ChargeWork(time.Duration(len(result.Appends)) * gate.ReadAppendWork)
+	sizeBytes := limitResponse(&result, query.MaxBytes)
+	if target.tryReserve(sizeBytes) {
+		target.ReadResponse = buildReadResponse(result, query.Offset)
+		target.TenantId, target.LogEpoch = query.TenantID, result.LogEpoch
 	}
-	// Forwarded reads have their own slots: they can wait for an election, or for a slot on a node
-	// that is forwarding to this one.
-	if failure := s.forwardSlots.acquire(ctx, query.TenantID, 1); failure != nil {
-		return nil, false, failure
-	}
-	defer s.forwardSlots.release(query.TenantID, 1)
-	response, failure = forwardRequest(ctx, s, (*clientcore.Client).ForwardRead, request)
-	return response, true, failure
+	return sizeBytes, nil
 }
 
-// buildReadResponse converts the records from offset on. It ends before the append that would take
-// the encoded response above maxBytes, unless that append is the first.
-func buildReadResponse(result nodeapi.ReadResult, offset uint64, maxBytes int) *fairlogv1.ReadResponse {
-	appends, recordCount, sizeBytes := result.Appends, 0, recordOverheadBytes
-	for index := range appends {
-		stored := &appends[index]
+// readFromLeader is readLocally for a tenant that another node leads.
+func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, target *page) (int, *fairlogv1.Failure) {
+	if failure := startRead(ctx, target.account, gate.ForwardedReads); failure != nil {
+		return 0, failure
+	}
+	defer target.account.Release(gate.ForwardedReads, 1)
+	response, failure := forwardRequest(ctx, s, (*clientcore.Client).ForwardRead, request)
+	sizeBytes := response.SizeVT()
+	if failure == nil && target.tryReserve(sizeBytes) {
+		target.ReadResponse = response
+	}
+	return sizeBytes, failure
+}
+
+// startRead acquires one of resource, and then waits until the account has paid for its earlier reads.
+func startRead(ctx context.Context, account *gate.Account, resource gate.Resource) *fairlogv1.Failure {
+	failure := account.Acquire(ctx, resource, 1)
+	if failure == nil {
+		account.AwaitWork(ctx.Done(), gate.CallWork)
+	}
+	return failure
+}
+
+// limitResponse ends result before the append that would take the encoded response above maxBytes,
+// unless that append is the first. It returns an upper bound of the response's size.
+func limitResponse(result *nodeapi.ReadResult, maxBytes int) int {
+	sizeBytes := recordOverheadBytes
+	for index := range result.Appends {
+		stored := &result.Appends[index]
 		// A header's encoding has at most 3 times its stored size.
-		sizeBytes += int(stored.BodyBytes) + int(stored.RecordCount)*(recordOverheadBytes+len(stored.Key)+3*len(stored.Headers))
-		if sizeBytes > maxBytes && index > 0 {
-			appends = appends[:index]
+		appendBytes := int(stored.BodyBytes) + int(stored.RecordCount)*(recordOverheadBytes+len(stored.Key)+3*len(stored.Headers))
+		if sizeBytes+appendBytes > maxBytes && index > 0 {
+			result.Appends = result.Appends[:index]
 			break
 		}
-		recordCount += int(stored.RecordCount)
+		sizeBytes += appendBytes
+	}
+	return sizeBytes
+}
+
+// buildReadResponse converts the records from offset on.
+func buildReadResponse(result nodeapi.ReadResult, offset uint64) *fairlogv1.ReadResponse {
+	appends, recordCount := result.Appends, 0
+	for index := range appends {
+		recordCount += int(appends[index].RecordCount)
 	}
 	response := &fairlogv1.ReadResponse{
 		Records:    make([]*fairlogv1.Record, 0, recordCount),
@@ -213,7 +252,7 @@ func (p *page) watchForEviction(receiver *connection, encodedBytes int) (stop fu
 			case <-stopped:
 				return
 			case <-ticker.C:
-				if p.budget.isDelayingOthers(p.tenantID) {
+				if p.account.GetHolder(gate.ResponseBytes).IsDelayingOthers() {
 					_ = receiver.Close()
 				}
 			}

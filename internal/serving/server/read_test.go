@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 func TestReadStartsAtOffsetAndEndsOnAppendBoundary(t *testing.T) {
@@ -101,18 +102,16 @@ func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	must(f.leader.log.Append(f.admin, newAppend("alpha", "small", "x")))
 	ctx, cancel := context.WithCancel(f.admin)
 	defer cancel()
-	const tailCount, tenantLimit = 1000, responseMemoryBytes / tenantDivisor
+	const tailCount = 1000
+	tenantLimit := f.leader.getCapacity(gate.ResponseBytes)/4 + len(payload)
 	stalled := fairlogv1.NewLogServiceClient(f.connect(f.leader))
 	for range tailCount {
 		openTail(ctx, stalled, "alpha")
 	}
-	pool := f.leader.responseMemory
 	f.waitUntil("every tail holds or waits for a reservation", func() bool {
-		pool.mutex.Lock()
-		defer pool.mutex.Unlock()
-		return pool.waiterCount+pool.used/len(payload) == tailCount
+		return f.leader.getUsed(gate.TailPositions) == tailCount && f.leader.getUsed(gate.ResponseBytes) > 0 && f.leader.getUsed(gate.Reads) == 0
 	})
-	if actual := pool.getUsed(); actual > tenantLimit {
+	if actual := f.leader.getUsed(gate.ResponseBytes); actual > tenantLimit {
 		t.Errorf("reserved bytes = %d, expected at most %d", actual, tenantLimit)
 	}
 	if records := must(openTail(ctx, f.leader.log, "beta").Recv()).Records; len(records[0].Data) != len(payload) {

@@ -1,6 +1,6 @@
 // Package server serves the gRPC and HTTP APIs of one node. It authenticates, authorizes and
-// validates each request off the event loop, passes it to a nodeapi.Engine, and forwards it if
-// another node leads the tenant's group.
+// validates each request off the event loop, passes it through its tenant's gate.Account to a
+// nodeapi.Engine, and forwards it if another node leads the tenant's group.
 package server
 
 import (
@@ -22,33 +22,19 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/serving/usagehistory"
 )
 
-// Defaults of Options.
 const (
-	DefaultMaxConnections = 4096
-	DefaultMaxCalls       = 8192
-)
-
-const (
-	// tenantDivisor gives the part of each of the node's budgets that one tenant may hold.
-	tenantDivisor = 4
-
-	pointMemoryBytes    = 64 << 20  // Unary and HTTP point appends.
-	bulkMemoryBytes     = 256 << 20 // Unary and HTTP bulk appends.
-	responseMemoryBytes = 128 << 20 // Large Read and Tail responses that the client has not received.
-	maxBulkWaiterCount  = 128       // Each can fill an HTTP/2 stream window.
-	maxReadCount        = 64        // Concurrent reads, whose size is not yet known.
-	maxTailPositions    = 1 << 18
-	maxRemoteWatchCount = 1024
-
 	defaultTimeout        = 10 * time.Second // Of a request without a deadline.
 	defaultBulkTimeout    = 2 * time.Minute
 	receiveTimeout        = time.Minute // For a client to send one request.
 	tokenCheckInterval    = 500 * time.Millisecond
+	throttledRetryDelay   = 500 * time.Millisecond
 	unavailableRetryDelay = 100 * time.Millisecond
 )
 
@@ -64,6 +50,7 @@ type Options struct {
 
 	// ServerTLS and ClientTLS are nil for plaintext. ClientTLS is for calls to other nodes.
 	ServerTLS, ClientTLS *tls.Config
+	Memory               memorylimit.Plan
 	// MaxConnections limits the gRPC and HTTP connections together; 0 for DefaultMaxConnections.
 	MaxConnections int
 	// MaxCalls limits the open streams and running requests; 0 for DefaultMaxCalls.
@@ -91,18 +78,8 @@ type Server struct {
 	peers    *peerClient
 	counters *counters
 
-	connections    *connectionTable
-	calls          *budget
-	pointMemory    *budget
-	bulkMemory     *budget
-	responseMemory *budget
-	readSlots      *budget
-	forwardSlots   *budget
-	tailPositions  *budget
-	remoteWatches  *budget
-
-	streamBytes atomic.Int64 // Sum of appendStream.outstandingBytes.
-	pinnedBytes atomic.Int64 // Size of the AppendBatch messages that unfinished appends alias.
+	connections *connectionTable
+	gate        *gate.Gate
 
 	expiringTokens expiringTokens
 	usageQueries   usageQueryTable
@@ -125,8 +102,6 @@ func New(options Options) (*Server, error) {
 	if options.GetClusterTime == nil {
 		options.GetClusterTime = time.Now
 	}
-	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
-	options.MaxCalls = cmp.Or(options.MaxCalls, DefaultMaxCalls)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Server{
 		options:  options,
@@ -135,18 +110,11 @@ func New(options Options) (*Server, error) {
 		metadata: options.Metadata,
 		verifier: auth.NewVerifier(options.Key, options.GetClusterTime),
 		counters: newCounters(),
-
-		connections:    newConnectionTable(options.MaxConnections),
-		calls:          newBudget(options.MaxCalls, 0),
-		pointMemory:    newBudget(pointMemoryBytes, options.MaxCalls),
-		bulkMemory:     newBudget(bulkMemoryBytes, maxBulkWaiterCount),
-		responseMemory: newBudget(responseMemoryBytes, tenantDivisor*options.MaxCalls),
-		readSlots:      newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
-		forwardSlots:   newBudget(maxReadCount, tenantDivisor*options.MaxCalls),
-		tailPositions:  newBudget(maxTailPositions, 0),
-		remoteWatches:  newBudget(maxRemoteWatchCount, 0),
 	}
-	var err error
+	err := s.createLimits()
+	if err != nil {
+		return nil, err
+	}
 	if s.peers, err = newPeerClient(options); err != nil {
 		return nil, err
 	}
@@ -200,8 +168,8 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.peers.close()
 }
 
-// callEngine runs start on the event loop and waits until it calls done. If ctx ends first, the
-// outcome is UNKNOWN, because the engine continues.
+// callEngine runs start on the event loop, in the turn of the caller's account, and waits
+// until it calls done. If ctx ends first, the outcome is UNKNOWN, because the engine continues.
 func callEngine[T any](ctx context.Context, s *Server, start func(done func(T, *fairlogv1.Failure))) (T, *fairlogv1.Failure) {
 	var zero T
 	if ctx.Err() != nil {
@@ -212,7 +180,10 @@ func callEngine[T any](ctx context.Context, s *Server, start func(done func(T, *
 		failure *fairlogv1.Failure
 	}
 	answers := make(chan answer, 1)
-	s.loop.Post(func() {
+	s.getAccount(ctx).Post(func() {
+		if ctx.Err() != nil {
+			return
+		}
 		start(func(value T, failure *fairlogv1.Failure) { answers <- answer{value, failure} })
 	})
 	select {

@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 const (
@@ -68,10 +69,16 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	if failure := validatePositions(request.Positions); failure != nil {
 		return newStatusError(failure)
 	}
-	if !s.tailPositions.tryAcquire(c.TenantID, positionCount) {
-		return newStatusError(newThrottled("the Tail calls of node %d follow too many tenants", s.options.NodeID))
+	// A Tail of several tenants stays in the shared account, so that none of them can delay the others.
+	if tenant, _ := s.lookUpTenant(c, request.Positions[0].Tenant, 0); tenant != nil && positionCount == 1 {
+		if failure := s.chargeTenant(ctx, tenant.Id); failure != nil {
+			return newStatusError(failure)
+		}
 	}
-	defer s.tailPositions.release(c.TenantID, positionCount)
+	if failure := c.account.TryAcquire(gate.TailPositions, positionCount); failure != nil {
+		return newStatusError(failure)
+	}
+	defer c.account.Release(gate.TailPositions, positionCount)
 	if err := call.SendHeader(nil); err != nil {
 		return err
 	}
@@ -79,7 +86,7 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 		server: s, call: call, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
 		wakeup: make(chan struct{}, 1), cancelByName: map[string]func(){},
 	}
-	context.AfterFunc(ctx, func() { s.loop.Post(stream.cancelWatches) })
+	context.AfterFunc(ctx, func() { c.account.Post(stream.cancelWatches) })
 	stream.addPositions(request.Positions)
 	return stream.servePositions()
 }
@@ -200,7 +207,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		_, failure := t.server.getLocalUsage(t.ctx, position.tenantID)
 		return newStatusError(failure)
 	}
-	if !t.server.responseMemory.hasHeadroom(position.tenantID) {
+	if !t.caller.account.GetHolder(gate.ResponseBytes).HasHeadroom() {
 		position.readBytes = smallResponseBytes
 	}
 	request := &fairlogv1.ReadRequest{
@@ -248,10 +255,10 @@ func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Fail
 
 // watchPosition queues position once a read at its offset would return records or fail.
 func (t *tailStream) watchPosition(position *tailPosition) {
-	s := t.server
+	s, account := t.server, t.caller.account
 	switch {
 	case !position.isRemote:
-		s.loop.Post(func() {
+		account.Post(func() {
 			if t.ctx.Err() != nil {
 				return
 			}
@@ -265,10 +272,10 @@ func (t *tailStream) watchPosition(position *tailPosition) {
 				t.cancelByName[position.name] = cancelWatch
 			}
 		})
-	case s.remoteWatches.tryAcquire(position.tenantID, 1):
+	case account.GetHolder(gate.RemoteWatches).TryAcquire(1):
 		go func() {
 			s.watchRemoteTenant(t.ctx, &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset})
-			s.remoteWatches.release(position.tenantID, 1)
+			account.Release(gate.RemoteWatches, 1)
 			t.markReady(position)
 		}()
 	default:

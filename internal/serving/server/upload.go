@@ -20,7 +20,7 @@ func (s *Server) serveUpload(call grpc.ServerStream) error {
 	ctx := call.Context()
 	messages := newMessageReader(ctx)
 	upload := s.newAttempt()
-	failure := s.receiveUploadHeader(ctx, messages, &upload.Append)
+	failure := s.receiveUploadHeader(ctx, messages, upload.getRequest())
 	result := nodeapi.AppendResult{Failure: failure}
 	if failure == nil {
 		var err error

@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 	"unicode/utf8"
-	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -19,6 +18,7 @@ const (
 	tenantField    = 1
 	recordsField   = 3
 	headersField   = 8
+	tenantIDField  = 10
 	requestIDField = 13
 )
 
@@ -27,7 +27,8 @@ const maxUnixSeconds = 9223372035
 
 // appendSummary is what scanAppend learns of an encoded AppendRequest without allocating.
 type appendSummary struct {
-	requestID                uint64
+	tenantName               []byte
+	requestID, tenantID      uint64
 	recordCount, headerCount int
 }
 
@@ -49,6 +50,10 @@ func scanAppend(data []byte) (appendSummary, bool) {
 			summary.recordCount++
 		case number == headersField:
 			summary.headerCount++
+		case number == tenantField && wireType == protowire.BytesType:
+			summary.tenantName, _ = protowire.ConsumeBytes(data)
+		case number == tenantIDField && wireType == protowire.VarintType:
+			summary.tenantID, _ = protowire.ConsumeVarint(data)
 		case number == requestIDField && wireType == protowire.VarintType:
 			summary.requestID, _ = protowire.ConsumeVarint(data)
 		}
@@ -81,26 +86,21 @@ func validateCounts(recordCount, headerCount int) *fairlogv1.Failure {
 	return nil
 }
 
-// selectKey returns the one of a key's two fields that is set, or nil. The result aliases it and is read-only.
-func selectKey(fieldName, text string, binary []byte) ([]byte, *fairlogv1.Failure) {
-	key := binary
-	if text != "" {
-		if len(binary) > 0 {
-			return nil, newInvalidArgument("%s and binary_%[1]s are both set", fieldName)
-		}
-		key = unsafe.Slice(unsafe.StringData(text), len(text))
-	}
-	if len(key) > fairlogv1.MaxKeyBytes {
-		return nil, newInvalidArgument("%s has %d bytes, above the limit of %d", fieldName, len(key), fairlogv1.MaxKeyBytes)
-	}
-	if len(key) == 0 {
+// selectKey appends the one of a key's two fields that is set to the empty buffer. It returns nil if neither is.
+func selectKey(buffer []byte, fieldName, text string, binary []byte) ([]byte, *fairlogv1.Failure) {
+	switch keyBytes := len(text) + len(binary); {
+	case keyBytes == 0:
 		return nil, nil
+	case text != "" && len(binary) > 0:
+		return nil, newInvalidArgument("%s and binary_%[1]s are both set", fieldName)
+	case keyBytes > fairlogv1.MaxKeyBytes:
+		return nil, newInvalidArgument("%s has %d bytes, above the limit of %d", fieldName, keyBytes, fairlogv1.MaxKeyBytes)
 	}
-	return key, nil
+	return append(append(buffer, text...), binary...), nil
 }
 
-func selectIdempotencyKey(text string, binary []byte) ([]byte, *fairlogv1.Failure) {
-	key, failure := selectKey("idempotency_key", text, binary)
+func selectIdempotencyKey(buffer []byte, text string, binary []byte) ([]byte, *fairlogv1.Failure) {
+	key, failure := selectKey(buffer, "idempotency_key", text, binary)
 	if failure == nil && key == nil {
 		return nil, newInvalidArgument("idempotency_key is empty: expected 1 to %d bytes", fairlogv1.MaxKeyBytes)
 	}
@@ -118,10 +118,10 @@ func convertFirstSentTime(timestamp *timestamppb.Timestamp) (int64, *fairlogv1.F
 
 // convertEnvelope validates everything in request but its tenant and records, and copies it to converted.
 func convertEnvelope(request *fairlogv1.AppendRequest, converted *nodeapi.Append) (headerBytes int, failure *fairlogv1.Failure) {
-	if converted.Key, failure = selectIdempotencyKey(request.IdempotencyKey, request.BinaryIdempotencyKey); failure != nil {
+	if converted.Key, failure = selectIdempotencyKey(converted.Key[:0], request.IdempotencyKey, request.BinaryIdempotencyKey); failure != nil {
 		return 0, failure
 	}
-	if converted.AfterKey, failure = selectKey("after_key", request.AfterKey, request.BinaryAfterKey); failure != nil {
+	if converted.AfterKey, failure = selectKey(converted.AfterKey[:0], "after_key", request.AfterKey, request.BinaryAfterKey); failure != nil {
 		return 0, failure
 	}
 	if string(converted.AfterKey) == string(converted.Key) {

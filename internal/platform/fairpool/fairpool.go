@@ -1,0 +1,193 @@
+// Package fairpool is a weighted semaphore that no few holders can exhaust.
+//
+// A holder may grow to a third of what is free, as with the dynamic thresholds of a shared-memory
+// switch. So n holders take at most n/(n+3) of the capacity, and the rest is a reserve for those
+// that hold nothing, whose first reservation only has to fit.
+package fairpool
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// FreeDivisor gives a holder's limit as a part of the free capacity.
+	FreeDivisor = 3
+	// sharedFactor gives a shared holder's limit as a multiple of the free capacity.
+	sharedFactor = 7
+)
+
+// Pool is the capacity. It and its holders are safe for concurrent use, and take no lock while nobody waits.
+type Pool struct {
+	capacity      int64
+	used          atomic.Int64
+	newcomerCount atomic.Int32 // The length of newcomers.
+
+	mutex     sync.Mutex
+	newcomers list.List // Of *Holder: those that wait and hold nothing, oldest first.
+}
+
+// Holder is one party's part of a Pool. It must not be copied after its first use.
+type Holder struct {
+	Pool *Pool
+	// IsShared marks a holder that stands for many parties. Alone, it may take 7/8 of the capacity.
+	IsShared bool
+
+	used  atomic.Int64
+	queue atomic.Pointer[waitQueue] // Nil unless a reservation waits. Changed under Pool.mutex.
+}
+
+type waitQueue struct {
+	waiters  list.List     // Of *waiter, oldest first.
+	newcomer *list.Element // In Pool.newcomers, or nil.
+}
+
+type waiter struct {
+	amount  int64
+	granted chan struct{}
+}
+
+// New returns a Pool. capacity must be at least 1.
+func New(capacity int) *Pool { return &Pool{capacity: int64(capacity)} }
+
+// GetCapacity returns the argument of New.
+func (p *Pool) GetCapacity() int { return int(p.capacity) }
+
+// GetUsed returns the sum of all reservations.
+func (p *Pool) GetUsed() int { return int(p.used.Load()) }
+
+// limitAmount lets a reservation of any size be granted, without taking the whole capacity.
+func (p *Pool) limitAmount(amount int) int64 { return min(int64(amount), p.capacity-p.capacity/4) }
+
+// GetUsed returns the sum of the holder's reservations.
+func (h *Holder) GetUsed() int { return int(h.used.Load()) }
+
+// GetLimit returns what the holder may hold while the pool's usage stays as it is.
+func (h *Holder) GetLimit() int { return int(h.computeLimit(h.Pool.capacity - h.Pool.used.Load())) }
+
+func (h *Holder) computeLimit(free int64) int64 {
+	if h.IsShared {
+		return free * sharedFactor
+	}
+	return free / FreeDivisor
+}
+
+// HasHeadroom reports whether under half of the capacity and of the holder's limit are in use.
+func (h *Holder) HasHeadroom() bool {
+	return h.Pool.used.Load() < h.Pool.capacity/2 && h.GetUsed() < h.GetLimit()/2
+}
+
+// IsDelayingOthers reports whether a reservation waits for capacity that h holds.
+func (h *Holder) IsDelayingOthers() bool {
+	return h.queue.Load() != nil || h.Pool.newcomerCount.Load() > 0
+}
+
+// TryAcquire reserves amount if that needs no waiting.
+func (h *Holder) TryAcquire(amount int) bool {
+	return h.queue.Load() == nil && h.reserve(h.Pool.limitAmount(amount))
+}
+
+// reserve never exceeds the capacity. Concurrent calls of one holder can each take it just above its limit.
+func (h *Holder) reserve(amount int64) bool {
+	for p := h.Pool; ; {
+		poolUsed, held := p.used.Load(), h.used.Load()
+		free := p.capacity - poolUsed
+		mayGrow := held+amount <= h.computeLimit(free) && p.newcomerCount.Load() == 0
+		if amount > free || held > 0 && !mayGrow {
+			return false
+		}
+		if p.used.CompareAndSwap(poolUsed, poolUsed+amount) {
+			h.used.Add(amount)
+			return true
+		}
+	}
+}
+
+// Acquire reserves amount, after the holder's earlier calls. It returns the error of ctx if that ends first.
+// A holder that is at its limit tries again whenever it releases.
+func (h *Holder) Acquire(ctx context.Context, amount int) error {
+	if h.TryAcquire(amount) {
+		return nil
+	}
+	p := h.Pool
+	added := &waiter{amount: p.limitAmount(amount), granted: make(chan struct{})}
+	p.mutex.Lock()
+	h.queue.CompareAndSwap(nil, new(waitQueue))
+	queue := h.queue.Load()
+	element := queue.waiters.PushBack(added)
+	p.grantWaiters(h)
+	p.mutex.Unlock()
+
+	select {
+	case <-added.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	select {
+	case <-added.granted:
+		return nil
+	default:
+		queue.waiters.Remove(element)
+		p.grantWaiters(h)
+		return ctx.Err()
+	}
+}
+
+// Release ends one reservation of amount.
+func (h *Holder) Release(amount int) {
+	p := h.Pool
+	limited := p.limitAmount(amount)
+	p.used.Add(-limited)
+	h.used.Add(-limited)
+	if h.IsDelayingOthers() {
+		p.mutex.Lock()
+		p.grantWaiters(h)
+		p.mutex.Unlock()
+	}
+}
+
+// grantWaiters serves the waiters of changed and then the newcomers. It requires p.mutex.
+func (p *Pool) grantWaiters(changed *Holder) {
+	changed.grantOwnWaiters()
+	for first := p.newcomers.Front(); first != nil; first = p.newcomers.Front() {
+		first.Value.(*Holder).grantOwnWaiters()
+		if p.newcomers.Front() == first {
+			return
+		}
+	}
+}
+
+// grantOwnWaiters also updates the holder's membership in Pool.newcomers. It requires Pool.mutex.
+func (h *Holder) grantOwnWaiters() {
+	p, queue := h.Pool, h.queue.Load()
+	if queue == nil {
+		return
+	}
+	for p.newcomers.Front() == queue.newcomer && queue.waiters.Len() > 0 {
+		first := queue.waiters.Front()
+		if !h.reserve(first.Value.(*waiter).amount) {
+			break
+		}
+		close(queue.waiters.Remove(first).(*waiter).granted)
+		p.removeNewcomer(queue)
+	}
+	if queue.waiters.Len() == 0 {
+		p.removeNewcomer(queue)
+		h.queue.Store(nil)
+	} else if queue.newcomer == nil && h.used.Load() == 0 {
+		queue.newcomer = p.newcomers.PushBack(h)
+		p.newcomerCount.Add(1)
+	}
+}
+
+func (p *Pool) removeNewcomer(queue *waitQueue) {
+	if queue.newcomer != nil {
+		p.newcomers.Remove(queue.newcomer)
+		p.newcomerCount.Add(-1)
+		queue.newcomer = nil
+	}
+}

@@ -1,0 +1,100 @@
+package fairpool
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+)
+
+func acquireAll(holder *Holder) int {
+	for holder.TryAcquire(1) {
+		continue
+	}
+	return holder.GetUsed()
+}
+
+func TestGreedyHoldersLeaveAReserve(t *testing.T) {
+	pool := New(8192)
+	if actual, expected := acquireAll(&Holder{Pool: pool}), 2048; actual != expected {
+		t.Errorf("the first holder has %d, expected %d", actual, expected)
+	}
+	for range 15 {
+		acquireAll(&Holder{Pool: pool})
+	}
+	if actual := acquireAll(&Holder{Pool: pool}); actual < 16 {
+		t.Errorf("the holder after 16 greedy ones has %d, expected at least 16", actual)
+	}
+	if actual, expected := acquireAll(&Holder{Pool: New(8192), IsShared: true}), 7168; actual != expected {
+		t.Errorf("a shared holder has %d, expected %d", actual, expected)
+	}
+}
+
+func TestOversizedReservationLeavesRoomForOthers(t *testing.T) {
+	pool := New(100)
+	large, small := &Holder{Pool: pool}, &Holder{Pool: pool}
+	if !large.TryAcquire(1000) || large.TryAcquire(1) || !small.TryAcquire(10) {
+		t.Fatal("expected one oversized reservation and no more for its holder, and room for another holder")
+	}
+	large.Release(1000)
+	if actual := pool.GetUsed(); actual != 10 {
+		t.Errorf("used = %d, expected 10", actual)
+	}
+}
+
+func TestHolderWithNothingIsServedBeforeOneThatReleases(t *testing.T) {
+	pool := New(100)
+	busy, newcomer := &Holder{Pool: pool}, &Holder{Pool: pool}
+	busy.TryAcquire(60)
+	granted := make(chan *Holder)
+	for _, holder := range []*Holder{busy, newcomer} {
+		go func() {
+			if holder.Acquire(t.Context(), 60) == nil {
+				granted <- holder
+			}
+		}()
+		for holder.queue.Load() == nil {
+			runtime.Gosched()
+		}
+	}
+	busy.Release(60)
+	if <-granted != newcomer {
+		t.Fatal("the holder that released was served again, expected the one that held nothing")
+	}
+	newcomer.Release(60)
+	<-granted
+}
+
+func TestConcurrentUseLosesNoWakeupAndLeaksNothing(t *testing.T) {
+	pool := New(64)
+	holders := []*Holder{{Pool: pool}, {Pool: pool}, {Pool: pool}, {Pool: pool, IsShared: true}}
+	var group sync.WaitGroup
+	for index := range 16 {
+		group.Go(func() {
+			holder := holders[index%len(holders)]
+			for iteration := range 2000 {
+				amount, timeout := 1+rand.IntN(70), time.Minute
+				if iteration%4 == 0 {
+					timeout = time.Microsecond
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				err := holder.Acquire(ctx, amount)
+				cancel()
+				if used := pool.GetUsed(); used > 64 || err != nil && timeout == time.Minute {
+					t.Errorf("used = %d and error = %v, expected at most 64 and nil", used, err)
+				}
+				if err == nil {
+					holder.Release(amount)
+				}
+			}
+		})
+	}
+	group.Wait()
+	for _, holder := range holders {
+		if pool.GetUsed() != 0 || holder.GetUsed() != 0 || holder.IsDelayingOthers() {
+			t.Errorf("pool has %d and holder %d, expected 0 and no waiter", pool.GetUsed(), holder.GetUsed())
+		}
+	}
+}

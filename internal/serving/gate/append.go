@@ -1,0 +1,96 @@
+package gate
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
+
+const (
+	// appendOverheadBytes is the memory of an unanswered append beyond its cost, in the server and the engine.
+	appendOverheadBytes = 512
+
+	// The windows of a backlogged tenant keep what it is served in targetQueueTime queued in the node, and
+	// at most maxQueuedBytes. That outlasts a round trip to the client, so the tenant never loses its turn.
+	targetQueueTime = 50 * time.Millisecond
+	maxQueuedBytes  = 4 << 20
+	// minBacklogTime is the queue time from which a window can be smaller than the initial one.
+	minBacklogTime = 20 * time.Millisecond
+)
+
+// Append is a point append and its reservation.
+type Append struct {
+	nodeapi.Append
+	account      *Account
+	arrivalTime  time.Duration
+	chargedBytes int // Of AppendBytes. An append with a Refusal holds one of KeyChecks instead.
+	accountBytes int // What the account held of AppendBytes on arrival, with this append.
+}
+
+// throttle refuses a tenant's point appends off the event loop until a retry hint has passed.
+type throttle struct {
+	endTime time.Duration
+	failure *fairlogv1.Failure
+}
+
+// AdmitAppend reserves the memory of a point append of about costBytes, which need not be decoded yet.
+// Unless it returns a refusal, the caller must call Finish.
+//
+// The append of a throttled tenant may be the retry of a stored one. So while the tenant has key checks
+// left, the append is admitted with its Refusal set, and the engine only looks its key up.
+func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration) *fairlogv1.Failure {
+	request.account, request.arrivalTime = a, now
+	if current := a.throttle.Load(); current != nil && now < current.endTime {
+		request.Refusal = current.failure
+	} else if request.Refusal = a.TryAcquire(AppendBytes, costBytes+appendOverheadBytes); request.Refusal == nil {
+		request.chargedBytes, request.accountBytes = costBytes+appendOverheadBytes, a.holders[AppendBytes].GetUsed()
+		return nil
+	}
+	if a.TryAcquire(KeyChecks, 1) == nil {
+		return nil
+	}
+	if a.uncountedRefusals.Add(1) == 1 {
+		a.Post(func() { a.gate.options.Engine.CountThrottled(a.tenantID, a.uncountedRefusals.Swap(0)) })
+	}
+	return request.Refusal
+}
+
+// Finish releases the reservation of an append that has ended with failure, which may be nil.
+func (r *Append) Finish(failure *fairlogv1.Failure, now time.Duration) {
+	if r.Refusal != nil {
+		r.account.Release(KeyChecks, 1)
+		return
+	}
+	r.account.Release(AppendBytes, r.chargedBytes)
+	if failure.GetReason() == fairlogv1.Reason_THROTTLED {
+		r.account.startThrottle(failure, now)
+	}
+}
+
+// startThrottle does not extend a running throttle, so the engine sees the tenant again after each hint.
+func (a *Account) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
+	if current := a.throttle.Load(); current == nil || now >= current.endTime {
+		a.throttle.Store(&throttle{endTime: now + failure.RetryAfter.AsDuration(), failure: failure})
+	}
+}
+
+// ComputeWindow returns the window_bytes of a stored append. streamBytes is the cost of the tenant's
+// unanswered appends on its stream when it arrived, including its own.
+//
+// Those appends were all served within its latency, which by Little's law gives the stream's rate.
+// The window is what that rate keeps in replication, plus the stream's part of the tenant's queue.
+func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) uint32 {
+	isBacklogged := queueTime >= minBacklogTime
+	if !isBacklogged && r.accountBytes < fairlogv1.InitialWindowBytes/4 {
+		return 0
+	}
+	latency := max(now-r.arrivalTime, queueTime, 1)
+	rate, streamPart := float64(streamBytes)/float64(latency), min(float64(streamBytes)/float64(r.accountBytes), 1)
+	window := rate*float64(latency-queueTime) + min(rate*float64(targetQueueTime), streamPart*maxQueuedBytes)
+	if !isBacklogged {
+		window = max(window, fairlogv1.InitialWindowBytes)
+	}
+	memoryLimit := streamPart * float64(r.account.holders[AppendBytes].GetLimit()) / 2
+	return uint32(max(min(window, memoryLimit), 1))
+}

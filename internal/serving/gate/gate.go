@@ -1,0 +1,141 @@
+// Package gate bounds what one tenant takes of a node before admission: its memory, connections,
+// calls, processor time and event loop time.
+//
+// Each tenant has one Account, however many connections it uses. The account holds its part of each
+// pool (resource.go), meters its work off the loop (work.go), admits its point appends and sizes its
+// clients' windows (append.go), and has its queue in the inbox of the loop (inbox.go).
+// Everything here is safe for concurrent use.
+package gate
+
+import (
+	"maps"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
+)
+
+const (
+	// minPrunedCount is the number of accounts below which those of deleted tenants are kept.
+	minPrunedCount = 1024
+	// minWeight keeps a tenant without a guaranteed rate served.
+	minWeight = 1024
+)
+
+// Engine is the part of nodeapi.Engine that the gate calls.
+type Engine interface {
+	SubmitAppends(requests ...*nodeapi.Append)
+	CountThrottled(tenantID, appendCount uint64)
+}
+
+// Options configures a Gate.
+type Options struct {
+	Loop     eventloop.Loop
+	Engine   Engine
+	Metadata *metadata.State
+
+	CoreCount       int
+	ConnectionCount int
+	CallCount       int
+	RequestBytes    int
+}
+
+// Gate has the pools and the accounts of one node.
+type Gate struct {
+	options      Options
+	pools        [resourceCount]pool
+	inbox        inbox
+	shared       *Account
+	anonymous    *Account
+	delayedCount atomic.Int32 // Accounts that wait for processor time.
+
+	mutex      sync.RWMutex
+	accounts   map[uint64]*Account
+	pruneCount int // The number of accounts at which those of deleted tenants are dropped.
+}
+
+// Account is what one tenant holds of a node.
+type Account struct {
+	gate     *Gate
+	tenantID uint64 // 0 for the shared account.
+	throttle atomic.Pointer[throttle]
+	holders  [resourceCount]fairpool.Holder
+
+	metadataVersion   atomic.Uint64 // At which weight was computed.
+	weight            atomic.Uint64 // The guaranteed rate.
+	uncountedRefusals atomic.Uint64
+	meter             workMeter
+	queue             accountQueue // Protected by inbox.mutex.
+}
+
+// New returns a Gate whose pools are empty.
+func New(options Options) *Gate {
+	g := &Gate{options: options, accounts: map[uint64]*Account{}, pruneCount: minPrunedCount}
+	g.createPools()
+	g.inbox.initialize(options.Loop, options.Engine)
+	g.shared, g.anonymous = g.newAccount(0), g.newAccount(math.MaxUint64)
+	return g
+}
+
+func (g *Gate) newAccount(tenantID uint64) *Account {
+	account := &Account{gate: g, tenantID: tenantID}
+	account.weight.Store(minWeight)
+	account.meter.firstWaiter = make(chan struct{}, 1)
+	for resource := range account.holders {
+		account.holders[resource] = fairpool.Holder{Pool: g.pools[resource].Pool, IsShared: tenantID == 0}
+	}
+	return account
+}
+
+// GetAccount returns a tenant's account. For the ID 0 it returns the shared account, which pays for
+// what a token for all tenants does until the tenant is known.
+func (g *Gate) GetAccount(tenantID uint64) *Account {
+	if tenantID == 0 {
+		return g.shared
+	}
+	g.mutex.RLock()
+	account := g.accounts[tenantID]
+	g.mutex.RUnlock()
+	if account == nil {
+		account = g.addAccount(tenantID)
+	}
+	state := g.options.Metadata
+	if version := state.GetVersion(); account.metadataVersion.Load() != version {
+		account.metadataVersion.Store(version)
+		if tenant := state.GetTenant(tenantID); tenant != nil {
+			account.weight.Store(max(state.GetGuaranteedRate(tenant), minWeight))
+		}
+	}
+	return account
+}
+
+// GetAnonymousAccount returns the account that pays for calls without a valid token.
+func (g *Gate) GetAnonymousAccount() *Account { return g.anonymous }
+
+func (g *Gate) addAccount(tenantID uint64) *Account {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.accounts) >= g.pruneCount {
+		maps.DeleteFunc(g.accounts, func(id uint64, account *Account) bool {
+			return g.options.Metadata.GetTenant(id) == nil && account.holders[Connections].GetUsed() == 0
+		})
+		g.pruneCount = max(2*len(g.accounts), minPrunedCount)
+	}
+	if g.accounts[tenantID] == nil {
+		g.accounts[tenantID] = g.newAccount(tenantID)
+	}
+	return g.accounts[tenantID]
+}
+
+// IsShared reports whether a is the shared account.
+func (a *Account) IsShared() bool { return a.tenantID == 0 }
+
+var clockOrigin = time.Now()
+
+// ReadClock returns the monotonic time that the methods of this package take as now.
+func ReadClock() time.Duration { return time.Since(clockOrigin) }

@@ -1,0 +1,143 @@
+package gate
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+// recordingEngine keeps the appends of each round.
+type recordingEngine struct{ rounds [][]*nodeapi.Append }
+
+func (e *recordingEngine) SubmitAppends(requests ...*nodeapi.Append) {
+	e.rounds = append(e.rounds, slices.Clone(requests))
+}
+
+func (e *recordingEngine) CountThrottled(uint64, uint64) {}
+
+func (e *recordingEngine) countAppends(round int, tenantID uint64) (appendCount int) {
+	for _, request := range e.rounds[round] {
+		if request.TenantID == tenantID {
+			appendCount++
+		}
+	}
+	return appendCount
+}
+
+func newTestGate() (*Gate, *eventloop.Manual, *recordingEngine) {
+	loop, engine := eventloop.NewManual(), new(recordingEngine)
+	return New(Options{
+		Loop: loop, Engine: engine, Metadata: metadata.NewState(), CoreCount: 4, ConnectionCount: 1, CallCount: 1, RequestBytes: 1 << 30,
+	}), loop, engine
+}
+
+func submitAppends(g *Gate, tenantID uint64, appendCount int, arrivalTime time.Duration) (last *Append) {
+	for index := range appendCount {
+		last = &Append{Append: nodeapi.Append{TenantID: tenantID, RequestID: uint64(index)}}
+		if g.GetAccount(tenantID).AdmitAppend(last, 1000, arrivalTime) == nil {
+			g.SubmitAppends(last)
+		}
+	}
+	return last
+}
+
+func TestInboxBoundsEachRoundAndDividesItByGuaranteedRate(t *testing.T) {
+	g, loop, engine := newTestGate()
+	g.GetAccount(2).weight.Store(3 * minWeight)
+	submitAppends(g, 1, 10000, ReadClock())
+	submitAppends(g, 2, 10000, ReadClock())
+	submitAppends(g, 3, 5, ReadClock())
+	loop.RunUntilIdle()
+	if actual := engine.countAppends(1, 3); actual != 5 {
+		t.Errorf("the second round has %d appends of the tenant that arrived last, expected all 5", actual)
+	}
+	if actual, expected := engine.countAppends(5, 2), roundWork*3/4; actual < expected-2 || actual > expected+2 {
+		t.Errorf("a round has %d appends of the tenant with 3 times the rate, expected %d", actual, expected)
+	}
+	nextIDs := map[uint64]uint64{}
+	for _, round := range engine.rounds {
+		for _, request := range round {
+			if len(round) > roundWork || request.RequestID != nextIDs[request.TenantID] {
+				t.Fatalf("a round of %d appends has request %d, expected %d", len(round), request.RequestID, nextIDs[request.TenantID])
+			}
+			nextIDs[request.TenantID]++
+		}
+	}
+	if actual := nextIDs[1] + nextIDs[2]; actual != 20000 {
+		t.Errorf("the engine received %d appends of the floods, expected 20000", actual)
+	}
+}
+
+func TestKeyChecksGetASmallPartOfABusyLoop(t *testing.T) {
+	g, loop, engine := newTestGate()
+	g.GetAccount(1).startThrottle(newThrottled(time.Hour, "over its share"), ReadClock())
+	submitAppends(g, 1, 10000, ReadClock())
+	submitAppends(g, 2, 10000, ReadClock())
+	loop.RunUntilIdle()
+	if checks, appends := engine.countAppends(3, 1), engine.countAppends(3, 2); checks != keyCheckWork || appends != roundWork {
+		t.Errorf("a round has %d key checks and %d appends, expected %d and %d", checks, appends, keyCheckWork, roundWork)
+	}
+}
+
+func TestLongWaitInTheInboxThrottlesOnlyATenantAboveItsGuaranteedRate(t *testing.T) {
+	g, loop, _ := newTestGate()
+	g.GetAccount(2).weight.Store(1 << 20)
+	for tenantID, expected := range map[uint64]bool{1: true, 2: false} {
+		now := ReadClock()
+		submitAppends(g, tenantID, 100, now-2*maxInboxTime)
+		loop.RunUntilIdle()
+		if actual := submitAppends(g, tenantID, 1, now).Refusal != nil; actual != expected {
+			t.Errorf("tenant %d is throttled = %v, expected %v", tenantID, actual, expected)
+		}
+	}
+}
+
+func TestWindowKeepsTheTargetQueueAtAnyRateAndCommitLatency(t *testing.T) {
+	for _, rate := range []float64{1e5, 1e7} {
+		for _, commitTime := range []time.Duration{time.Millisecond, 200 * time.Millisecond} {
+			g, _, _ := newTestGate()
+			window := rate * 2 // Two seconds of queue.
+			var queueTime time.Duration
+			for range 3 {
+				latency := time.Duration(window / rate * float64(time.Second))
+				queueTime = latency - commitTime
+				request := &Append{account: g.GetAccount(1), accountBytes: int(window)}
+				window = float64(request.ComputeWindow(int(window), queueTime, latency))
+			}
+			if (queueTime - targetQueueTime).Abs() > time.Millisecond {
+				t.Errorf("queue time at %g B/s and commits of %v = %v, expected %v", rate, commitTime, queueTime, targetQueueTime)
+			}
+		}
+	}
+}
+
+func TestSlowCommitsWithoutAQueueDoNotShrinkTheWindow(t *testing.T) {
+	g, _, _ := newTestGate()
+	request := &Append{account: g.GetAccount(1), accountBytes: 100000}
+	if actual := request.ComputeWindow(100000, time.Millisecond, time.Second); actual != fairlogv1.InitialWindowBytes {
+		t.Errorf("window = %d, expected the initial window", actual)
+	}
+}
+
+func TestWorkOfAllCallersOfATenantIsLimitedTogether(t *testing.T) {
+	g, _, _ := newTestGate()
+	startTime := time.Now()
+	var callers sync.WaitGroup
+	for range 200 {
+		callers.Go(func() { g.GetAccount(1).AwaitWork(nil, time.Millisecond) })
+	}
+	callers.Wait()
+	if actual, expected := time.Since(startTime), 150*time.Millisecond; actual < expected {
+		t.Errorf("200 ms of work on a quarter of 4 cores started within %v, expected at least %v", actual, expected)
+	}
+	g.GetAccount(1).ChargeWork(time.Hour)
+	g.GetAccount(0).ChargeWork(time.Hour)
+	g.GetAccount(2).AwaitWork(nil, time.Millisecond) // These two would outlast the test's timeout if they waited.
+	g.GetAccount(0).AwaitWork(nil, time.Millisecond)
+}

@@ -1,0 +1,84 @@
+package gate
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
+)
+
+// Estimates of the processor time that serving takes off the event loop. See journal/tenant-gate.md.
+const (
+	CallWork       = 100 * time.Microsecond // A call, or a read.
+	SocketReadWork = 25 * time.Microsecond
+	AppendWork     = 2 * time.Microsecond // An append on a stream.
+	ReadAppendWork = 5 * time.Microsecond // An append that storage finds, reads and verifies.
+	RecordWork     = 200 * time.Nanosecond
+	ByteWork       = 2 * time.Nanosecond
+)
+
+// workBurstTime is how far a tenant's work may run ahead of its rate.
+const workBurstTime = 20 * time.Millisecond
+
+// workMeter is a token bucket of processor time, kept as the time at which its debt is paid.
+//
+// Go's scheduler has no priorities, and polls the network late while every core is busy. So a tenant
+// is limited even on an idle node: to a quarter of the cores, and n tenants to 1/(n+3) each, like a pool.
+type workMeter struct {
+	paidTime    atomic.Int64
+	waiterCount atomic.Int32
+	firstWaiter chan struct{} // A FIFO lock. Only its holder watches paidTime.
+}
+
+// ChargeWork adds work to the tenant's debt. The shared account has no limit.
+func (a *Account) ChargeWork(work time.Duration) {
+	if a.IsShared() {
+		return
+	}
+	partCount := fairpool.FreeDivisor + max(a.gate.delayedCount.Load(), 1)
+	now, duration := int64(ReadClock()), int64(work)*int64(partCount)/int64(a.gate.options.CoreCount)
+	for paidTime := &a.meter.paidTime; ; {
+		if previous := paidTime.Load(); paidTime.CompareAndSwap(previous, max(previous, now)+duration) {
+			return
+		}
+	}
+}
+
+// AwaitWork waits until the tenant has no debt and then charges work, unless canceled is closed first.
+// Work that is charged meanwhile delays the callers that are already waiting too.
+func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {
+	m := &a.meter
+	if a.IsShared() || m.waiterCount.Load() == 0 && m.getDelay() <= 0 {
+		a.ChargeWork(work)
+		return
+	}
+	if m.waiterCount.Add(1) == 1 {
+		a.gate.delayedCount.Add(1)
+	}
+	defer func() {
+		if m.waiterCount.Add(-1) == 0 {
+			a.gate.delayedCount.Add(-1)
+		}
+	}()
+	select {
+	case m.firstWaiter <- struct{}{}:
+		defer func() { <-m.firstWaiter }()
+	case <-canceled:
+		return
+	}
+	for delay := m.getDelay(); delay > 0; delay = m.getDelay() {
+		select {
+		case <-time.After(delay):
+		case <-canceled:
+			return
+		}
+	}
+	a.ChargeWork(work)
+}
+
+func (m *workMeter) getDelay() time.Duration {
+	return time.Duration(m.paidTime.Load()) - ReadClock() - workBurstTime
+}
+
+// GetDelayedCount returns the number of tenants that are waiting for processor time.
+func (g *Gate) GetDelayedCount() int { return int(g.delayedCount.Load()) }

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
+)
+
+// handshakeWork is the processor time of a new connection, which its first call pays.
+const handshakeWork = time.Millisecond
+
+// callHeader is what is known of a call before its request is read.
+type callHeader struct {
+	authorization string
+	source        *connection
+	isLogCall     bool // A method of LogService, or its HTTP route.
+	isMultiplexed bool // Its connection can have other calls at the same time.
+}
+
+// admitCall authenticates a call, waits for its account's processor time, and counts it until ctx ends.
+func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Context, *fairlogv1.Failure) {
+	c, failure := s.authenticateCall(header.authorization, header.source)
+	if failure != nil {
+		s.counters.authenticationFailures.Inc()
+		if !header.isMultiplexed || header.source.payer.Load() != s.gate.GetAccount(0) {
+			s.gate.GetAnonymousAccount().AwaitWork(s.stopping.Done(), gate.CallWork)
+		}
+		return nil, failure
+	}
+	s.payForCall(c, header.isMultiplexed)
+	if c.NodeID != 0 {
+		c.connection.markPeer()
+	}
+	if failure = c.connection.reserveFor(c.account); failure == nil {
+		failure = c.account.TryAcquire(gate.Calls, 1)
+	}
+	// An operator can see and end the cause of a full pool.
+	if isAdministration := c.account.IsShared() && !header.isLogCall; failure != nil && !isAdministration {
+		c.connection.markRefused()
+		return nil, failure
+	}
+	if failure == nil {
+		c.callHolder.Store(c.account)
+		context.AfterFunc(ctx, func() { c.callHolder.Swap(nil).Release(gate.Calls, 1) })
+	}
+	ctx, c.abort = context.WithCancel(ctx)
+	return context.WithValue(ctx, callerKey{}, c), nil
+}
+
+// payForCall makes the caller's account the payer of its connection, and stops that connection while
+// the account is in debt. One that multiplexes the tokens of several tenants is never stopped.
+func (s *Server) payForCall(c *caller, isMultiplexed bool) {
+	work, previousPayer := gate.CallWork, c.connection.payer.Load()
+	if previousPayer == nil {
+		work += handshakeWork
+	} else if isMultiplexed && previousPayer != c.account {
+		c.connection.payer.Store(s.gate.GetAccount(0))
+		c.account.ChargeWork(work)
+		return
+	}
+	c.connection.payer.Store(c.account)
+	c.account.AwaitWork(s.stopping.Done(), work)
+}
+
+// chargeTenant moves a call from the shared account to that of its tenant. If the call's connection
+// does not wait for the tenant's processor time, the call does.
+func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.Failure {
+	c, work := getCaller(ctx), time.Duration(0)
+	if previous := c.account; previous.IsShared() {
+		account := s.gate.GetAccount(tenantID)
+		if failure := account.TryAcquire(gate.Calls, 1); failure != nil {
+			return failure
+		}
+		if c.callHolder.CompareAndSwap(previous, account) {
+			previous.Release(gate.Calls, 1)
+		} else { // The call has ended, or is not counted.
+			account.Release(gate.Calls, 1)
+		}
+		c.account, work = account, gate.CallWork
+	}
+	if c.connection.payer.Load() != c.account {
+		c.account.AwaitWork(ctx.Done(), work)
+	}
+	return nil
+}
+
+// getAccount returns the account that pays for the call of ctx, or the shared one outside a call.
+func (s *Server) getAccount(ctx context.Context) *gate.Account {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return c.account
+	}
+	return s.gate.GetAccount(0)
+}

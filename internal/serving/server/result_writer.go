@@ -1,0 +1,50 @@
+package server
+
+import (
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+)
+
+// resultsField is the number of AppendResultBatch.results.
+const resultsField = 1
+
+// resultWriter encodes AppendResultBatch messages one result at a time.
+type resultWriter struct {
+	call        grpc.ServerStream
+	data        []byte
+	resultCount int
+	err         error // Of the first failed send, after which nothing is sent.
+}
+
+func (w *resultWriter) addResult(message *fairlogv1.AppendResult) {
+	sizeBytes := message.SizeVT()
+	w.data = protowire.AppendVarint(protowire.AppendTag(w.data, resultsField, protowire.BytesType), uint64(sizeBytes))
+	w.data = slices.Grow(w.data, sizeBytes)[:len(w.data)+sizeBytes]
+	_, _ = message.MarshalToSizedBufferVT(w.data) // It fills the end of the buffer, and has no failing field.
+	if w.resultCount++; w.resultCount == maxResultsPerMessage {
+		_ = w.flush()
+	}
+}
+
+func (w *resultWriter) flush() error {
+	if w.resultCount > 0 && w.err == nil {
+		w.err = w.call.SendMsg(grpccodec.Encoded{mem.SliceBuffer(w.data)})
+	}
+	w.data, w.resultCount = nil, 0
+	return w.err
+}
+
+func fillResult(message *fairlogv1.AppendResult, requestID uint64, result nodeapi.AppendResult) {
+	if result.Failure != nil {
+		result = nodeapi.AppendResult{Failure: result.Failure}
+	}
+	message.RequestId, message.Failure, message.WindowBytes = requestID, result.Failure, 0
+	message.FirstOffset, message.RecordCount, message.Duplicate = result.FirstOffset, result.RecordCount, result.Duplicate
+}

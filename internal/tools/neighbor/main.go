@@ -1,0 +1,154 @@
+// Command neighbor measures what one tenant's token can do to another tenant.
+//
+// For each behavior it starts a local cluster of one group, and a second process in which the tenant
+// "neighbor" repeats valid calls on many connections. Meanwhile the tenant "payer" appends 1,000 times
+// a second, reads, and connects anew. The run fails if a call of the payer fails, if its p99 reaches
+// 20 ms, or if a node exceeds its memory limit.
+//
+//	go run ./internal/tools/neighbor -binary ./fairlog -data-dir /dev/shm [BEHAVIOR...]
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+const (
+	memoryLimitBytes = 1 << 30
+	latencyLimit     = 20 * time.Millisecond
+	// The neighbor's process finds its token and its nodes in these variables.
+	tokenVariable    = "NEIGHBOR_TOKEN"
+	leaderVariable   = "NEIGHBOR_LEADER"
+	httpVariable     = "NEIGHBOR_LEADER_HTTP"
+	followerVariable = "NEIGHBOR_FOLLOWER"
+)
+
+var (
+	binary          = flag.String("binary", "fairlog", "executable of the nodes")
+	dataDirectory   = flag.String("data-dir", os.TempDir(), "directory under which the nodes' data is created and then deleted")
+	connectionCount = flag.Int("connections", 2000, "connections of the neighbor")
+	duration        = flag.Duration("duration", 8*time.Second, "time for each behavior")
+	hasMemoryFlag   = flag.Bool("memory-flag", true, "pass --memory-limit to the nodes")
+)
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if os.Getenv(tokenVariable) != "" {
+		runNeighbor(ctx, behaviors[flag.Arg(0)])
+		return
+	}
+	names := flag.Args()
+	if len(names) == 0 {
+		names = slices.Sorted(maps.Keys(behaviors))
+	}
+	fmt.Printf("%-20s %8s %8s %8s %9s %8s %12s\n", "behavior", "p50 ms", "p99 ms", "failures", "RSS MiB", "cores", "its calls/s")
+	var failures []error
+	for _, name := range names {
+		if err := measureBehavior(ctx, name); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", name, err))
+		}
+	}
+	if err := errors.Join(failures...); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func measureBehavior(ctx context.Context, name string) error {
+	if behaviors[name] == nil {
+		return fmt.Errorf("unknown behavior: expected one of %v", slices.Sorted(maps.Keys(behaviors)))
+	}
+	options := localcluster.Options{Binary: *binary, Directory: *dataDirectory, Temporary: true, GroupCount: 1}
+	if *hasMemoryFlag {
+		options.ExtraArguments = []string{fmt.Sprint("--memory-limit=", memoryLimitBytes)}
+	}
+	cluster, err := localcluster.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = cluster.Stop() }()
+	admin, err := client.New(ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: cluster.GetAdminToken()})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = admin.Close() }()
+	tokens, err := createTenants(ctx, admin)
+	if err != nil {
+		return err
+	}
+	before, err := cluster.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	leaderIndex := before.Groups[0].LeaderNodeId - 1
+	leader, follower := before.Nodes[leaderIndex], before.Nodes[(leaderIndex+1)%3]
+	neighbor := exec.CommandContext(ctx, os.Args[0], "-connections", fmt.Sprint(*connectionCount), "-duration", duration.String(), name)
+	neighbor.Stderr, neighbor.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=8", tokenVariable+"="+tokens[neighborTenant],
+		leaderVariable+"="+leader.GrpcAddress, httpVariable+"="+leader.HttpAddress, followerVariable+"="+follower.GrpcAddress)
+	measured := make(chan *payerResult, 1)
+	go func() {
+		measured <- runPayer(ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: tokens[payerTenant]})
+	}()
+	callRate, neighborErr := neighbor.Output()
+	result := <-measured
+	after, err := cluster.GetStatus(ctx)
+	if err != nil || neighborErr != nil {
+		return errors.Join(err, neighborErr)
+	}
+	var peakBytes uint64
+	for _, node := range after.Nodes {
+		if node.Report == nil {
+			return fmt.Errorf("node %d is down", node.Id)
+		}
+		peakBytes = max(peakBytes, node.Report.Process.PeakRssBytes)
+	}
+	cpuSeconds := after.Nodes[leaderIndex].Report.Process.CpuSeconds - leader.GetReport().GetProcess().GetCpuSeconds()
+	p50, p99 := result.findQuantile(0.5), result.findQuantile(0.99)
+	fmt.Printf("%-20s %8.1f %8.1f %8d %9d %8.1f %12s\n", name, p50.Seconds()*1e3, p99.Seconds()*1e3,
+		len(result.failures), peakBytes>>20, cpuSeconds/duration.Seconds(), callRate)
+	switch {
+	case len(result.failures) > 0:
+		return fmt.Errorf("the payer's first failure: %w", result.failures[0])
+	case p99 >= latencyLimit || peakBytes > memoryLimitBytes:
+		return fmt.Errorf("p99 is %v and peak RSS is %d MiB", p99, peakBytes>>20)
+	}
+	return nil
+}
+
+// createTenants returns a token for each tenant. The neighbor's log starts with the largest append.
+func createTenants(ctx context.Context, admin *client.Client) (map[string]string, error) {
+	tokens := map[string]string{}
+	for _, name := range []string{payerTenant, neighborTenant} {
+		request := &fairlogv1.CreateTenantRequest{Name: name, RetentionAge: durationpb.New(time.Minute)}
+		if _, err := admin.Cluster().CreateTenant(ctx, request); err != nil {
+			return nil, err
+		}
+		created, err := admin.Cluster().CreateToken(ctx, &fairlogv1.CreateTokenRequest{Tenant: name, Scopes: []string{"admin"}})
+		if err != nil {
+			return nil, err
+		}
+		tokens[name] = created.Token
+	}
+	_, err := admin.AppendRecord(ctx, neighborTenant, payload)
+	for index := 0; index < 64 && err == nil; index++ {
+		_, err = admin.AppendRecord(ctx, neighborTenant, payload[:16<<10])
+	}
+	return tokens, err
+}
