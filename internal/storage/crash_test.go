@@ -105,7 +105,7 @@ func TestDamageToAnyFileIsDetectedOrHarmless(t *testing.T) {
 				err = f.verifyContent()
 			}
 			switch {
-			case errors.Is(err, vfs.ErrCorrupt), errors.Is(err, logstore.ErrDamaged) && name == "flipped" && strings.HasSuffix(path, ".wal"):
+			case errors.Is(err, vfs.ErrCorrupt), errors.Is(err, logstore.ErrDamaged) && name == "flipped" && (strings.HasSuffix(path, ".wal") || strings.HasSuffix(path, ".data")):
 			case err != nil:
 				t.Errorf("%s %s: error = %v, expected ErrCorrupt", path, name, err)
 			case f.GetDiskID() != testIdentity.DiskID && !f.HasQuarantined():

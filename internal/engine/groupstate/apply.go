@@ -114,7 +114,6 @@ func (s *State) applyPendingAppends(indexes *Indexes) {
 		logIDs = append(logIDs, appends[index].logID)
 		cpucache.PrefetchValue(s.Logs[appends[index].logID])
 	}
-	indexes.Logs.PrefetchAdds(logIDs)
 	for index, logID := range logIDs {
 		log, envelope := s.getLog(logID), &appends[index].envelope
 		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(log.TenantID, envelope.Key)})

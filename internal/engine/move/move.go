@@ -8,6 +8,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
+	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
@@ -30,28 +31,11 @@ const (
 	prepareTimeout = 10 * time.Second
 )
 
-// Copy names what one round fetches from the source.
-type Copy struct {
-	GroupID   uint32
-	ReplicaID uint64
-	LogID     uint64
-	Target    *groupstate.Log // The round ends when the sink has all that this names.
-	Offset    uint64          // The sink's end offset.
-	SinceTime int64           // The sink has the keys up to this commit time.
-}
-
-// Sink stores what a round fetches. Each method calls done when it can take more, with false to end the round.
-type Sink interface {
-	SkipTo(start logstore.Boundary, done func(ok bool))
-	StoreAppends(data []byte, appends []record.Append, done func(ok bool))
-	StoreKeys(page []byte, done func(ok bool))
-}
-
 // Host is what moves need from their node.
 type Host interface {
 	CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response))
 	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
-	CopyLog(round Copy, sink Sink, done func(ok bool))
+	CopyLog(round logcopy.Copy, sink logcopy.Sink, done func(ok bool))
 }
 
 // Set is the moves into one group during one leader term.
@@ -131,7 +115,7 @@ func (m *move) runRound() {
 		}
 		m.seal = m.seal || source.Phase == groupstate.Sealed // By an earlier leader.
 		startedAt := loop.Now()
-		round := Copy{
+		round := logcopy.Copy{
 			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, LogID: m.source.LogId, Target: source,
 			Offset: m.target.GetEndOffset(), SinceTime: m.copiedTime,
 		}

@@ -7,6 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
+	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 )
@@ -31,7 +32,7 @@ func (m *mockSource) ProposeMetadata(command *metadatapb.Command, done func(*fai
 	done(nil)
 }
 
-func (m *mockSource) CopyLog(_ Copy, _ Sink, done func(bool)) {
+func (m *mockSource) CopyLog(_ logcopy.Copy, _ logcopy.Sink, done func(bool)) {
 	m.copyCount++
 	m.fixture.Loop.After(m.copyTime, func() { done(true) })
 }

@@ -56,7 +56,7 @@ func (g *group) addToAudit(audit *Audit) {
 	for _, follower := range r.GetFollowers() {
 		audit.InFlightBytes += r.CountInFlightBytes(follower)
 	}
-	if g.incoming != nil || g.outgoing.flushing || g.state.HasStagedChunks() {
+	if g.copies.IsReceiving() || g.copies.IsPreparing() || g.state.HasStagedChunks() {
 		audit.CopyCount++
 	}
 	if g.leadership != nil {

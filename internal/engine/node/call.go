@@ -13,10 +13,8 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 	switch request.Method {
 	case peerpb.Request_GET_METADATA:
 		n.metadataCache.ServeFetch(request, respond)
-	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS:
-		n.serveFetch(request, respond)
-	case peerpb.Request_FETCH_CHUNKS:
-		n.serveFetchChunks(callerID, request, respond)
+	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
+		n.copies.ServeFetch(callerID, request, respond)
 	default:
 		n.handleLeaderRequest(request, respond)
 	}

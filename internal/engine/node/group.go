@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -28,16 +29,12 @@ type group struct {
 	leaderCommit uint64 // The commit index in the last append message, or else in the first heartbeat.
 	hasCaughtUp  bool   // With some leader, since the boot.
 
-	outgoing    outgoingSnapshot
-	incoming    *incomingSnapshot
-	repeatUntil time.Duration // Until when another snapshot continues the last one; see repeatWindow.
-	// copiedLogs has the logs that an uninstalled snapshot has added data to, each with the time up
-	// to which its keys have been copied.
-	copiedLogs map[uint64]int64
+	copies *logcopy.Group
 }
 
 func (n *Node) addGroup(groupID uint32) *group {
-	g := &group{node: n, id: groupID, state: groupstate.New(), copiedLogs: map[uint64]int64{}}
+	g := &group{node: n, id: groupID, state: groupstate.New()}
+	g.copies = n.copies.AddGroup(groupID, g)
 	index, _ := slices.BinarySearchFunc(n.groups, groupID, func(other *group, id uint32) int { return cmp.Compare(other.id, id) })
 	n.groups, n.groupsByID[groupID] = slices.Insert(n.groups, index, g), g
 	return g
@@ -63,7 +60,7 @@ func (n *Node) GetLeader(groupID uint32) uint32 {
 func (g *group) stepMessage(message *replica.Message) {
 	if !g.replica.VerifyHistory(message) {
 		if !g.replica.IsStarted() {
-			g.incoming = nil
+			g.copies.AbandonSnapshot()
 			g.observeRole()
 		}
 		return
@@ -174,7 +171,7 @@ func (g *group) ReadCached(location wal.Location, destination []byte) bool {
 
 // ReadRecords implements replica.Host.
 func (g *group) ReadRecords(locations []wal.Location, done func(records [][]byte)) {
-	g.node.store.WAL.ReadRecords(locations, g.needsCatchUpForQuorum(), func(records [][]byte, err error) {
+	g.node.store.WAL.ReadRecords(locations, g.NeedsCatchUpForQuorum(), func(records [][]byte, err error) {
 		if errors.Is(err, wal.ErrDamagedRecord) {
 			g.node.logger.Warn("a Raft entry is damaged on disk; the follower that needs it gets a snapshot", "group", g.id, "error", err)
 		}
@@ -198,7 +195,7 @@ func (g *group) SendMessage(message *replica.Message) { g.node.peers.SendMessage
 
 // ApplyEntry implements replica.Host.
 func (g *group) ApplyEntry(index, term uint64, payload []byte, location wal.Location) {
-	g.incoming = nil // The copy assumes that the applied state stands still.
+	g.copies.AbandonSnapshot()
 	if observer := g.node.observer; observer != nil {
 		observer.ObserveEntry(g.id, index, term, payload)
 	}
@@ -219,18 +216,16 @@ func (g *group) InstallSnapshot(encoded []byte) {
 
 // replaceState frees the records and keys that state does not name.
 func (g *group) replaceState(state *groupstate.State) {
-	for logID := range g.state.Logs {
-		g.copiedLogs[logID] = 0
-	}
-	for _, logID := range listSortedKeys(g.copiedLogs) {
+	for _, logID := range append(g.copies.ListCopiedLogs(), g.state.ListLogIDs()...) {
 		if log := state.Logs[logID]; log != nil {
 			g.node.store.Logs.Trim(logID, log.Start.Offset)
 		} else {
 			g.node.indexes.DropLog(logID)
 		}
 	}
-	clear(g.copiedLogs)
-	g.state, g.incoming = state, nil
+	g.copies.SetCopiedLogs(nil)
+	g.copies.AbandonSnapshot()
+	g.state = state
 	g.restoreHorizons()
 }
 

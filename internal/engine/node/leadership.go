@@ -89,7 +89,10 @@ func (l *leadership) tick(now time.Duration) {
 	}
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {
 		l.MaintainLogs(n.findLargeLogBytes())
-		l.group.abandonLongReplays()
+		l.group.copies.AbandonLongReplays()
+	}
+	if l.group.hasQuorumWithSpace(storage.SpaceFull) {
+		l.group.copies.RefreshFullFollowers(n.loop.Now())
 	}
 }
 

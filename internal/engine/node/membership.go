@@ -125,6 +125,7 @@ func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
 	g := n.groupsByID[groupID]
 	delete(n.groupsByID, groupID)
 	n.clearance.RemoveReplica(groupID)
+	g.copies.Remove()
 	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
 	if g.leadership != nil {
 		g.leadership.end()
@@ -150,7 +151,7 @@ func (n *Node) isReady() bool {
 	return n.membership.reconciled && n.clearance.AreAllCleared() && !slices.ContainsFunc(n.groups, func(g *group) bool {
 		r := g.replica
 		isDesired := slices.Contains(n.metadata.GetGroup(g.id).GetDesiredReplicas(), r.GetID())
-		return isDesired && (r.GetLeaderID() == 0 || !r.GetConfiguration().IsVoter(r.GetID()) || g.incoming != nil ||
+		return isDesired && (r.GetLeaderID() == 0 || !r.GetConfiguration().IsVoter(r.GetID()) || g.copies.IsReceiving() ||
 			!r.IsLeader() && r.GetAppliedIndex() < g.leaderCommit)
 	})
 }

@@ -3,17 +3,14 @@ package node
 import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
-	"github.com/hollowmere/fairlog/internal/engine/move"
+	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 )
 
 // CopyLog implements move.Host.
-func (n *Node) CopyLog(round move.Copy, sink move.Sink, done func(ok bool)) {
-	(&logCopy{
-		node: n, groupID: round.GroupID, replicaID: round.ReplicaID, logID: round.LogID, target: round.Target,
-		offset: round.Offset, sinceTime: round.SinceTime, sink: sink, done: func(ok, _ bool) { done(ok) },
-	}).copyRecords()
+func (n *Node) CopyLog(round logcopy.Copy, sink logcopy.Sink, done func(ok bool)) {
+	n.copies.CopyLog(round, sink, func(ok, _ bool) { done(ok) })
 }
 
 // servePrepareMove runs at the source. It answers with the log's state once a checkpoint holds its keys.

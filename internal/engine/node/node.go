@@ -17,6 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
+	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metasync"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -93,7 +94,7 @@ type Node struct {
 	persistence   persistence
 	balance       balancer
 
-	isRepairing bool
+	copies *logcopy.Service
 }
 
 var _ nodeapi.Engine = (*Node)(nil)
@@ -125,6 +126,9 @@ func New(config Config) (*Node, error) {
 	n.clearance = clearance.NewSet(clearance.Config{
 		NodeID: n.id, Host: clearanceHost{n}, Witnesses: n.marks, Mark: config.Continuity, Metadata: n.metadata,
 		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback,
+	})
+	n.copies = logcopy.NewService(logcopy.Config{
+		NodeID: n.id, Loop: n.loop, Store: n.store, Metadata: n.metadata, Random: n.random, Logger: n.logger, Host: n,
 	})
 	n.setObserver(config.Observer)
 	if err := n.recoverState(); err != nil {
@@ -160,7 +164,7 @@ func (n *Node) finishBatch() {
 		if g.leadership != nil {
 			g.leadership.advanceTransfer()
 		}
-		g.advanceSnapshot(now)
+		g.copies.PrepareSnapshot(now)
 	}
 	n.sendEntries()
 	n.store.WAL.Flush()
@@ -196,8 +200,7 @@ func (n *Node) runTick() {
 		g.tick(now)
 	}
 	n.TickUploads(now)
-	n.tickSnapshotCopies()
-	n.startNextRepair()
+	n.copies.Tick()
 	n.scheduler.SetLatencyTarget(n.metadata.GetLatencyTarget())
 	n.scheduler.Tick(now, n.findNeighborFairRate(now))
 	n.tickBalance(now)

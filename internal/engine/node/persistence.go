@@ -2,9 +2,7 @@ package node
 
 import (
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -25,7 +23,7 @@ const (
 	recordCreateReplica = 2 // group ID, metadata version, replica ID, list of founding voters
 	recordDeleteReplica = 3 // group ID, metadata version
 	recordMarks         = 4 // marks of other nodes
-	recordCopiedData    = 5 // stored appends or a staged chunk of a snapshot, which only a checkpoint makes reachable
+	recordCopiedData    = 5 // a staged chunk of a snapshot, which only a checkpoint makes reachable
 )
 
 // maxPinnedBytes bounds the WAL that is kept for lagging followers. One that lags more gets a snapshot.
@@ -56,12 +54,10 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups {
 		var replayPosition uint64
 		state, replayPosition = g.replica.EncodeCheckpoint(codec.AppendUvarints(state, uint64(g.id)), n.persistence.checkpointPosition, endPosition)
-		state = codec.AppendList(codec.AppendBytes(state, g.state.Encode()), slices.Sorted(maps.Keys(g.copiedLogs)))
+		state = codec.AppendList(codec.AppendBytes(state, g.state.Encode()), g.copies.ListCopiedLogs())
 		capture.ReplayPosition = min(capture.ReplayPosition, replayPosition)
 		capture.RetainPosition = g.state.LimitToStaged(min(capture.RetainPosition, replayPosition))
-		if g.incoming != nil && g.incoming.chunkPosition > 0 {
-			capture.RetainPosition = min(capture.RetainPosition, g.incoming.chunkPosition)
-		}
+		capture.RetainPosition = min(capture.RetainPosition, g.copies.GetPinnedPosition())
 	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
@@ -156,9 +152,7 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 		if g.state, err = groupstate.Decode(reader.ReadBytes()); err != nil {
 			return fmt.Errorf("%w: group %d: %w", vfs.ErrCorrupt, g.id, err)
 		}
-		for _, logID := range reader.ReadList() {
-			g.copiedLogs[logID] = 0
-		}
+		g.copies.SetCopiedLogs(reader.ReadList())
 		g.restoreHorizons()
 	}
 	if err := reader.Err(); err != nil {

@@ -55,7 +55,7 @@ func (n *Node) sendEntries() {
 	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
 		budgetBytes := int(max(p.Status.SendWindowBytes, minCatchUpBytes)) - p.InFlightBytes
 		isCatchUp := !follower.IsLive()
-		isUrgent := isCatchUp && g.needsCatchUpForQuorum()
+		isUrgent := isCatchUp && g.NeedsCatchUpForQuorum()
 		if isCatchUp && !p.Status.Slow && !isUrgent {
 			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.Window.GetSize())-p.CatchUpBytes)
 		}
@@ -74,8 +74,8 @@ func (n *Node) sendEntries() {
 	})
 }
 
-// needsCatchUpForQuorum reports whether the group cannot commit until a lagging follower has caught up.
-func (g *group) needsCatchUpForQuorum() bool {
+// NeedsCatchUpForQuorum reports whether the group cannot commit until a lagging follower has caught up.
+func (g *group) NeedsCatchUpForQuorum() bool {
 	return !g.replica.GetConfiguration().HasQuorum(g.replica.IsCurrent)
 }
 

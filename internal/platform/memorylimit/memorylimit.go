@@ -12,9 +12,10 @@ const (
 	// MinBytes is the lowest limit with which a node serves the largest append and reads it back.
 	MinBytes = 256 << 20
 
-	// Queues and caches stop growing at a limit of maxQueueScaleBytes, because longer queues only add delay.
-	// Connections and calls stop at maxClientScaleBytes.
+	// Queues stop growing at a limit of maxQueueScaleBytes, because longer queues only add delay.
+	// Caches stop at maxCacheScaleBytes, and connections and calls at maxClientScaleBytes.
 	maxQueueScaleBytes  = 2 << 30
+	maxCacheScaleBytes  = 4 << 30
 	maxClientScaleBytes = 8 << 30
 )
 
@@ -40,7 +41,7 @@ func NewPlan(totalBytes int) Plan {
 		CallBytes:        clientScale / 8,
 		RequestBytes:     queueScale / 16 * 5,
 		ReplicationBytes: queueScale / 16,
-		CacheBytes:       queueScale / 8,
+		CacheBytes:       min(totalBytes, maxCacheScaleBytes) / 8,
 	}
 	plan.KeyIndexBytes = totalBytes/16*13 -
 		plan.ConnectionBytes - plan.CallBytes - plan.RequestBytes - plan.ReplicationBytes - plan.CacheBytes

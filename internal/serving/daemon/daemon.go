@@ -150,6 +150,7 @@ func (d *daemon) openStore() (err error) {
 		Loop: d.loop, FS: filesystem, Directory: d.config.DataDirectory, ClusterID: d.key.GetClusterID(), NodeID: d.config.NodeID,
 		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, ScrubPeriod: d.config.ScrubPeriod,
 	}
+	options.Logs.CacheBytes = d.config.PlanMemory().CacheBytes
 	if err := retryWhileLocked(func() (err error) { d.store, err = storage.Open(options); return err }); err != nil {
 		return err
 	}

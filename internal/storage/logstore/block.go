@@ -53,8 +53,7 @@ type block struct {
 	data  []byte
 }
 
-// blockList encodes consecutive entries of one log. It never modifies bytes that it has encoded,
-// so a copy of it is a snapshot that a job can read.
+// blockList encodes consecutive entries of one log.
 type blockList struct {
 	sealed      []block
 	open        block
@@ -111,21 +110,6 @@ func (l *blockList) addEntry(e *entry) int {
 	encodedBytes := len(data) - len(l.open.data)
 	l.open.data, l.end = data, e.end
 	return encodedBytes
-}
-
-// discardBelow releases the blocks that end at or below offset.
-func (l *blockList) discardBelow(offset uint64) {
-	if l.end.Offset <= offset {
-		*l = blockList{}
-		return
-	}
-	count := 0
-	for count < len(l.sealed) && l.getBlock(count+1).start.Offset <= offset {
-		count++
-	}
-	if count > 0 {
-		l.sealed = append([]block(nil), l.sealed[count:]...)
-	}
 }
 
 // blockDecoder iterates over the entries of a block. Each entry reuses the pieces of the last one.

@@ -41,7 +41,7 @@ type boundaryQueue struct {
 
 // FindBoundary passes done the highest boundary, at or above the log's start, below which limit
 // selects every append. An unknown log has the zero Boundary. done never runs inside the call.
-// The lookup reads only the index, and needs no job if the result is in memory or has not changed.
+// The lookup reads only the index, and needs no job if the result has not changed.
 func (s *Store) FindBoundary(logID uint64, limit BoundaryLimit, done func(Boundary, error)) {
 	log := s.logsByID[logID]
 	if log == nil {
@@ -56,8 +56,6 @@ func (s *Store) FindBoundary(logID uint64, limit BoundaryLimit, done func(Bounda
 	case log.retainedEnd.Offset > log.retainedStart.Offset && limit.selectsAllBelow(log.retainedStart) &&
 		!limit.selectsAppend(log.retainedStart, log.retainedEnd):
 		request.start, request.end = log.retainedStart, log.retainedEnd
-	case log.memory.getBlockCount() > 0 && limit.selectsAllBelow(log.memory.getBlock(0).start):
-		request.findBoundary(nil, nil)
 	case len(s.boundaries.requests) >= maxQueuedBoundaryCount:
 		request.err = ErrBusy
 	default:
@@ -104,7 +102,7 @@ func (s *Store) startBoundaryJob() {
 }
 
 func (r *boundaryRequest) findBoundary(files *fileCache, tables []*table) {
-	entries := cursor{files: files, incarnation: r.snapshot.incarnation, tables: tables, memory: &r.snapshot.memory}
+	entries := cursor{files: files, incarnation: r.snapshot.incarnation, tables: tables, log: &r.snapshot}
 	found, err := entries.seekBlock(r.limit.selectsAllBelow)
 	for found && err == nil && r.limit.selectsAppend(entries.entry.start, entries.entry.end) {
 		found, err = entries.advance()

@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// A window is the live data that is read in position order and written in log order. It is one
-	// segment, within these limits.
+	// A window is the live data that is read in position order and written in log order. What it reads from
+	// the disk is one segment, within these limits and an eighth of Options.CacheBytes.
 	maxWindowBytes      = 32 << 20
 	maxWindowEntryCount = 128 << 10
+	// maxRunWindowEntryCount applies instead to a run, whose windows are in log order together.
+	maxRunWindowEntryCount = 8 << 10
 	// A compaction writes one data file of up to about maxWindowCount windows.
 	maxWindowCount          = 32
 	maxCompactionEntryCount = 2 << 20
@@ -50,78 +52,90 @@ func (h *logHeap) Pop() any {
 // compaction copies a prefix of the live appends of its source tables into a data file, and then
 // writes the table that indexes the copy.
 type compaction struct {
+	dataWriter
 	sources    []*table
 	inputs     []tableInput
 	isOpened   bool
-	logs       logHeap // Those with entries left.
+	logs       logHeap // Those with entries left. In a run they are in log order, and no heap.
+	isRun      bool    // The sources are memtables, and most of their appends are in view.
+	isPartial  bool    // inputs lacks some logs of the sources.
 	isOptional bool
 	isStopping bool // The compaction ends after the current window.
 
-	walReader      *wal.Reader // Of the current step.
-	files          fileCache
-	window         window
-	windowBytes    int
-	windowCount    int
-	entryCount     int
-	dataFileNumber uint64
-	data           *fileWriter
-	isDataDurable  bool
-	index          *tableWriter
-	damages        []Damage // Found since the last prepareStep.
+	view        wal.CacheView
+	walReader   *wal.Reader // Of the current step.
+	jobBytes    int         // What the current step may still write.
+	files       fileCache
+	window      window
+	windowBytes int
+	windowCount int
+	entryCount  int
+	damages     []Damage // Found since the last prepareStep.
 }
 
 // window is the appends that are being copied.
 type window struct {
 	entries   []windowEntry
-	pieces    []wal.Location
+	doneCount int      // Of entries.
+	parts     [][]byte // The pieces of entries, in the view or in buffer.
 	fragments []fragment
 	batches   []batch // Those not yet read.
 	buffer    []byte
-	unwritten []byte // The rest of buffer, once it is read and verified.
+	scratch   []byte // Holds an append that has several parts or needs a patch.
 	// hasUnreadable is set if buffer has zeros for a block that could not be read.
 	hasUnreadable bool
 }
 
 type windowEntry struct {
-	log                  *compactionLog
-	start, end           Boundary
-	firstPiece, endPiece int
+	log                *compactionLog
+	start, end         Boundary
+	firstPart, endPart int
 }
 
-func (s *Store) startCompaction(sources []*table, inputs []tableInput, isOptional bool) {
-	s.counters.dataFileNumber++
-	task := &compaction{
-		sources: sources, inputs: inputs, isOptional: isOptional,
-		files:          fileCache{directory: s.directory},
-		windowBytes:    int(min(maxWindowBytes, s.options.WAL.GetSegmentBytes())),
-		dataFileNumber: s.counters.dataFileNumber,
-		data:           newFileWriter(s.directory, getDataFileName(s.counters.dataFileNumber), dataFileHeader),
-		index:          s.newTableWriter(nil, inputs),
+func (s *Store) newCompaction(sources []*table, inputs []tableInput) *compaction {
+	return &compaction{
+		dataWriter: s.newDataWriter(), sources: sources, inputs: inputs, files: fileCache{directory: s.directory},
+		windowBytes: min(maxWindowBytes, int(s.options.WAL.GetSegmentBytes()), s.options.CacheBytes/8),
 	}
-	task.index.output.flushTime = getNewestFlushTime(sources)
-	s.runSteps(pacer.Maintenance, task, func(err error) {
+}
+
+// runCompaction runs task, installs its output and releases its sources.
+func (s *Store) runCompaction(priority pacer.Priority, task *compaction, done func(error)) {
+	s.runSteps(priority, task, func(err error) {
 		task.releaseWALReader()
+		s.options.WAL.ReleaseView(&task.view)
 		s.recordDamages(task.damages, task.window.hasUnreadable)
 		var replaced []*table
-		if len(task.logs) == 0 {
-			replaced = sources
+		if len(task.logs) == 0 && !task.isPartial {
+			replaced = task.sources
 		}
-		s.finishMaintenance(sources, replaced, task.index.output, err, task.data, task.index.file)
+		s.installOutput(task.sources, replaced, task.index.output, err, task.data, task.index.file)
+		done(err)
 	})
 }
 
-func (c *compaction) prepareStep(s *Store) int {
+func (c *compaction) prepareStep(s *Store) pacer.Cost {
 	s.recordDamages(c.damages, c.window.hasUnreadable)
 	c.damages = nil
-	if s.maintenance.isSpaceLow || c.isOptional && s.isDiskBusy() || len(s.tables.current) > maxTableCount {
+	delaysMerge := !c.isRun && len(s.tables.current) > maxTableCount
+	if s.maintenance.isSpaceLow || c.isOptional && s.isDiskBusy() || delaysMerge {
 		c.isStopping = true
 	}
 	c.releaseWALReader()
-	if len(c.window.batches) == 0 {
-		return stepBytes
+	switch {
+	case len(c.window.batches) > 0:
+		c.walReader = s.options.WAL.NewReader()
+		return c.window.batches[0].cost
+	case c.hasUnwritten():
+		c.jobBytes = s.pacer.GetJobBytes()
+		return pacer.GetSequentialCost(c.jobBytes)
+	case !c.isOpened || c.hasNextWindow():
+		return pacer.Cost{}
+	default:
+		c.window.parts, c.unwritten = nil, nil
+		s.options.WAL.ReleaseView(&c.view)
+		return pacer.GetSequentialCost(stepBytes)
 	}
-	c.walReader = s.options.WAL.NewReader()
-	return c.window.batches[0].costBytes
 }
 
 func (c *compaction) releaseWALReader() {
@@ -137,28 +151,22 @@ func (c *compaction) runStep() (bool, error) {
 		return false, c.openCursors()
 	case len(c.window.batches) > 0:
 		return false, c.readBatch()
-	case len(c.window.unwritten) > 0:
+	case c.hasUnwritten():
 		return false, c.writeData()
 	case c.hasNextWindow():
 		return false, c.selectWindow()
-	case !c.isDataDurable:
-		var err error
-		c.isDataDurable, err = c.data.finishStep()
-		c.index.knownDataFiles = []dataFile{{c.dataFileNumber, c.data.writtenBytes}}
-		return false, err
 	default:
-		return c.index.runStep()
+		return c.finishStep()
 	}
 }
 
 func (c *compaction) closeFiles() {
 	c.files.closeFiles()
-	c.data.closeFile()
-	c.index.closeFiles()
+	c.dataWriter.closeFiles()
 }
 
 func (c *compaction) openCursors() error {
-	c.isOpened = true
+	c.isOpened, c.index.inputs = true, c.inputs
 	for index := range c.inputs {
 		input := &c.inputs[index]
 		log := &compactionLog{id: input.logID, entries: cursor{files: &c.files, incarnation: input.incarnation, tables: c.sources}}
@@ -166,94 +174,139 @@ func (c *compaction) openCursors() error {
 		if err != nil {
 			return err
 		}
-		if found {
-			input.memory = &log.output
+		if input.copied = &log.output; found {
 			c.logs = append(c.logs, log)
 		}
 	}
-	heap.Init(&c.logs)
+	if !c.isRun {
+		heap.Init(&c.logs)
+	}
 	return nil
 }
 
-func (c *compaction) hasNextWindow() bool {
-	return len(c.logs) > 0 && (c.windowCount == 0 || !c.isStopping && c.windowCount < maxWindowCount &&
-		c.entryCount < maxCompactionEntryCount && c.data.getSize() < maxWindowCount*maxWindowBytes)
+func (c *compaction) hasUnwritten() bool {
+	return len(c.unwritten) > 0 || c.window.doneCount < len(c.window.entries)
 }
 
-// selectWindow takes the next entries in position order, and assigns their positions in the data file.
+func (c *compaction) hasNextWindow() bool {
+	isFileFull := c.windowCount >= maxWindowCount || c.entryCount >= maxCompactionEntryCount ||
+		c.data.getSize() >= maxWindowCount*maxWindowBytes
+	return len(c.logs) > 0 && (c.windowCount == 0 || !c.isStopping && (c.isRun || !isFileFull))
+}
+
+// selectWindow takes the next entries, and plans the reads of their pieces that are not in the view.
 func (c *compaction) selectWindow() error {
 	w := &c.window
-	w.entries, w.pieces, w.fragments, w.hasUnreadable = w.entries[:0], w.pieces[:0], w.fragments[:0], false
-	sizeBytes := 0
-	for len(c.logs) > 0 && sizeBytes < c.windowBytes && len(w.entries) < maxWindowEntryCount {
-		log := c.logs[0]
-		next := &log.entries.entry
-		w.entries = append(w.entries, windowEntry{log, next.start, next.end, len(w.pieces), len(w.pieces) + len(next.pieces)})
-		w.pieces = append(w.pieces, next.pieces...)
-		sizeBytes += next.getSizeBytes()
-		found, err := log.entries.advance()
-		switch {
-		case err != nil:
+	w.entries, w.doneCount, w.parts, w.fragments, w.hasUnreadable = w.entries[:0], 0, w.parts[:0], w.fragments[:0], false
+	maxEntryCount := maxWindowEntryCount
+	if c.isRun {
+		maxEntryCount = maxRunWindowEntryCount
+	}
+	var readLengths []uint32
+	readBytes := 0
+	for len(c.logs) > 0 && readBytes < c.windowBytes && len(w.entries) < maxEntryCount {
+		next := &c.logs[0].entries.entry
+		w.entries = append(w.entries, windowEntry{c.logs[0], next.start, next.end, len(w.parts), len(w.parts) + len(next.pieces)})
+		for index, piece := range next.pieces {
+			part, isCached := findCached(c.view, piece)
+			if w.parts = append(w.parts, part); !isCached {
+				w.fragments = appendFragments(w.fragments, next.pieces[index:index+1], readBytes)
+				readLengths, readBytes = append(readLengths, piece.Length), readBytes+int(piece.Length)
+			}
+		}
+		if err := c.advanceFirstLog(); err != nil {
 			return err
-		case found:
-			heap.Fix(&c.logs, 0)
-		default:
-			heap.Pop(&c.logs)
 		}
 	}
+	w.planReads(readLengths, readBytes)
 	slices.SortFunc(w.entries, func(a, b windowEntry) int {
 		return cmp.Or(cmp.Compare(a.log.entries.incarnation, b.log.entries.incarnation), cmp.Compare(a.start.Offset, b.start.Offset))
 	})
-	bufferOffset, copied := 0, entry{pieces: make([]wal.Location, 1)}
-	for _, selected := range w.entries {
-		copied.start, copied.end = selected.start, selected.end
-		copied.pieces[0].Position = makeDataPosition(c.dataFileNumber, c.data.getSize()+uint64(bufferOffset))
-		copied.pieces[0].Length = uint32(copied.getSizeBytes())
-		selected.log.output.addEntry(&copied)
-		w.fragments = appendFragments(w.fragments, w.pieces[selected.firstPiece:selected.endPiece], bufferOffset)
-		bufferOffset += copied.getSizeBytes()
-	}
-	if cap(w.buffer) < sizeBytes && c.windowCount > 0 {
-		w.buffer = make([]byte, sizeBytes+sizeBytes/16) // Windows differ by up to one append.
-	}
-	w.buffer, w.batches = resizeBuffer(w.buffer, sizeBytes), makeBatches(w.fragments)
 	c.windowCount++
 	c.entryCount += len(w.entries)
 	return nil
 }
 
-// readBatch reads the next batch, and verifies the window after the last one. A damaged append without
-// a patch is copied as it is: it still fails verification, and so it does not block the others. An unreadable
-// one fails the compaction until it has a patch, because its source may become readable again.
+func (c *compaction) advanceFirstLog() error {
+	found, err := c.logs[0].entries.advance()
+	switch {
+	case err != nil || c.isRun && found:
+	case c.isRun:
+		c.logs = c.logs[1:]
+	case found:
+		heap.Fix(&c.logs, 0)
+	default:
+		heap.Pop(&c.logs)
+	}
+	return err
+}
+
+// planReads divides the buffer among the parts that are nil, whose sizes are lengths and sum to sizeBytes.
+func (w *window) planReads(lengths []uint32, sizeBytes int) {
+	if cap(w.buffer) < sizeBytes && w.buffer != nil {
+		w.buffer = make([]byte, sizeBytes+sizeBytes/16) // Windows differ by up to one append.
+	}
+	w.buffer, w.batches = resizeBuffer(w.buffer, sizeBytes), makeBatches(w.fragments)
+	rest := w.buffer
+	for index := 0; len(lengths) > 0; index++ {
+		if w.parts[index] == nil {
+			w.parts[index], rest, lengths = rest[:lengths[0]], rest[lengths[0]:], lengths[1:]
+		}
+	}
+}
+
 func (c *compaction) readBatch() error {
 	w := &c.window
 	hasUnreadable, err := readAroundBadSectors(c.walReader, &c.files, w.batches[0].fragments, w.buffer)
-	if err != nil {
-		return err
-	}
-	w.hasUnreadable = w.hasUnreadable || hasUnreadable
-	if w.batches = w.batches[1:]; len(w.batches) > 0 {
-		return nil
-	}
-	rest := w.buffer
-	for _, selected := range w.entries {
-		sizeBytes := selected.end.Byte - selected.start.Byte
-		c.damages = c.files.directory.restoreAppend(c.damages, selected.log.id, selected.start, selected.end, rest[:sizeBytes])
-		rest = rest[sizeBytes:]
-	}
-	if w.hasUnreadable && len(c.damages) > 0 {
-		return errUnreadable
-	}
-	w.unwritten = w.buffer
-	return nil
+	w.hasUnreadable, w.batches = w.hasUnreadable || hasUnreadable, w.batches[1:]
+	return err
 }
 
 func (c *compaction) writeData() error {
+	for c.jobBytes > 0 && c.hasUnwritten() {
+		if len(c.unwritten) == 0 {
+			if err := c.takeNextAppend(); err != nil {
+				return err
+			}
+		}
+		writtenBytes, err := c.moveUnwritten(min(c.jobBytes, stepBytes))
+		if err != nil {
+			return err
+		}
+		c.jobBytes -= writtenBytes
+	}
+	return nil
+}
+
+// takeNextAppend verifies and indexes the window's next append. A damaged one without a patch is copied as it
+// is: it still fails verification, and so it does not block the others. An unreadable one fails the compaction
+// until it has a patch, because its source may become readable again.
+func (c *compaction) takeNextAppend() error {
 	w := &c.window
-	sizeBytes := min(len(w.unwritten), stepBytes-len(c.data.pending))
-	c.data.pending, w.unwritten = append(c.data.pending, w.unwritten[:sizeBytes]...), w.unwritten[sizeBytes:]
-	if !c.data.hasFullStep() {
+	next := &w.entries[w.doneCount]
+	w.doneCount++
+	c.addEntry(&next.log.output, next.start, next.end, 0)
+	c.unwritten = c.assembleAppend(next)
+	if !w.hasUnreadable || len(c.damages) == 0 {
 		return nil
 	}
-	return c.data.writeStep()
+	for index := range w.entries[w.doneCount:] {
+		c.assembleAppend(&w.entries[w.doneCount+index]) // So that one round of repairs covers the window.
+	}
+	return errUnreadable
+}
+
+// assembleAppend returns the stored form of selected, and records its damage.
+func (c *compaction) assembleAppend(selected *windowEntry) []byte {
+	w := &c.window
+	parts := w.parts[selected.firstPart:selected.endPart]
+	if len(parts) == 1 && verifyAppends(parts[0], selected.start, selected.end) == nil {
+		return parts[0]
+	}
+	w.scratch = slices.Grow(w.scratch[:0], int(selected.end.Byte-selected.start.Byte))
+	for _, part := range parts {
+		w.scratch = append(w.scratch, part...)
+	}
+	c.damages = c.files.directory.restoreAppend(c.damages, selected.log.id, selected.start, selected.end, w.scratch)
+	return w.scratch
 }

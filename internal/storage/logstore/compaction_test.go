@@ -48,11 +48,12 @@ func TestShortRetentionNeedsNoCompaction(t *testing.T) {
 	h.verifyLogs()
 }
 
-func TestExpiringDataIsNotRewritten(t *testing.T) {
-	h := newHarness(t, 1, testSegmentBytes, 4, 0)
+func TestDataThatOutlivesTheSortHorizonIsCopiedOnce(t *testing.T) {
+	h := newHarness(t, 1, testSegmentBytes, 8, 0)
 	h.runRetention(15*time.Minute, 12*time.Minute, 0)
-	if actual := h.store.counters.dataFileNumber; actual != 0 {
-		t.Errorf("dataFileCount = %d, expected 0", actual)
+	storedBytes := uint64(len(h.logs)) * h.logs[0].end.Byte
+	if actual := h.store.GetStats().CompactionWrittenBytes; actual < storedBytes*9/10 || actual > storedBytes*11/10 {
+		t.Errorf("compactionWrittenBytes = %d, expected about %d", actual, storedBytes)
 	}
 	h.verifyLogs()
 }
@@ -62,7 +63,7 @@ func TestByteRetentionPredictsExpiry(t *testing.T) {
 	live := &section{end: Boundary{Byte: 1000, PreviousCommitTime: int64(55 * time.Minute)}}
 	for laterBytes, expected := range map[uint64]bool{0: false, 300: false, 400: true, 2000: true} {
 		log := &logState{logBounds: logBounds{end: Boundary{Byte: 1000 + laterBytes}}, retentionBytes: 1000}
-		if actual := rules.isExpiring(log, live); actual != expected {
+		if actual := rules.isExpiring(log, live, 10*time.Minute); actual != expected {
 			t.Errorf("isExpiring after %d bytes in 5 minutes = %t, expected %t", laterBytes, actual, expected)
 		}
 	}
@@ -91,18 +92,32 @@ func TestLittleExpiringDataDoesNotPinSegments(t *testing.T) {
 	h.verifyLogs()
 }
 
-func TestLiveDataIsClusteredOnlyWhenOldAndDiskIsNotBusy(t *testing.T) {
+// addUnsortedRounds is addRounds with a retention that keeps the appends in the WAL.
+func (h *harness) addUnsortedRounds(roundCount int) {
+	h.setRetention(time.Second)
+	h.addRounds(roundCount)
+}
+
+func (h *harness) setRetention(age time.Duration) {
+	for logID := range h.logs {
+		h.store.SetRetention(uint64(logID), age, 0)
+	}
+}
+
+func TestUnsortedDataIsCompactedUnlessTheDiskIsBusy(t *testing.T) {
 	h := newHarness(t, 1, testSegmentBytes, 10, 0)
-	h.addRounds(300)
+	h.addUnsortedRounds(300)
 	h.runIdle(4 * time.Minute)
 	if actual := h.store.GetStats().CompactedBytes; actual != 0 {
-		t.Fatalf("compactedBytes of young data = %d, expected 0", actual)
+		t.Fatalf("compactedBytes of expiring data = %d, expected 0", actual)
 	}
-	rules := policy{now: h.loop.UnixNano() + int64(time.Hour), compactionAge: defaultCompactionAge, segmentBytes: testSegmentBytes, walEnd: h.wal.GetEndPosition(), isDiskBusy: true}
+	h.setRetention(0)
+	rules := h.store.makePolicy()
+	rules.isDiskBusy = true
 	if plan, found := newPlanner(rules, h.store.tables.current, h.store.snapshotLogs()).choosePlan(); found {
 		t.Fatalf("plan on a busy disk = %+v, expected none", plan)
 	}
-	h.runIdle(7 * time.Minute)
+	h.runIdle(15 * time.Second)
 	if actual := h.getLiveSegmentCount(); actual != 0 {
 		t.Errorf("liveSegmentCount = %d, expected 0", actual)
 	}
@@ -133,7 +148,7 @@ func TestTrimsFreeCompactedFiles(t *testing.T) {
 
 func TestPrefixTrimFreesSegmentsOfMergedTable(t *testing.T) {
 	h := newHarness(t, 1, testSegmentBytes, 10, 0)
-	h.addRounds(200)
+	h.addUnsortedRounds(200)
 	h.runIdle(2 * time.Minute)
 	segmentCount := h.getLiveSegmentCount()
 	for logID := range h.logs {

@@ -13,18 +13,20 @@ const (
 	blockReadBytes = 4 * vfs.BlockBytes
 )
 
-// cursor iterates over the entries of one log, first in tables and then in memory. With no tables it
-// does no I/O and can run on the loop.
+// cursor iterates over the entries of one log, first in tables and then in the open memtable. It does no
+// I/O for a memtable, so with no other table it can run on the loop.
 type cursor struct {
 	blockDecoder
 	files       *fileCache
 	incarnation uint64
-	tables      []*table   // Those not yet visited, oldest first.
-	memory      *blockList // Nil if there is none.
+	tables      []*table  // Those not yet visited, oldest first.
+	log         *logState // If it is not nil, a snapshot whose entries in the open memtable are not visited yet.
 
-	// The current source is section in tableNumber, or memory if section is nil.
+	// The current source is section, in memtable or, if that is nil, in the index file with tableNumber.
+	section     section
+	memtable    *memtable
+	slots       []uint32 // The first slots of the remaining appends in memtable, the next one last.
 	tableNumber uint64
-	section     *section
 	blockIndex  int
 	blockCount  int
 
@@ -51,14 +53,18 @@ func (c *cursor) seekBlock(isPassed func(Boundary) bool) (bool, error) {
 	if !c.selectSource(isPassed) {
 		return false, nil
 	}
+	if c.memtable != nil {
+		c.seekSlot(isPassed)
+		return true, nil
+	}
 	low, high := 0, c.blockCount-1
 	for low < high {
 		middle := (low + high + 1) / 2
-		start, err := c.getBlockStart(middle)
+		found, err := c.readFence(middle)
 		if err != nil {
 			return false, err
 		}
-		if isPassed(start) {
+		if isPassed(found.start) {
 			low = middle
 		} else {
 			high = middle - 1
@@ -72,26 +78,53 @@ func (c *cursor) seekBlock(isPassed func(Boundary) bool) (bool, error) {
 
 // selectSource moves to the first remaining source whose end is not passed.
 func (c *cursor) selectSource(isPassed func(Boundary) bool) bool {
-	c.fencePage, c.blocks = c.fencePage[:0], c.blocks[:0]
+	c.fencePage, c.blocks, c.slots = c.fencePage[:0], c.blocks[:0], c.slots[:0]
 	for len(c.tables) > 0 {
 		candidate := c.tables[0]
 		c.tables = c.tables[1:]
 		if found := candidate.findSection(c.incarnation); found != nil && !isPassed(found.end) {
-			c.tableNumber, c.section, c.blockCount = candidate.number, found, int(found.fenceCount)
+			c.section, c.memtable = *found, candidate.memtable
+			c.tableNumber, c.blockCount = candidate.number, int(found.fenceCount)
 			return true
 		}
 	}
-	if c.memory == nil || c.memory.getBlockCount() == 0 || isPassed(c.memory.end) {
+	if c.log == nil || c.log.lastSlot == 0 || isPassed(c.log.end) {
 		return false
 	}
-	c.section, c.blockCount = nil, c.memory.getBlockCount()
+	c.section, c.memtable, c.blockCount = c.log.getMemtableSection(), c.log.memtable, 0
 	return true
+}
+
+// seekSlot moves to the last entry of the current memtable whose start is passed, or else to the first.
+func (c *cursor) seekSlot(isPassed func(Boundary) bool) {
+	c.reset(block{})
+	for number := c.section.lastSlot; number != 0; {
+		c.slots = append(c.slots, number)
+		found := c.memtable.getSlot(number)
+		if number = found.previous; isPassed(found.start) {
+			break
+		}
+	}
+	c.loadNextSlot()
+}
+
+func (c *cursor) loadNextSlot() {
+	last, end := len(c.slots)-1, c.section.end
+	if last > 0 {
+		end = c.memtable.getSlot(c.slots[last-1]).start
+	}
+	c.memtable.loadEntry(&c.entry, c.slots[last], end)
+	c.slots = c.slots[:last]
 }
 
 // advance moves to the next entry. It returns false at the end of the log.
 func (c *cursor) advance() (bool, error) {
 	if c.hasNext() {
 		return true, c.decodeNext()
+	}
+	if len(c.slots) > 0 {
+		c.loadNextSlot()
+		return true, nil
 	}
 	previousEnd := c.entry.end
 	var err error
@@ -109,14 +142,6 @@ func (c *cursor) advance() (bool, error) {
 		err = fmt.Errorf("%w: index entry at offset %d follows offset %d", vfs.ErrCorrupt, c.entry.start.Offset, previousEnd.Offset)
 	}
 	return err == nil, err
-}
-
-func (c *cursor) getBlockStart(index int) (Boundary, error) {
-	if c.section == nil {
-		return c.memory.getBlock(index).start, nil
-	}
-	found, err := c.readFence(index)
-	return found.start, err
 }
 
 func (c *cursor) readFence(index int) (fence, error) {
@@ -137,10 +162,6 @@ func (c *cursor) readFence(index int) (fence, error) {
 
 func (c *cursor) loadBlock(index int) error {
 	c.blockIndex = index
-	if c.section == nil {
-		c.reset(c.memory.getBlock(index))
-		return nil
-	}
 	found, err := c.readFence(index)
 	if err != nil {
 		return err

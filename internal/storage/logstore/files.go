@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -17,8 +18,8 @@ const (
 	dataFileHeader  = "FLDA\x01\x00\x00\x00"
 	manifestHeader  = "FLLM\x01\x00\x00\x00"
 
-	// stepBytes is the most that one background job reads or writes.
-	stepBytes = 256 << 10
+	// stepBytes is the size of one background read or write.
+	stepBytes = pacer.OperationBytes
 	// maxOpenFileCount bounds the descriptors of one fileCache.
 	maxOpenFileCount = 32
 
@@ -47,11 +48,19 @@ func getDataFileName(number uint64) string { return fmt.Sprintf("%012d.data", nu
 
 // storeDirectory is the directory that holds the index and data files.
 type storeDirectory struct {
-	fs   vfs.FS
-	path string
+	fs    vfs.FS
+	path  string
+	pages *pageCache // Of index files. Nil makes every read go to the file.
 }
 
 func (d storeDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
+
+func (d storeDirectory) syncNames() error {
+	if err := d.fs.SyncDirectory(d.path); err != nil {
+		return fmt.Errorf("fsync directory %q: %w", d.path, err)
+	}
+	return nil
+}
 
 // openListedFile opens a file that a manifest or table lists. Its absence is damage.
 func (d storeDirectory) openListedFile(name string, flags vfs.OpenFlags) (vfs.File, error) {
@@ -66,17 +75,13 @@ func (d storeDirectory) openListedFile(name string, flags vfs.OpenFlags) (vfs.Fi
 type fileCache struct {
 	directory storeDirectory
 	files     []cachedFile
+	indexCost pacer.Cost // Of the index pages that were not cached.
 }
 
 type cachedFile struct {
 	number uint64
 	isData bool
 	file   vfs.File
-}
-
-// readIndex fills destination from an index file, through the page cache.
-func (c *fileCache) readIndex(number, fileOffset uint64, destination []byte) error {
-	return c.readFile(cachedFile{number: number}, fileOffset, destination)
 }
 
 // readData fills destination from a data file with direct I/O. Both must be block-aligned.
@@ -155,7 +160,7 @@ func (w *fileWriter) getSize() uint64 { return w.writtenBytes + uint64(len(w.pen
 
 func (w *fileWriter) hasFullStep() bool { return len(w.pending) >= stepBytes }
 
-// writeStep writes up to stepBytes of the pending bytes. A shorter step is padded and ends the file.
+// writeStep writes up to stepBytes of the pending bytes. A step that is not whole blocks is padded and ends the file.
 func (w *fileWriter) writeStep() error {
 	path := w.directory.getPath(w.name)
 	if w.file == nil {
@@ -178,20 +183,19 @@ func (w *fileWriter) writeStep() error {
 		return fmt.Errorf("write %q at offset %d: %w", path, w.writtenBytes, err)
 	}
 	w.writtenBytes += uint64(size)
-	w.pending = w.pending[copiedBytes:]
+	if w.pending = w.pending[copiedBytes:]; len(w.pending) < len(w.buffer) {
+		w.pending = append(w.buffer[:0], w.pending...) // The next bytes then need no second copy.
+	}
 	return nil
 }
 
-// finishStep writes one more step. After the last one it makes the file durable and returns true.
+// finishStep writes one more step. After the last one it syncs the file, but not its name, and returns true.
 func (w *fileWriter) finishStep() (bool, error) {
 	if err := w.writeStep(); err != nil || len(w.pending) > 0 {
 		return false, err
 	}
 	if err := w.file.Sync(); err != nil {
 		return false, fmt.Errorf("fsync %q: %w", w.directory.getPath(w.name), err)
-	}
-	if err := w.directory.fs.SyncDirectory(w.directory.path); err != nil {
-		return false, fmt.Errorf("fsync directory %q: %w", w.directory.path, err)
 	}
 	return true, nil
 }

@@ -10,13 +10,17 @@ import (
 
 var errClosed = errors.New("offset index is closed")
 
-// NeedsFlush reports whether the unflushed entries have reached their memory budget.
-func (s *Store) NeedsFlush() bool { return s.memtable.sizeBytes >= s.options.MemtableBytes }
+// NeedsFlush reports whether the entries that a Flush would release have reached their memory budget.
+func (s *Store) NeedsFlush() bool {
+	return s.getUnflushedBytes()-s.flushingBytes >= s.options.MemtableBytes
+}
 
 // IsFlushBehind reports whether the unflushed entries exceed twice their memory budget.
-func (s *Store) IsFlushBehind() bool {
-	return s.memtable.sizeBytes+s.flushing.sizeBytes > 2*s.options.MemtableBytes
-}
+func (s *Store) IsFlushBehind() bool { return s.getUnflushedBytes() > 2*s.options.MemtableBytes }
+
+// getUnflushedBytes returns the size of the entries that no Flush has written. Those of a run can
+// stay in memory after that, but maxSlotCount and maxSortCount bound them.
+func (s *Store) getUnflushedBytes() int { return s.sealedBytes + s.memtable.getSizeBytes() }
 
 // HasChanges reports whether the durable manifest lacks an Add, Trim, Drop, merge or compaction, or
 // WAL segments have stopped being live since the last CommitManifest.
@@ -32,17 +36,26 @@ func (s *Store) recordFreeingChange() {
 	s.freeingChangeCount = s.changeCount
 }
 
-// flushTask writes the unflushed entries of a snapshot of the store, and encodes its manifest.
+// flushTask writes the memtables of a snapshot of the store, and encodes its manifest.
 type flushTask struct {
 	counters  counters
 	logs      []logState
 	tables    []*table
-	writer    *tableWriter
+	groups    []flushGroup
+	doneCount int // Of groups.
 	costBytes int
 
 	deadTables []*table
 	listed     []*table
 	manifest   []byte
+}
+
+// flushGroup is adjacent memtables that become one index file.
+type flushGroup struct {
+	first, end int // In flushTask.tables.
+	writer     *tableWriter
+	// isInRun keeps the memtables in use, for their sort. Only the manifest then lists the file.
+	isInRun bool
 }
 
 // Flush durably writes the entries added before the call, and passes done the manifest of the store
@@ -52,43 +65,57 @@ func (s *Store) Flush(done func(manifest []byte, err error)) {
 	if s.isFlushing {
 		panic("Flush called while another Flush is running")
 	}
-	s.isFlushing, s.flushing, s.memtable = true, s.memtable, memtableUsage{firstPosition: noPosition}
-	writer := s.newTableWriter(nil, nil)
-	writer.output.flushTime = s.loop.UnixNano()
-	task := &flushTask{counters: s.counters, logs: s.snapshotLogs(), tables: s.acquireTables(s.tables.current), writer: writer}
+	s.sealMemtable()
+	s.isFlushing, s.flushingBytes = true, s.sealedBytes
+	task := &flushTask{logs: s.snapshotLogs(), tables: s.acquireTables(s.tables.current)}
+	task.groups = s.groupMemtables(task.tables)
+	task.counters, task.costBytes = s.counters, min(stepBytes, vfs.BlockBytes+s.flushingBytes)
 	changeCount := s.changeCount
-	task.costBytes = min(stepBytes, vfs.BlockBytes+s.flushing.sizeBytes)
 	s.runSteps(pacer.Checkpoint, task, func(err error) {
 		if err == nil {
 			s.installFlush(task)
 			s.flushedChangeCount = changeCount
+			s.sealedBytes -= s.flushingBytes
 		} else {
 			err = fmt.Errorf("flush offset index: %w", err)
-			s.memtable.sizeBytes += s.flushing.sizeBytes
-			s.memtable.firstPosition = s.getFirstUnflushedPosition()
-			s.discardFile(writer.file)
+			for _, group := range task.groups {
+				s.discardFile(group.writer.file)
+			}
 		}
-		s.isFlushing, s.flushing = false, memtableUsage{firstPosition: noPosition}
+		s.isFlushing, s.flushingBytes = false, 0
 		s.releaseTables(task.tables)
 		done(task.manifest, err)
 	})
 }
 
-func (t *flushTask) prepareStep(*Store) int { return t.costBytes }
+func (s *Store) groupMemtables(tables []*table) (groups []flushGroup) {
+	for first := 0; first < len(tables); {
+		end, isInRun := first, tables[first].isInRun
+		for end < len(tables) && tables[end].memtable != nil && tables[end].isInRun == isInRun {
+			end++
+		}
+		if end > first {
+			groups = append(groups, flushGroup{first, end, s.newTableWriter(tables[first:end], nil), isInRun})
+		}
+		first = max(end, first+1)
+	}
+	return groups
+}
+
+func (t *flushTask) prepareStep(*Store) pacer.Cost { return pacer.GetSequentialCost(t.costBytes) }
 
 func (t *flushTask) runStep() (bool, error) {
-	if t.writer.inputs == nil {
-		t.writer.inputs = make([]tableInput, 0, len(t.logs))
-		for index := range t.logs {
-			log := &t.logs[index]
-			t.writer.inputs = append(t.writer.inputs, tableInput{log.id, log.incarnation, max(log.startOffset, log.flushedOffset), &log.memory})
+	for ; t.doneCount < len(t.groups); t.doneCount++ {
+		group := t.groups[t.doneCount]
+		if group.writer.inputs == nil {
+			group.writer.inputs = makeInputs(maintenancePlan{first: group.first, end: group.end}, t.tables, t.logs)
+		}
+		if isDone, err := group.writer.runStep(); !isDone {
+			return false, err
 		}
 	}
-	if isDone, err := t.writer.runStep(); !isDone {
-		return false, err
-	}
 	t.deadTables = findDeadTables(t.tables, t.logs)
-	t.listed = t.applyChanges(t.tables)
+	t.listed = t.applyChanges(t.tables, true)
 	content := manifestContent{counters: t.counters}
 	for index := range t.logs {
 		if t.logs[index].end.Offset > 0 {
@@ -102,15 +129,20 @@ func (t *flushTask) runStep() (bool, error) {
 	return true, nil
 }
 
-func (t *flushTask) closeFiles() { t.writer.closeFiles() }
-
-// applyChanges returns tables without the dead ones and with the new one.
-func (t *flushTask) applyChanges(tables []*table) []*table {
-	tables = excludeTables(tables, t.deadTables)
-	if len(t.writer.output.sections) > 0 {
-		tables = append(tables, t.writer.output)
+func (t *flushTask) closeFiles() {
+	for _, group := range t.groups {
+		group.writer.closeFiles()
 	}
-	return tables
+}
+
+// applyChanges returns tables with the new index files instead of their memtables, and without the dead ones.
+func (t *flushTask) applyChanges(tables []*table, isForManifest bool) []*table {
+	for _, group := range t.groups {
+		if sources := t.tables[group.first:group.end]; isForManifest || !group.isInRun {
+			tables, _ = insertOutput(tables, sources, sources, group.writer.output)
+		}
+	}
+	return excludeTables(tables, t.deadTables)
 }
 
 func (s *Store) installFlush(task *flushTask) {
@@ -120,14 +152,7 @@ func (s *Store) installFlush(task *flushTask) {
 	}
 	s.replaceTables(&s.tables.flushed, task.listed)
 	s.tables.hasFlushed = true
-	s.replaceTables(&s.tables.current, task.applyChanges(s.tables.current))
-	for index := range task.logs {
-		snapshot := &task.logs[index]
-		if log := s.logsByID[snapshot.id]; log != nil && log.incarnation == snapshot.incarnation {
-			log.memory.discardBelow(log.flushedOffset) // The entries of this flush stay for tail reads.
-			log.flushedOffset = snapshot.end.Offset
-		}
-	}
+	s.replaceTables(&s.tables.current, task.applyChanges(s.tables.current, false))
 }
 
 // CommitManifest records that the manifest of the last successful Flush is durable. It releases the
@@ -153,32 +178,4 @@ func (s *Store) discardFile(writer *fileWriter) {
 	if writer.isCreated {
 		s.removeFile(writer.name)
 	}
-}
-
-// steppedTask is background work that is divided into jobs of at most stepBytes of I/O.
-type steppedTask interface {
-	// prepareStep runs on the loop and returns the cost of the next step. The other methods run in jobs.
-	prepareStep(s *Store) (costBytes int)
-	runStep() (isDone bool, err error)
-	closeFiles()
-}
-
-// runSteps runs the steps of task through the pacer, one at a time, until it is done or fails.
-func (s *Store) runSteps(priority pacer.Priority, task steppedTask, done func(error)) {
-	var isDone bool
-	var err error
-	s.pacer.Go(priority, task.prepareStep(s), func() {
-		if isDone, err = task.runStep(); isDone || err != nil {
-			task.closeFiles()
-		}
-	}, func() {
-		switch {
-		case isDone || err != nil:
-			done(err)
-		case s.isClosed:
-			s.loop.Go(task.closeFiles, func() { done(errClosed) })
-		default:
-			s.runSteps(priority, task, done)
-		}
-	})
 }

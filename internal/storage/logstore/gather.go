@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -15,8 +16,8 @@ import (
 const (
 	// maxGapBytes is the largest gap between two fragments that one read spans.
 	maxGapBytes = 16 << 10
-	// seekCostBytes is the transfer size that costs a disk about as much as one more read.
-	seekCostBytes = 8 << 10
+	// operationCostBytes is the transfer size that costs a cloud volume about as much as one more operation.
+	operationCostBytes = 32 << 10
 	// maxFragmentBytes leaves room for alignment in a step.
 	maxFragmentBytes = stepBytes - 2*vfs.BlockBytes
 )
@@ -58,9 +59,18 @@ func appendFragments(fragments []fragment, pieces []wal.Location, bufferOffset i
 // batch is the fragments of one job: sorted by position, and all in the WAL or all in data files.
 type batch struct {
 	fragments []fragment
-	costBytes int
-	// largestSpanBytes is the most that the job has in the disk's queue, since it reads one span at a time.
-	largestSpanBytes int
+	cost      pacer.Cost
+}
+
+// weighCost converts cost to bytes, the unit in which reads are compared.
+func weighCost(cost pacer.Cost) int { return cost.Bytes + cost.OperationCount*operationCostBytes }
+
+// findCached returns the bytes of piece if it is in the WAL and in view.
+func findCached(view wal.CacheView, piece wal.Location) ([]byte, bool) {
+	if isCompacted(piece.Position) {
+		return nil, false
+	}
+	return view.FindBytes(piece)
 }
 
 // takeSpan returns the number of leading fragments that one read covers, and that read's size.
@@ -82,16 +92,16 @@ func makeBatches(fragments []fragment) []batch {
 	slices.SortFunc(fragments, func(a, b fragment) int { return cmp.Compare(a.position, b.position) })
 	var batches []batch
 	for len(fragments) > 0 {
-		count, costBytes, largestSpanBytes := 0, 0, 0
+		count, cost := 0, pacer.Cost{}
 		for count < len(fragments) && isCompacted(fragments[count].position) == isCompacted(fragments[0].position) {
 			spanCount, spanBytes := takeSpan(fragments[count:])
-			if count > 0 && costBytes+spanBytes+seekCostBytes > stepBytes {
+			extended := pacer.Cost{Bytes: cost.Bytes + vfs.AlignUp(spanBytes), OperationCount: cost.OperationCount + 1}
+			if count > 0 && weighCost(extended) > stepBytes {
 				break
 			}
-			count, costBytes = count+spanCount, costBytes+spanBytes+seekCostBytes
-			largestSpanBytes = max(largestSpanBytes, spanBytes)
+			count, cost = count+spanCount, extended
 		}
-		batches, fragments = append(batches, batch{fragments[:count], costBytes, largestSpanBytes}), fragments[count:]
+		batches, fragments = append(batches, batch{fragments[:count], cost}), fragments[count:]
 	}
 	return batches
 }

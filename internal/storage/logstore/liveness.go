@@ -51,7 +51,9 @@ func (s *Store) releaseTables(tables []*table) {
 		index := slices.Index(set.referenced, released)
 		set.referenced, set.liveRanges = slices.Delete(set.referenced, index, index+1), nil
 		s.hasReleasedSegments = s.hasReleasedSegments || released.isInWAL()
-		s.removeFile(getIndexFileName(released.number))
+		if released.memtable == nil {
+			s.removeFile(getIndexFileName(released.number))
+		}
 		for _, file := range released.dataFiles {
 			if set.dataFileReferences[file]--; set.dataFileReferences[file] == 0 {
 				delete(set.dataFileReferences, file)
@@ -73,11 +75,22 @@ func excludeTables(tables, excluded []*table) []*table {
 	return slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return slices.Contains(excluded, t) })
 }
 
+// insertOutput returns a copy of tables with output, unless it is empty, before the first of sources, and
+// without replaced. If tables has none of sources, they are dead and so is output, and isInserted is false.
+func insertOutput(tables, sources, replaced []*table, output *table) (result []*table, isInserted bool) {
+	index := slices.IndexFunc(tables, func(t *table) bool { return slices.Contains(sources, t) })
+	result = excludeTables(tables, replaced)
+	if index < 0 || len(output.sections) == 0 {
+		return result, false
+	}
+	return slices.Insert(result, index, output), true
+}
+
 // IsRangeLive reports whether the WAL positions [start, end) may hold data that the durable manifest,
 // an unflushed entry, a read or a compaction needs. Trimmed data stops being live at the
 // CommitManifest of a later Flush.
 func (s *Store) IsRangeLive(start, end uint64) bool {
-	if end > s.getFirstUnflushedPosition() || end > s.reads.getPinnedPosition() {
+	if end > min(s.memtable.positions.start, s.reads.getPinnedPosition(), s.copies.getPinnedPosition()) {
 		return true
 	}
 	set := &s.tables
@@ -90,10 +103,6 @@ func (s *Store) IsRangeLive(start, end uint64) bool {
 	}
 	index := sort.Search(len(set.liveRanges), func(index int) bool { return set.liveRanges[index].end > start })
 	return index < len(set.liveRanges) && set.liveRanges[index].start < end
-}
-
-func (s *Store) getFirstUnflushedPosition() uint64 {
-	return min(s.memtable.firstPosition, s.flushing.firstPosition)
 }
 
 // removeFile deletes a file in the background. If that fails, the next Open deletes it.

@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
@@ -11,18 +10,29 @@ import (
 
 // maintenanceState is the state of the one background merge or compaction that can run at a time.
 type maintenanceState struct {
-	isStarted    bool
-	isSpaceLow   bool
-	writtenBytes uint64
+	isStarted     bool
+	isSpaceLow    bool
+	writtenBytes  uint64
+	unsortedBytes uint64 // As of the last plan.
 }
 
-// isDiskBusy reports whether WAL flushes are delayed, so that the disk has no room for optional work.
-func (s *Store) isDiskBusy() bool { return s.pacer.IsCongested() || s.options.WAL.IsSlow() }
+// isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
+func (s *Store) isDiskBusy() bool {
+	return s.pacer.IsCongested() || s.options.WAL.IsSlow() || s.loop.Now() < s.sorting.behindUntil
+}
+
+func (s *Store) makePolicy() policy {
+	return policy{
+		now: s.loop.UnixNano(), compactionAge: s.options.CompactionAge, segmentBytes: s.options.WAL.GetSegmentBytes(),
+		walEnd: s.options.WAL.GetEndPosition(), isDiskBusy: s.isDiskBusy(), isSpaceLow: s.maintenance.isSpaceLow,
+	}
+}
 
 // Start begins background merges and compaction. Call it after replay.
 func (s *Store) Start() {
 	if !s.maintenance.isStarted {
 		s.maintenance.isStarted = true
+		s.closeRun() // Replayed appends are not in the cache.
 		s.scheduleMaintenance()
 	}
 }
@@ -41,25 +51,28 @@ func (s *Store) planMaintenance() {
 	if s.isClosed {
 		return
 	}
+	rules := s.makePolicy()
+	s.closeOldRun(&rules)
 	tables := s.tables.current
 	if len(tables) == 0 {
+		s.maintenance.unsortedBytes = 0
 		s.scheduleMaintenance()
 		return
-	}
-	rules := policy{
-		now: s.loop.UnixNano(), compactionAge: s.options.CompactionAge, segmentBytes: s.options.WAL.GetSegmentBytes(),
-		walEnd: s.options.WAL.GetEndPosition(), isDiskBusy: s.isDiskBusy(), isSpaceLow: s.maintenance.isSpaceLow,
 	}
 	logs := s.snapshotLogs()
 	s.acquireTables(tables)
 	var plan maintenancePlan
 	var inputs []tableInput
+	var unsortedBytes uint64
 	s.loop.Go(func() {
+		chooser := newPlanner(rules, tables, logs)
+		unsortedBytes = chooser.sumUnsortedBytes()
 		var found bool
-		if plan, found = newPlanner(rules, tables, logs).choosePlan(); found {
+		if plan, found = chooser.choosePlan(); found {
 			inputs = makeInputs(plan, tables, logs)
 		}
 	}, func() {
+		s.maintenance.unsortedBytes = unsortedBytes
 		switch {
 		case len(inputs) == 0 || s.isClosed:
 			s.scheduleMaintenance()
@@ -75,32 +88,43 @@ func (s *Store) planMaintenance() {
 func (s *Store) startMerge(sources []*table, inputs []tableInput) {
 	writer := s.newTableWriter(sources, inputs)
 	s.runSteps(pacer.Maintenance, writer, func(err error) {
-		s.finishMaintenance(sources, sources, writer.output, err, writer.file)
+		s.installOutput(sources, sources, writer.output, err, writer.file)
+		s.continueMaintenance(err)
 	})
 }
 
-// finishMaintenance inserts output before sources and removes the replaced ones among them.
-func (s *Store) finishMaintenance(sources, replaced []*table, output *table, err error, files ...*fileWriter) {
+func (s *Store) startCompaction(sources []*table, inputs []tableInput, isOptional bool) {
+	task := s.newCompaction(sources, inputs)
+	task.isOptional = isOptional
+	s.runCompaction(pacer.Maintenance, task, s.continueMaintenance)
+}
+
+func (s *Store) continueMaintenance(lastError error) {
+	if lastError != nil {
+		s.scheduleMaintenance()
+	} else {
+		s.loop.Post(s.planMaintenance)
+	}
+}
+
+// installOutput ends a sort, merge or compaction that wrote files. Unless it failed with err, it inserts
+// output before sources and removes the replaced ones among them. It releases sources.
+func (s *Store) installOutput(sources, replaced []*table, output *table, err error, files ...*fileWriter) {
 	defer s.releaseTables(sources)
-	// If flushes have dropped every source as dead in the meantime, the output is dead too.
-	index := slices.IndexFunc(s.tables.current, func(t *table) bool { return slices.Contains(sources, t) })
+	tables, isInserted := insertOutput(s.tables.current, sources, replaced, output)
 	for _, file := range files {
 		s.maintenance.writtenBytes += file.writtenBytes
-		if err != nil || index < 0 {
+		if err != nil || !isInserted {
 			s.discardFile(file)
 		}
 	}
-	if err != nil {
-		if !errors.Is(err, errClosed) && !errors.Is(err, vfs.ErrCorrupt) {
-			s.options.Logger.Warn("compaction failed and will be retried", "error", err)
-		}
+	switch {
+	case errors.Is(err, errClosed) || errors.Is(err, vfs.ErrCorrupt):
 		s.reportDamage(err)
-		s.scheduleMaintenance()
-		return
-	}
-	if index >= 0 {
-		s.replaceTables(&s.tables.current, slices.Insert(excludeTables(s.tables.current, replaced), index, output))
+	case err != nil:
+		s.options.Logger.Warn("compaction failed and will be retried", "error", err)
+	case isInserted:
+		s.replaceTables(&s.tables.current, tables)
 		s.recordFreeingChange()
 	}
-	s.loop.Post(s.planMaintenance)
 }

@@ -60,7 +60,7 @@ func (d storeDirectory) restoreAppend(damages []Damage, logID uint64, start, end
 func (d storeDirectory) restoreRead(request *readRequest) error {
 	files := fileCache{directory: d}
 	defer files.closeFiles()
-	entries := cursor{files: &files, incarnation: request.log.incarnation, tables: request.tables, memory: request.memory}
+	entries := cursor{files: &files, incarnation: request.log.incarnation, tables: request.tables, log: &request.snapshot}
 	plan, current := &request.plan, &entries.entry
 	found, err := entries.seekOffset(plan.start.Offset)
 	for ; found && err == nil; found, err = entries.advance() {

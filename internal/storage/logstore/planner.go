@@ -3,6 +3,8 @@ package logstore
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 const (
@@ -36,22 +38,42 @@ type policy struct {
 // getSettleAge returns the age below which a table is left to retention: 15 s by default.
 func (p *policy) getSettleAge() time.Duration { return p.compactionAge / 20 }
 
-// getMergeAge returns the age below which a table is not merged or pruned: 1 minute by default.
+// getMergeAge returns the age below which a table is not pruned, nor merged if it is in the WAL: 1 minute by default.
 func (p *policy) getMergeAge() time.Duration { return p.compactionAge / 5 }
 
 // getFileCostBytes returns the space that is worth about as much as having one file fewer.
-func (p *policy) getFileCostBytes() uint64 { return p.segmentBytes / 8 }
+func (p *policy) getFileCostBytes() uint64 {
+	if p.isSpaceLow {
+		return vfs.BlockBytes
+	}
+	return p.segmentBytes / 8
+}
 
-// isExpiring reports whether retention will trim all of a section within twice compactionAge.
-func (p *policy) isExpiring(log *logState, live *section) bool {
-	horizon := 2 * p.compactionAge
+// getSortHorizon returns the remaining life below which an append stays in the WAL: 1 minute by default.
+func (p *policy) getSortHorizon() time.Duration { return p.compactionAge / 5 }
+
+// getExpiryHorizon returns the remaining life below which an append of t is not worth a copy.
+func (p *policy) getExpiryHorizon(t *table) time.Duration {
+	if t.isInWAL() {
+		return p.getSortHorizon()
+	}
+	return 2 * p.compactionAge
+}
+
+// isExpiring reports whether retention will trim all of a section within horizon.
+func (p *policy) isExpiring(log *logState, live *section, horizon time.Duration) bool {
 	age := time.Duration(p.now - live.end.PreviousCommitTime)
-	if log.retentionAge > 0 && log.retentionAge-age < horizon {
+	if log.retentionAge > 0 && log.retentionAge-age <= horizon {
 		return true
 	}
-	// Extrapolate the rate at which the log has grown since the section's last append.
-	laterBytes := float64(log.end.Byte - live.end.Byte)
-	return log.retentionBytes > 0 && laterBytes*(1+horizon.Seconds()/max(age, time.Millisecond).Seconds()) >= float64(log.retentionBytes)
+	// Extrapolate the rate at which the log has grown since the append before the section, or else since its last.
+	earlier := live.start
+	if earlier.PreviousCommitTime == 0 {
+		earlier = live.end
+	}
+	elapsed := max(time.Duration(p.now-earlier.PreviousCommitTime), time.Millisecond)
+	futureBytes := float64(log.end.Byte-earlier.Byte) * horizon.Seconds() / elapsed.Seconds()
+	return log.retentionBytes > 0 && float64(log.end.Byte-live.end.Byte)+futureBytes >= float64(log.retentionBytes)
 }
 
 // tableUsage is what is left of one table. Its sizes count stored appends.
@@ -99,7 +121,7 @@ func newPlanner(rules policy, tables []*table, logs []logState) *planner {
 		offsets.visitTable(measured, func(log *logState, live *section, offset uint64) {
 			liveBytes := live.estimateBytesFrom(offset)
 			usage.liveBytes += liveBytes
-			if p.isExpiring(log, live) {
+			if p.isExpiring(log, live, p.getExpiryHorizon(measured)) {
 				usage.expiringBytes += liveBytes
 			}
 		})
@@ -166,18 +188,33 @@ func (p *planner) sumLiveBytes(first, end int) uint64 {
 	return sum
 }
 
+// sumUnsortedBytes returns the lasting appends that only index files locate in the WAL.
+func (p *planner) sumUnsortedBytes() (sum uint64) {
+	for index := range p.usages {
+		if usage := &p.usages[index]; usage.isInWAL() && !isMemtable(*usage) {
+			sum += usage.liveBytes - usage.expiringBytes
+		}
+	}
+	return sum
+}
+
+// isMemtable reports a table that belongs to sorts and flushes, and that no plan may include.
+func isMemtable(usage tableUsage) bool { return usage.memtable != nil }
+
 // chooseForcedMerge enforces maxTableCount with the cheapest merge.
 func (p *planner) chooseForcedMerge() (maintenancePlan, bool) {
 	if len(p.usages) <= maxTableCount {
 		return maintenancePlan{}, false
 	}
-	best := 0
+	var best maintenancePlan
 	for first := range len(p.usages) - mergeFanIn + 1 {
-		if p.sumLiveBytes(first, first+mergeFanIn) < p.sumLiveBytes(best, best+mergeFanIn) {
-			best = first
+		end := first + mergeFanIn
+		isCheaper := best.end == 0 || p.sumLiveBytes(first, end) < p.sumLiveBytes(best.first, best.end)
+		if isCheaper && !slices.ContainsFunc(p.usages[first:end], isMemtable) {
+			best = maintenancePlan{first: first, end: end}
 		}
 	}
-	return maintenancePlan{first: best, end: best + mergeFanIn}, true
+	return best, best.end > 0
 }
 
 // choosePrune rewrites one table without its dead entries, which releases the segments and data
@@ -187,7 +224,8 @@ func (p *planner) choosePrune() (maintenancePlan, bool) {
 		usage := &p.usages[index]
 		deadBytes := usage.indexedBytes - usage.liveBytes
 		canRelease := usage.isInWAL() && deadBytes >= p.segmentBytes || len(usage.dataFiles) > 1
-		if canRelease && usage.liveBytes > 0 && deadBytes > usage.indexedBytes/negligibleDivisor && (usage.age >= p.getMergeAge() || p.isSpaceLow) {
+		isSettled := !isMemtable(*usage) && (usage.age >= p.getMergeAge() || p.isSpaceLow)
+		if canRelease && isSettled && usage.liveBytes > 0 && deadBytes > usage.indexedBytes/negligibleDivisor {
 			return maintenancePlan{first: index, end: index + 1}, true
 		}
 	}
@@ -204,7 +242,8 @@ func (p *planner) chooseMerge() (maintenancePlan, bool) {
 		for index := first; index < min(len(p.usages), first+maxInputCount); index++ {
 			usage := &p.usages[index]
 			sumBytes, largestBytes = sumBytes+usage.liveBytes, max(largestBytes, usage.liveBytes)
-			if sumBytes > limitBytes || usage.age < p.getMergeAge() || usage.isInWAL() != p.usages[first].isInWAL() {
+			isUnsettled := isMemtable(*usage) || usage.isInWAL() && usage.age < p.getMergeAge()
+			if sumBytes > limitBytes || isUnsettled || usage.isInWAL() != p.usages[first].isInWAL() {
 				break
 			}
 			if index+1-first >= mergeFanIn && 2*largestBytes <= sumBytes && sumBytes > 0 {
@@ -227,12 +266,12 @@ func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
 	return p.chooseCompaction(minAge, func(usage *tableUsage) bool { return usage.isSparse })
 }
 
-// chooseClusteringCompaction moves old data out of the WAL, so that cold reads are sequential.
+// chooseClusteringCompaction sorts the appends that a restart or a busy disk has left in the WAL.
 func (p *planner) chooseClusteringCompaction() (maintenancePlan, bool) {
 	if p.isDiskBusy || p.isSpaceLow {
 		return maintenancePlan{}, false
 	}
-	plan, found := p.chooseCompaction(p.compactionAge, func(usage *tableUsage) bool { return usage.isInWAL() })
+	plan, found := p.chooseCompaction(0, func(usage *tableUsage) bool { return usage.isInWAL() })
 	plan.isOptional = true
 	return plan, found
 }
@@ -244,7 +283,7 @@ func (p *planner) chooseCompaction(minAge time.Duration, isEligible func(*tableU
 		end := first
 		for ; end < min(len(p.usages), first+maxInputCount); end++ {
 			usage := &p.usages[end]
-			if usage.liveBytes > 0 && (usage.age < minAge || p.isWorthWaiting(usage) || !isEligible(usage)) {
+			if isMemtable(*usage) || usage.liveBytes > 0 && (usage.age < minAge || p.isWorthWaiting(usage) || !isEligible(usage)) {
 				break
 			}
 		}

@@ -3,16 +3,15 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (
 	// maxReadBytes caps the maxBytes of a Read.
 	maxReadBytes = 8 << 20
-	// maxReadFragmentCount ends a read of scattered appends early. Each can cost a disk read, and
-	// maxActiveReadCount reads must end within a client's timeout even at the pacer's floor.
-	maxReadFragmentCount = 1024
 	// A read is answered on the loop only within these limits, which take about 100 microseconds.
 	maxCachedReadBytes     = 256 << 10
 	maxCachedFragmentCount = 512
@@ -32,13 +31,17 @@ type readRequest struct {
 	ranges            []rangeRead // Of a ReadInterleaved, whose log is a placeholder.
 	maxBytes          int
 	weight            uint32
+	isScrub           bool // The read bypasses the caches.
 	done              func([]byte, error)
 	onPlanned         func() // If set, it is called once plan is final and the read is active.
 
+	flow           *logReads
 	reservedBytes  int
 	tables         []*table
-	memory         *blockList // The log's entries in memory when the read became active.
-	pinnedPosition uint64     // The first unflushed position when the read became active.
+	snapshot       logState      // Of log when the read became active.
+	view           wal.CacheView // While the read is planned.
+	operationLimit int           // The plan ends once it has this many disk operations.
+	pinnedPosition uint64        // The first unflushed position when the read became active.
 	batches        []batch
 	jobCount       int
 	plan           readPlan
@@ -52,7 +55,6 @@ type readRequest struct {
 type readPlan struct {
 	start, end Boundary
 	fragments  []fragment
-	batches    []batch // Set only for a read that needs jobs.
 }
 
 func (p *readPlan) getSizeBytes() int { return int(p.end.Byte - p.start.Byte) }
@@ -61,68 +63,72 @@ func (p *readPlan) getSizeBytes() int { return int(p.end.Byte - p.start.Byte) }
 // starts below endOffset, verified with record.Decode. It stops before maxBytes (at most 8 MiB), but
 // returns at least one append unless the range is empty. done owns data, and never runs inside the
 // call. Reads that need the disk share it between logs in proportion to weight. A read also
-// ends after maxReadFragmentCount scattered pieces, stops before a damaged append, and fails with ErrDamaged if it starts at one.
+// ends after a bounded number of disk operations, stops before a damaged append, and fails with ErrDamaged
+// if it starts at one.
 func (s *Store) Read(logID, offset, endOffset uint64, maxBytes int, weight uint32, done func(data []byte, err error)) {
-	log := s.logsByID[logID]
-	if log == nil {
-		s.loop.Post(func() { done(nil, nil) })
-		return
-	}
-	s.startRead(log, offset, endOffset, maxBytes, weight, done)
+	s.reads.startRead(&readRequest{log: s.logsByID[logID], offset: offset, endOffset: endOffset, maxBytes: maxBytes, weight: weight, done: done})
 }
 
-func (s *Store) startRead(log *openLog, offset, endOffset uint64, maxBytes int, weight uint32, done func([]byte, error)) *readRequest {
-	request := &readRequest{
-		log: log, offset: offset, endOffset: min(endOffset, log.end.Offset),
-		maxBytes: min(max(maxBytes, 1), maxReadBytes), weight: max(weight, 1), done: done,
+// ReadForCopy is Read for another replica or a move. It does not queue behind the reads of tenants.
+func (s *Store) ReadForCopy(logID, offset, endOffset uint64, maxBytes int, done func(data []byte, err error)) {
+	s.copies.startRead(&readRequest{log: s.logsByID[logID], offset: offset, endOffset: endOffset, maxBytes: maxBytes, done: done})
+}
+
+func (r *readScheduler) startRead(request *readRequest) {
+	s, log, offset := r.store, request.log, request.offset
+	if log == nil {
+		s.loop.Post(func() { request.done(nil, nil) })
+		return
 	}
+	if request.flow = &log.reads; r == &s.copies {
+		request.flow = &log.copies
+	}
+	request.endOffset, request.maxBytes = min(request.endOffset, log.end.Offset), min(max(request.maxBytes, 1), maxReadBytes)
 	switch {
 	case offset < log.startOffset:
 		request.err = ErrTrimmed
-	case offset >= request.endOffset, s.readCached(request):
-	case s.enqueueRead(request):
-		return request
+	case offset >= request.endOffset, !request.isScrub && s.readCached(request):
+	case r.enqueueRead(request):
+		return
 	default:
 		request.err = ErrBusy
 	}
 	s.loop.Post(func() { s.answerRead(request) })
-	return request
 }
 
 // readCached completes a small read whose entries and data are all in memory.
 func (s *Store) readCached(request *readRequest) bool {
-	memory := &request.log.memory
-	if memory.getBlockCount() == 0 || request.offset < memory.getBlock(0).start.Offset {
+	log := request.log
+	if log.end.Offset-request.offset > maxCachedFragmentCount { // It bounds the walk back from the log's end.
 		return false
 	}
-	plan, isComplete, err := request.makePlan(&cursor{memory: memory}, maxCachedReadBytes, maxCachedFragmentCount)
+	tables := s.recentTables
+	if log.isInOpenMemtable(request.offset) {
+		tables = nil
+	}
+	entries := &cursor{incarnation: log.incarnation, tables: tables, log: &log.logState}
+	plan, isComplete, err := request.makePlan(entries, func(plan *readPlan) bool {
+		return plan.getSizeBytes() >= maxCachedReadBytes
+	})
 	if err != nil || !isComplete || plan.getSizeBytes() > maxCachedReadBytes || len(plan.fragments) > maxCachedFragmentCount {
 		return false
 	}
 	data := make([]byte, plan.getSizeBytes())
-	if len(s.copyCached(plan.fragments, data)) > 0 || verifyAppends(data, plan.start, plan.end) != nil {
+	for _, copied := range plan.fragments {
+		if !s.options.WAL.ReadCached(copied.getLocation(), copied.getDestination(data)) {
+			return false
+		}
+	}
+	if verifyAppends(data, plan.start, plan.end) != nil {
 		return false
 	}
 	request.data, request.plan = data, plan
 	return true
 }
 
-// copyCached copies fragments from the WAL's cache, last first, and returns those from the first miss down.
-func (s *Store) copyCached(fragments []fragment, buffer []byte) []fragment {
-	for len(fragments) > 0 {
-		last := fragments[len(fragments)-1]
-		if isCompacted(last.position) ||
-			!s.options.WAL.ReadCached(last.getLocation(), last.getDestination(buffer)) {
-			break
-		}
-		fragments = fragments[:len(fragments)-1]
-	}
-	return fragments
-}
-
-// makePlan selects the appends of the read. isComplete is false if limitBytes or fragmentLimit, and
-// not the request, ended the selection.
-func (r *readRequest) makePlan(entries *cursor, limitBytes, fragmentLimit int) (plan readPlan, isComplete bool, err error) {
+// makePlan selects the appends of the read. isFull is called before each but the first, with entries at
+// that append. isComplete is false if isFull, and not the request, ended the selection.
+func (r *readRequest) makePlan(entries *cursor, isFull func(*readPlan) bool) (plan readPlan, isComplete bool, err error) {
 	found, err := entries.seekOffset(r.offset)
 	plan.start, plan.end = entries.entry.start, entries.entry.start
 	for ; found && err == nil && plan.start.Offset <= r.offset; found, err = entries.advance() {
@@ -130,7 +136,7 @@ func (r *readRequest) makePlan(entries *cursor, limitBytes, fragmentLimit int) (
 		if sizeBytes > 0 && sizeBytes+entries.entry.getSizeBytes() > r.maxBytes {
 			return plan, true, nil
 		}
-		if sizeBytes >= limitBytes || len(plan.fragments) >= fragmentLimit {
+		if sizeBytes > 0 && isFull(&plan) {
 			return plan, false, nil
 		}
 		plan.fragments, plan.end = appendFragments(plan.fragments, entries.entry.pieces, sizeBytes), entries.entry.end
@@ -142,6 +148,59 @@ func (r *readRequest) makePlan(entries *cursor, limitBytes, fragmentLimit int) (
 		err = fmt.Errorf("%w: the index lacks an entry between offsets %d and %d", vfs.ErrCorrupt, r.offset, r.endOffset)
 	}
 	return plan, false, err
+}
+
+// needsSeek reports whether reading piece, after bytes that end at previousEnd, takes a disk operation of its own.
+func (r *readRequest) needsSeek(previousEnd uint64, piece wal.Location) bool {
+	if piece.Position >= previousEnd && piece.Position <= previousEnd+maxGapBytes {
+		return false
+	}
+	_, isCached := findCached(r.view, piece)
+	return !isCached
+}
+
+// makeLimitedPlan is makePlan within the read's operationLimit. It runs in a job.
+func (r *readRequest) makeLimitedPlan(files *fileCache) (readPlan, error) {
+	entries := &cursor{files: files, incarnation: r.snapshot.incarnation, tables: r.tables, log: &r.snapshot}
+	seekCount := 1
+	plan, _, err := r.makePlan(entries, func(plan *readPlan) bool {
+		if !r.needsSeek(plan.fragments[len(plan.fragments)-1].getEnd(), entries.entry.pieces[0]) {
+			return false
+		}
+		seekCount++
+		return seekCount+files.indexCost.OperationCount > r.operationLimit
+	})
+	return plan, err
+}
+
+// prepareData plans the read, copies what is cached, and leaves the rest in batches. It leaves data nil
+// if the plan exceeds reservedBytes. It runs in a job.
+func (r *readRequest) prepareData(files *fileCache) (batches []batch) {
+	if r.ranges != nil {
+		r.plan, r.err = r.makeInterleavedPlan(files)
+	} else {
+		r.plan, r.err = r.makeLimitedPlan(files)
+	}
+	if r.err != nil || r.plan.getSizeBytes() > r.reservedBytes {
+		return nil
+	}
+	r.data = make([]byte, r.plan.getSizeBytes())
+	return makeBatches(slices.DeleteFunc(r.plan.fragments, func(copied fragment) bool {
+		cached, isCached := findCached(r.view, copied.getLocation())
+		copy(copied.getDestination(r.data), cached)
+		return isCached
+	}))
+}
+
+// verifyData checks the complete data of the read, and applies patches. It runs in a job.
+func (r *readRequest) verifyData(directory storeDirectory) {
+	switch {
+	case r.err != nil:
+	case r.ranges != nil:
+		r.err = r.verifyRanges()
+	case verifyAppends(r.data, r.plan.start, r.plan.end) != nil:
+		r.err = directory.restoreRead(r)
+	}
 }
 
 func (s *Store) answerRead(request *readRequest) {

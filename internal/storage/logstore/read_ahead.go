@@ -95,21 +95,29 @@ func (s *Store) selectStream(read *appendsRead) *readStream {
 	if log == nil || read.offset < log.startOffset || read.offset >= read.endOffset {
 		return nil
 	}
-	for _, stream := range s.reads.streams {
+	for _, stream := range s.streams {
 		if stream.log == log && stream.waiting == nil && stream.startOffset <= read.offset && read.offset <= stream.answeredOffset {
 			return stream
 		}
 	}
-	if read.maxBytes < minStreamReadBytes || len(s.reads.streams) == maxStreamCount || !s.isOffsetCompacted(log, read.offset) {
+	if read.maxBytes < minStreamReadBytes || len(s.streams) >= s.getStreamLimit() || !s.isOffsetCompacted(log, read.offset) {
 		return nil
 	}
 	stream := &readStream{log: log, endOffset: read.offset}
-	s.reads.streams = append(s.reads.streams, stream)
+	s.streams = append(s.streams, stream)
 	s.scheduleIdleCheck(stream)
 	return stream
 }
 
+// getStreamLimit gives the windows of the streams an eighth of Options.CacheBytes.
+func (s *Store) getStreamLimit() int {
+	return min(maxStreamCount, s.options.CacheBytes/8/maxStreamWindowBytes)
+}
+
 func (s *Store) isOffsetCompacted(log *openLog, offset uint64) bool {
+	if log.isInOpenMemtable(offset) {
+		return false
+	}
 	for _, candidate := range s.tables.current {
 		if found := candidate.findSection(log.incarnation); found != nil && offset < found.end.Offset {
 			return !candidate.isInWAL()
@@ -131,7 +139,7 @@ func (s *Store) scheduleIdleCheck(stream *readStream) {
 
 // closeStream frees the prefetches. A waiting read is repeated without the stream, so that it gets its own error, if any.
 func (s *Store) closeStream(stream *readStream) {
-	s.reads.streams = slices.DeleteFunc(s.reads.streams, func(other *readStream) bool { return other == stream })
+	s.streams = slices.DeleteFunc(s.streams, func(other *readStream) bool { return other == stream })
 	read := stream.waiting
 	if stream.prefetches, stream.waiting = nil, nil; read != nil {
 		s.readWithoutStream(read)
@@ -140,7 +148,7 @@ func (s *Store) closeStream(stream *readStream) {
 
 // advanceStream answers the waiting read if it can, and starts the next prefetch if the window has room.
 func (s *Store) advanceStream(stream *readStream) {
-	if !slices.Contains(s.reads.streams, stream) {
+	if !slices.Contains(s.streams, stream) {
 		return
 	}
 	canExtend := !stream.log.isDropped && s.isOffsetCompacted(stream.log, stream.endOffset)
@@ -208,7 +216,10 @@ func (r *readStream) selectAppends(read *appendsRead, willExtend bool) []record.
 func (s *Store) startPrefetch(stream *readStream) {
 	started := &prefetch{}
 	stream.isPlanning = true
-	request := s.startRead(stream.log, stream.endOffset, stream.log.end.Offset, prefetchBytes, stream.weight, func(data []byte, err error) {
+	request := &readRequest{
+		log: stream.log, offset: stream.endOffset, endOffset: stream.log.end.Offset, maxBytes: prefetchBytes, weight: stream.weight,
+	}
+	request.done = func(data []byte, err error) {
 		s.decodeAppends(data, err, func(appends []record.Append, err error) {
 			if err != nil || len(appends) == 0 || len(data) != started.sizeBytes { // A read that meets damage ends early.
 				s.closeStream(stream)
@@ -217,10 +228,11 @@ func (s *Store) startPrefetch(stream *readStream) {
 			started.appends = appends
 			s.advanceStream(stream)
 		})
-	})
+	}
 	request.onPlanned = func() {
 		started.endOffset, started.sizeBytes = request.plan.end.Offset, request.plan.getSizeBytes()
 		stream.prefetches, stream.endOffset, stream.isPlanning = append(stream.prefetches, started), started.endOffset, false
 		s.advanceStream(stream)
 	}
+	s.reads.startRead(request)
 }

@@ -78,8 +78,8 @@ func TestSequentialReadersMatchModelInBoundedMemory(t *testing.T) {
 		if h.random.IntN(4) == 0 { // The reader used only a prefix, which can end inside an append.
 			nextOffset -= h.random.Uint64N(nextOffset - offset)
 		}
-		offsets[reader], peakStreamCount = nextOffset%h.logs[logID].end.Offset, max(peakStreamCount, len(h.store.reads.streams))
-		for _, stream := range h.store.reads.streams {
+		offsets[reader], peakStreamCount = nextOffset%h.logs[logID].end.Offset, max(peakStreamCount, len(h.store.streams))
+		for _, stream := range h.store.streams {
 			sizeBytes, largestAppendBytes := 0, len(h.logs[0].appends[150].stored)
 			for _, p := range stream.prefetches {
 				if p.endOffset > stream.answeredOffset {
@@ -91,8 +91,8 @@ func TestSequentialReadersMatchModelInBoundedMemory(t *testing.T) {
 			}
 		}
 	}
-	if h.loop.Advance(3 * streamIdleTimeout); peakStreamCount != maxStreamCount || len(h.store.reads.streams) != 0 {
-		t.Fatalf("streamCount = %d at the peak and %d when idle, expected %d and 0", peakStreamCount, len(h.store.reads.streams), maxStreamCount)
+	if h.loop.Advance(3 * streamIdleTimeout); peakStreamCount != maxStreamCount || len(h.store.streams) != 0 {
+		t.Fatalf("streamCount = %d at the peak and %d when idle, expected %d and 0", peakStreamCount, len(h.store.streams), maxStreamCount)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 const (
 	// MaxRangeCount is the most ranges of one ReadInterleaved. Each costs a seek in the index.
 	MaxRangeCount = 64
-	// maxInterleavedFragmentCount is maxReadFragmentCount for a ReadInterleaved, whose fragments share disk reads.
+	// maxInterleavedFragmentCount bounds the scattered pieces of a ReadInterleaved, and so its disk operations.
 	maxInterleavedFragmentCount = 4096
 )
 
@@ -31,13 +31,15 @@ type rangeRead struct {
 
 // ReadInterleaved reads a prefix of each range, and passes done their concatenation and the size of each.
 // It takes appends in the order of their positions, so that logs which were written together share disk
-// reads. The prefix of an unknown log or a trimmed offset is empty. Otherwise it is like Read.
-func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, weight uint32, done func(data []byte, sizes []int, err error)) {
+// reads. The prefix of an unknown log or a trimmed offset is empty. Otherwise it is like ReadForCopy.
+func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, done func(data []byte, sizes []int, err error)) {
 	if len(ranges) == 0 || len(ranges) > MaxRangeCount {
 		panic(fmt.Sprintf("ReadInterleaved has %d ranges, expected 1 to %d", len(ranges), MaxRangeCount))
 	}
 	// The read is a flow of its own in the scheduler.
-	request := &readRequest{log: &openLog{}, ranges: make([]rangeRead, len(ranges)), maxBytes: min(max(maxBytes, 1), maxReadBytes), weight: max(weight, 1)}
+	request := &readRequest{
+		log: &openLog{}, flow: &logReads{}, ranges: make([]rangeRead, len(ranges)), maxBytes: min(max(maxBytes, 1), maxReadBytes),
+	}
 	for index, requested := range ranges {
 		request.ranges[index].Range = requested
 	}
@@ -48,7 +50,7 @@ func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, weight uint32, don
 		}
 		done(data, sizes, err)
 	}
-	if !s.enqueueRead(request) {
+	if !s.copies.enqueueRead(request) {
 		request.err = ErrBusy
 		s.loop.Post(func() { s.answerRead(request) })
 	}
@@ -81,7 +83,7 @@ func (r *readRequest) openRangeCursors(files *fileCache) ([]*rangeCursor, error)
 		if next.Offset < next.log.startOffset || next.Offset >= min(next.EndOffset, next.log.end.Offset) {
 			continue
 		}
-		opened := &rangeCursor{cursor{files: files, incarnation: next.log.incarnation, tables: r.tables, memory: &next.log.memory}, next}
+		opened := &rangeCursor{cursor{files: files, incarnation: next.log.incarnation, tables: r.tables, log: &next.log}, next}
 		found, err := opened.seekOffset(next.Offset)
 		if err == nil && (!found || opened.entry.start.Offset > next.Offset) {
 			err = fmt.Errorf("%w: the index of log %d lacks an entry at offset %d", vfs.ErrCorrupt, next.LogID, next.Offset)
@@ -108,8 +110,9 @@ func (r *readRequest) makeInterleavedPlan(files *fileCache) (plan readPlan, err 
 		if sizeBytes > 0 && sizeBytes+next.entry.getSizeBytes() > r.maxBytes {
 			break
 		}
-		sizeBytes, pieceCount = sizeBytes+next.entry.getSizeBytes(), pieceCount+len(next.entry.pieces)
+		sizeBytes, pieceCount = sizeBytes+next.entry.getSizeBytes(), pieceCount-len(next.plan.fragments)
 		next.plan.fragments, next.plan.end = appendFragments(next.plan.fragments, next.entry.pieces, next.plan.getSizeBytes()), next.entry.end
+		pieceCount += len(next.plan.fragments)
 		found := false
 		if next.plan.end.Offset < next.EndOffset {
 			found, err = next.advance()

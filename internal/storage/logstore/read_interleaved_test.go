@@ -14,7 +14,7 @@ import (
 
 func (h *harness) readInterleaved(ranges []Range, maxBytes int) (data []byte, sizes []int, err error) {
 	isDone := false
-	h.store.ReadInterleaved(ranges, maxBytes, 1, func(result []byte, resultSizes []int, resultError error) {
+	h.store.ReadInterleaved(ranges, maxBytes, func(result []byte, resultSizes []int, resultError error) {
 		data, sizes, err, isDone = result, resultSizes, resultError, true
 	})
 	h.waitUntil(func() bool { return isDone })

@@ -14,11 +14,12 @@ const (
 
 	maxActiveReadCount    = 32
 	maxLogActiveReadCount = 2
-	// maxActiveReadBytes bounds the result buffers of the active reads.
-	maxActiveReadBytes = 32 << 20
-	maxReadJobCount    = 8
-	// No job starts while the running ones have maxDiskQueueBytes ahead of the next WAL flush, unless the WAL is idle.
-	maxDiskQueueBytes = 256 << 10
+	maxReadJobCount       = 8
+	// The reads that are queued or active divide roundOperationCount, within these limits for each. A new
+	// read therefore waits for a bounded amount of work, however scattered the appends of the others are.
+	roundOperationCount   = 1024
+	minReadOperationCount = 2
+	maxReadOperationCount = 256
 )
 
 // logReads is one log's state in the readScheduler.
@@ -31,12 +32,14 @@ type logReads struct {
 // queued, then active: it is planned from the index, its batches are read, and the result is
 // verified. Both activation and each batch go to the log with the lowest virtual time.
 type readScheduler struct {
+	store            *Store
+	priority         pacer.Priority
+	maxReservedBytes int // Bounds the result buffers of the active reads.
+
 	queued, active []*readRequest
 	reservedBytes  int
 	jobCount       int
-	diskQueueBytes int // Sum of the running jobs' largestSpanBytes.
-	virtualTime    float64
-	streams        []*readStream
+	virtualTime    float64 // Of the log whose read became active last, at that time.
 }
 
 func (r *readScheduler) getPinnedPosition() uint64 {
@@ -51,174 +54,170 @@ func (r *readScheduler) getPinnedPosition() uint64 {
 func selectRead(requests []*readRequest, isEligible func(*readRequest) bool) int {
 	selected := -1
 	for index, request := range requests {
-		if isEligible(request) && (selected < 0 || request.log.reads.virtualTime < requests[selected].log.reads.virtualTime) {
+		if isEligible(request) && (selected < 0 || request.flow.virtualTime < requests[selected].flow.virtualTime) {
 			selected = index
 		}
 	}
 	return selected
 }
 
-func (r *readScheduler) chargeRead(request *readRequest, costBytes int) {
-	reads := &request.log.reads
-	r.virtualTime = max(r.virtualTime, reads.virtualTime)
-	reads.virtualTime += float64(costBytes) / float64(request.weight)
+func (r *readRequest) chargeFlow(cost pacer.Cost) {
+	r.flow.virtualTime += float64(weighCost(cost)) / float64(max(r.weight, 1))
 }
 
-func (s *Store) enqueueRead(request *readRequest) bool {
-	scheduler, reads := &s.reads, &request.log.reads
-	if reads.queuedCount >= maxLogQueuedReadCount || len(scheduler.queued) >= 2*maxQueuedReadCount ||
-		reads.queuedCount > 0 && len(scheduler.queued) >= maxQueuedReadCount {
+func (r *readScheduler) enqueueRead(request *readRequest) bool {
+	flow := request.flow
+	if flow.queuedCount >= maxLogQueuedReadCount || len(r.queued) >= 2*maxQueuedReadCount ||
+		flow.queuedCount > 0 && len(r.queued) >= maxQueuedReadCount {
 		return false
 	}
-	if reads.queuedCount+reads.activeCount == 0 {
-		reads.virtualTime = max(reads.virtualTime, scheduler.virtualTime)
+	if flow.queuedCount+flow.activeCount == 0 {
+		flow.virtualTime = max(flow.virtualTime, r.virtualTime)
 	}
-	reads.queuedCount++
+	flow.queuedCount++
 	request.reservedBytes = request.maxBytes
-	scheduler.queued = append(scheduler.queued, request)
-	s.activateReads()
+	r.queued = append(r.queued, request)
+	r.activateReads()
 	return true
 }
 
-func (s *Store) activateReads() {
-	scheduler := &s.reads
-	for len(scheduler.active) < maxActiveReadCount && !s.isClosed {
-		index := selectRead(scheduler.queued, func(r *readRequest) bool { return r.log.reads.activeCount < maxLogActiveReadCount })
+func (r *readScheduler) activateReads() {
+	s := r.store
+	for len(r.active) < maxActiveReadCount && !s.isClosed {
+		index := selectRead(r.queued, func(queued *readRequest) bool { return queued.flow.activeCount < maxLogActiveReadCount })
 		if index < 0 {
 			return
 		}
-		request := scheduler.queued[index]
-		if len(scheduler.active) > 0 && scheduler.reservedBytes+request.reservedBytes > maxActiveReadBytes {
+		request := r.queued[index]
+		if len(r.active) > 0 && r.reservedBytes+request.reservedBytes > r.maxReservedBytes {
 			return
 		}
-		scheduler.queued = slices.Delete(scheduler.queued, index, index+1)
-		request.log.reads.queuedCount--
+		share := roundOperationCount / (len(r.queued) + len(r.active))
+		r.queued = slices.Delete(r.queued, index, index+1)
+		request.flow.queuedCount--
 		if request.log.isDropped || request.offset < request.log.startOffset {
 			request.err = ErrTrimmed
 			s.loop.Post(func() { s.answerRead(request) })
 			continue
 		}
-		scheduler.active = append(scheduler.active, request)
-		scheduler.reservedBytes += request.reservedBytes
-		request.log.reads.activeCount++
-		request.tables, request.pinnedPosition = s.acquireTables(s.tables.current), s.getFirstUnflushedPosition()
-		scheduler.chargeRead(request, seekCostBytes)
-		s.planRead(request)
+		r.active = append(r.active, request)
+		r.reservedBytes += request.reservedBytes
+		r.virtualTime = max(r.virtualTime, request.flow.virtualTime)
+		request.flow.activeCount++
+		request.tables, request.pinnedPosition = s.acquireTables(s.tables.current), s.memtable.positions.start
+		request.operationLimit = min(max(share, minReadOperationCount), maxReadOperationCount)
+		request.chargeFlow(pacer.Cost{OperationCount: 1})
+		r.planRead(request)
 	}
 }
 
-func (s *Store) deactivateRead(request *readRequest) {
-	scheduler := &s.reads
-	index := slices.Index(scheduler.active, request)
-	scheduler.active = slices.Delete(scheduler.active, index, index+1)
-	scheduler.reservedBytes -= request.reservedBytes
-	request.log.reads.activeCount--
-	s.hasReleasedSegments = s.hasReleasedSegments || request.pinnedPosition < s.getFirstUnflushedPosition()
+func (r *readScheduler) deactivateRead(request *readRequest) {
+	s, index := r.store, slices.Index(r.active, request)
+	r.active = slices.Delete(r.active, index, index+1)
+	r.reservedBytes -= request.reservedBytes
+	request.flow.activeCount--
+	s.hasReleasedSegments = s.hasReleasedSegments || request.pinnedPosition < s.memtable.positions.start
 	s.releaseTables(request.tables)
 }
 
-// planRead is not paced: the index is about 1% of the data, and mostly in the page cache.
-func (s *Store) planRead(request *readRequest) {
-	snapshot := request.log.logState
-	request.memory = &snapshot.memory
+// planRead pays for its reads of the index afterwards, because most of them are cached.
+func (r *readScheduler) planRead(request *readRequest) {
+	s := r.store
+	files := fileCache{directory: s.directory}
+	if request.isScrub {
+		files.directory.pages = nil
+	} else {
+		request.view = s.options.WAL.AcquireView(0)
+	}
+	request.snapshot = request.log.logState
 	s.snapshotRanges(request.ranges)
-	s.loop.Go(func() {
-		files := fileCache{directory: s.directory}
+	var batches []batch
+	s.pacer.GoWithCost(r.priority, pacer.Cost{}, func() {
 		defer files.closeFiles()
-		if request.ranges != nil {
-			request.plan, request.err = request.makeInterleavedPlan(&files)
-		} else {
-			entries := cursor{files: &files, incarnation: snapshot.incarnation, tables: request.tables, memory: &snapshot.memory}
-			request.plan, _, request.err = request.makePlan(&entries, maxReadBytes, maxReadFragmentCount)
-		}
-		if request.err == nil && request.plan.getSizeBytes() <= request.reservedBytes {
-			request.data = make([]byte, request.plan.getSizeBytes())
-			request.plan.batches = makeBatches(request.plan.fragments)
+		if batches = request.prepareData(&files); len(batches) == 0 && request.data != nil {
+			request.verifyData(s.directory)
 		}
 	}, func() {
-		scheduler := &s.reads
-		switch sizeBytes := request.plan.getSizeBytes(); {
-		case request.err != nil || sizeBytes == 0:
-			s.finishRead(request)
-		case request.data == nil: // One append exceeds maxBytes. It waits for a larger reservation.
-			s.deactivateRead(request)
-			request.reservedBytes, request.plan = sizeBytes, readPlan{}
-			request.log.reads.queuedCount++
-			scheduler.queued = slices.Insert(scheduler.queued, 0, request)
-		default:
-			scheduler.reservedBytes -= request.reservedBytes - sizeBytes
-			request.reservedBytes, request.batches = sizeBytes, request.plan.batches
-			s.startReadJobs()
-			if request.onPlanned != nil {
-				request.onPlanned()
-			}
-		}
-		s.activateReads()
+		s.options.WAL.ReleaseView(&request.view)
+		s.pacer.Charge(r.priority, files.indexCost)
+		request.chargeFlow(files.indexCost)
+		request.batches = batches
+		r.startPlannedRead(request)
+		r.activateReads()
 	})
 }
 
-func (s *Store) startReadJobs() {
-	scheduler := &s.reads
-	for scheduler.jobCount < maxReadJobCount && (scheduler.diskQueueBytes < maxDiskQueueBytes || s.pacer.IsIdle()) && !s.isClosed {
-		index := selectRead(scheduler.active, func(r *readRequest) bool { return len(r.batches) > 0 })
-		if index < 0 {
-			return
-		}
-		request := scheduler.active[index]
-		next := request.batches[0]
-		request.batches = request.batches[1:]
-		request.jobCount++
-		scheduler.jobCount++
-		scheduler.chargeRead(request, next.costBytes)
-		if next.fragments = s.copyCached(next.fragments, request.data); len(next.fragments) == 0 {
-			s.loop.Post(func() { s.finishReadJob(request, nil) })
-		} else {
-			s.readBatch(request, next)
-		}
+func (r *readScheduler) startPlannedRead(request *readRequest) {
+	sizeBytes := request.plan.getSizeBytes()
+	if request.err != nil || sizeBytes == 0 {
+		r.finishRead(request)
+		return
+	}
+	if request.data == nil { // One append exceeds maxBytes. It waits for a larger reservation.
+		r.deactivateRead(request)
+		request.reservedBytes, request.plan = sizeBytes, readPlan{}
+		request.flow.queuedCount++
+		r.queued = slices.Insert(r.queued, 0, request)
+		return
+	}
+	r.reservedBytes -= request.reservedBytes - sizeBytes
+	request.reservedBytes = sizeBytes
+	isComplete := len(request.batches) == 0
+	r.startReadJobs()
+	if request.onPlanned != nil {
+		request.onPlanned()
+	}
+	if isComplete {
+		r.finishRead(request)
 	}
 }
 
-func (s *Store) readBatch(request *readRequest, uncached batch) {
+func (r *readScheduler) startReadJobs() {
+	for r.jobCount < maxReadJobCount && !r.store.isClosed {
+		index := selectRead(r.active, func(active *readRequest) bool { return len(active.batches) > 0 })
+		if index < 0 {
+			return
+		}
+		r.readNextBatch(r.active[index])
+	}
+}
+
+func (r *readScheduler) readNextBatch(request *readRequest) {
+	s, next := r.store, request.batches[0]
+	request.batches = request.batches[1:]
+	request.jobCount++
+	r.jobCount++
+	request.chargeFlow(next.cost)
 	walReader := s.options.WAL.NewReader()
 	var hasUnreadable bool
 	var err error
-	s.reads.diskQueueBytes += uncached.largestSpanBytes
-	s.pacer.Go(pacer.Read, uncached.costBytes, func() {
+	s.pacer.GoWithCost(r.priority, next.cost, func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
-		hasUnreadable, err = readAroundBadSectors(walReader, &files, uncached.fragments, request.data)
+		hasUnreadable, err = readAroundBadSectors(walReader, &files, next.fragments, request.data)
 	}, func() {
 		walReader.Release()
-		s.reads.diskQueueBytes -= uncached.largestSpanBytes
 		request.hasUnreadable = request.hasUnreadable || hasUnreadable
-		s.finishReadJob(request, err)
+		r.finishReadJob(request, err)
 	})
 }
 
-func (s *Store) finishReadJob(request *readRequest, err error) {
-	s.reads.jobCount--
+func (r *readScheduler) finishReadJob(request *readRequest, err error) {
+	r.jobCount--
 	request.jobCount--
 	if err != nil {
 		request.err, request.batches = err, nil
 	}
 	if request.jobCount == 0 && len(request.batches) == 0 {
-		s.loop.Go(func() {
-			switch {
-			case request.err != nil:
-			case request.ranges != nil:
-				request.err = request.verifyRanges()
-			case verifyAppends(request.data, request.plan.start, request.plan.end) != nil:
-				request.err = s.directory.restoreRead(request)
-			}
-		}, func() {
-			s.finishRead(request)
-			s.activateReads()
+		r.store.loop.Go(func() { request.verifyData(r.store.directory) }, func() {
+			r.finishRead(request)
+			r.activateReads()
 		})
 	}
-	s.startReadJobs()
+	r.startReadJobs()
 }
 
-func (s *Store) finishRead(request *readRequest) {
-	s.deactivateRead(request)
-	s.answerRead(request)
+func (r *readScheduler) finishRead(request *readRequest) {
+	r.deactivateRead(request)
+	r.store.answerRead(request)
 }

@@ -22,8 +22,8 @@ func (s *Store) ScrubNext(done func(sizeBytes int, err error)) {
 		s.loop.Post(func() { done(0, nil) })
 		return
 	}
-	var request *readRequest
-	request = s.startRead(next.log, next.offset, next.endOffset, stepBytes, 1, func(_ []byte, err error) {
+	request := &readRequest{log: next.log, offset: next.offset, endOffset: next.endOffset, maxBytes: stepBytes, isScrub: true}
+	request.done = func(_ []byte, err error) {
 		// The plan includes the damaged appends that the result lacks. It is empty for a refused read.
 		next.offset = max(next.offset, request.plan.end.Offset)
 		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrBusy) {
@@ -32,7 +32,8 @@ func (s *Store) ScrubNext(done func(sizeBytes int, err error)) {
 			next.offset = next.endOffset // The log's index is unreadable here.
 		}
 		done(request.plan.getSizeBytes(), err)
-	})
+	}
+	s.reads.startRead(request)
 }
 
 // advanceScrub moves the cursor to a retained record, and returns false if there is none.

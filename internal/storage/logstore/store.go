@@ -11,18 +11,15 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
-	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (
-	defaultMemtableBytes = 8 << 20
+	defaultCacheBytes    = 256 << 20
 	defaultCompactionAge = 5 * time.Minute
-	typicalEntryBytes    = 12
 	noPosition           = math.MaxUint64
 )
 
@@ -34,7 +31,10 @@ type Options struct {
 	// OnFatal receives damage that is found after Open, as an error that wraps vfs.ErrCorrupt. Damage
 	// to the bytes of an append goes to TakeDamage instead.
 	OnFatal func(error)
-	// MemtableBytes is the size of unflushed index entries at which NeedsFlush is true. Default 8 MiB.
+	// CacheBytes is the memory of the WAL's cache, the memtables, the index cache, reads and compaction.
+	// Default 256 MiB.
+	CacheBytes int
+	// MemtableBytes is the size of unflushed index entries at which NeedsFlush is true. Default CacheBytes/16.
 	MemtableBytes int
 	// CompactionAge is the age below which live data is not clustered. The other delays of
 	// maintenance scale with it. Default 5 minutes.
@@ -44,18 +44,19 @@ type Options struct {
 // logState is a log's bounds, retention and recent entries. A copy of it is a snapshot.
 type logState struct {
 	logBounds
+	// lastSlot is the number of the last append's first slot in memtable, the open one. It is 0 if there is none.
+	lastSlot       uint32
+	memtable       *memtable
+	memtableStart  Boundary
 	retentionAge   time.Duration
 	retentionBytes uint64
-	// memory holds every entry from flushedOffset on, and those of the last flush.
-	memory        blockList
-	flushedOffset uint64 // Tables hold the entries from startOffset to here.
 }
 
 // openLog is a logState and what only the loop uses.
 type openLog struct {
 	logState
-	isDropped bool
-	reads     logReads
+	isDropped     bool
+	reads, copies logReads
 	// retainedStart and retainedEnd bound the first append that the last FindBoundary did not select.
 	retainedStart, retainedEnd Boundary
 }
@@ -68,13 +69,16 @@ type Store struct {
 	options   Options
 	isClosed  bool
 
-	counters   counters
-	logsByID   map[uint64]*openLog
-	logs       []*openLog // Sorted by incarnation.
-	tables     tableSet
-	memtable   memtableUsage // Entries that no Flush has taken.
-	flushing   memtableUsage // Entries of the running Flush.
-	isFlushing bool
+	counters counters
+	logsByID map[uint64]*openLog
+	logs     []*openLog // Sorted by incarnation.
+	tables   tableSet
+	memtable *memtable // Takes new entries.
+	// recentTables has the last two sealed memtables, for reads from the WAL's cache. It holds no reference.
+	recentTables []*table
+	isFlushing   bool
+	// sealedBytes is the size of the memtables that have been sealed and not flushed. The running Flush has flushingBytes of it.
+	sealedBytes, flushingBytes int
 
 	// changeCount counts the changes to what a manifest holds. The other two are its values in the
 	// manifest of the last Flush and in the durable one.
@@ -84,17 +88,14 @@ type Store struct {
 	// freeingChangeCount is changeCount after the last Trim, Drop, merge or compaction.
 	freeingChangeCount uint64
 
-	reads       readScheduler
+	sorting     sortState
+	reads       readScheduler // Of tenants.
+	copies      readScheduler // Of other replicas.
+	streams     []*readStream
 	boundaries  boundaryQueue
 	maintenance maintenanceState
 	repairs     repairState
 	scrub       scrubCursor
-}
-
-// memtableUsage summarizes a set of unflushed entries.
-type memtableUsage struct {
-	sizeBytes     int
-	firstPosition uint64 // The lowest WAL position of their pieces, or noPosition.
 }
 
 // Open loads the store that manifest describes, or an empty one if manifest is nil. It deletes the
@@ -103,17 +104,21 @@ func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory stri
 	if options.WAL == nil || options.Random == nil {
 		return nil, errors.New("open offset index: the options WAL and Random are required")
 	}
-	options.MemtableBytes = cmp.Or(options.MemtableBytes, defaultMemtableBytes)
+	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.MemtableBytes = cmp.Or(options.MemtableBytes, options.CacheBytes/16)
 	options.CompactionAge = cmp.Or(options.CompactionAge, defaultCompactionAge)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		loop: loop, pacer: diskPacer, directory: storeDirectory{fs, directory}, options: options,
-		logsByID: map[uint64]*openLog{},
-		repairs:  repairState{damages: map[appendID]Damage{}},
-		tables:   tableSet{dataFileReferences: map[dataFile]int{}},
-		memtable: memtableUsage{firstPosition: noPosition},
-		flushing: memtableUsage{firstPosition: noPosition},
+		loop: loop, pacer: diskPacer, options: options,
+		directory: storeDirectory{fs, directory, newPageCache(options.CacheBytes / 32)},
+		logsByID:  map[uint64]*openLog{},
+		repairs:   repairState{damages: map[appendID]Damage{}},
+		tables:    tableSet{dataFileReferences: map[dataFile]int{}},
+		memtable:  newMemtable(),
 	}
+	s.reads = readScheduler{store: s, priority: pacer.Read, maxReservedBytes: options.CacheBytes / 16}
+	s.copies = readScheduler{store: s, priority: pacer.CatchUp, maxReservedBytes: options.CacheBytes / 16}
+	s.initializeSorting()
 	if err := fs.MakeDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create directory %q: %w", directory, err)
 	}
@@ -143,6 +148,9 @@ func (s *Store) loadManifest(manifest []byte) error {
 			return err
 		}
 	}
+	if err := s.directory.verifyDataFiles(tables); err != nil {
+		return err
+	}
 	s.replaceTables(&s.tables.current, tables)
 	s.replaceTables(&s.tables.committed, tables)
 	return nil
@@ -152,7 +160,7 @@ func (s *Store) loadManifest(manifest []byte) error {
 func (s *Store) Close() { s.isClosed = true }
 
 func (s *Store) insertLog(bounds logBounds) *openLog {
-	log := &openLog{logState: logState{logBounds: bounds, flushedOffset: bounds.end.Offset}}
+	log := &openLog{logState: logState{logBounds: bounds}}
 	s.logsByID[bounds.id] = log
 	s.logs = append(s.logs, log)
 	return log
@@ -172,50 +180,6 @@ func (s *Store) snapshotLogs() []logState {
 		snapshot[index] = log.logState
 	}
 	return snapshot
-}
-
-// PrefetchAdds prefetches what Add changes for up to cpucache.BatchSize logs.
-func (s *Store) PrefetchAdds(logIDs []uint64) {
-	logs := make([]*openLog, 0, cpucache.BatchSize)
-	for _, logID := range logIDs {
-		if log := s.logsByID[logID]; log != nil {
-			cpucache.PrefetchValue(&log.logState)
-			logs = append(logs, log)
-		}
-	}
-	for _, log := range logs {
-		data := log.memory.open.data
-		cpucache.PrefetchSlice(data[len(data):min(len(data)+typicalEntryBytes, cap(data))])
-	}
-}
-
-// Add indexes a committed append, whose stored form is the concatenation of pieces. It retains
-// neither argument. It ignores an append below the end offset, and panics on a gap: Trim sets the
-// first offset of a log that does not start at 0.
-func (s *Store) Add(logID uint64, a *record.Append, pieces []wal.Location) {
-	log := s.getOrCreateLog(logID)
-	if a.FirstOffset < log.end.Offset {
-		return
-	}
-	if log.startOffset == log.end.Offset {
-		log.end.Byte, log.memory = a.FirstByte, blockList{} // Trim does not know the byte of an offset.
-	}
-	if a.FirstOffset != log.end.Offset || a.FirstByte != log.end.Byte || a.RecordCount == 0 || len(pieces) == 0 {
-		panic(fmt.Sprintf("log %d: append with firstOffset=%d firstByte=%d recordCount=%d pieceCount=%d does not continue endOffset=%d endByte=%d",
-			logID, a.FirstOffset, a.FirstByte, a.RecordCount, len(pieces), log.end.Offset, log.end.Byte))
-	}
-	added := entry{
-		start:  log.end,
-		end:    Boundary{a.GetEndOffset(), a.FirstByte, max(a.CommitTime, log.end.PreviousCommitTime)},
-		pieces: pieces,
-	}
-	for _, piece := range pieces {
-		added.end.Byte += uint64(piece.Length)
-		s.memtable.firstPosition = min(s.memtable.firstPosition, piece.Position)
-	}
-	s.memtable.sizeBytes += log.memory.addEntry(&added)
-	log.end = added.end
-	s.changeCount++
 }
 
 // GetStartOffset returns the log's lowest readable offset, or 0 for an unknown log.
@@ -243,7 +207,7 @@ func (s *Store) Trim(logID, offset uint64) {
 	log := s.getOrCreateLog(logID)
 	log.startOffset = offset
 	if offset > log.end.Offset {
-		log.end.Offset, log.memory = offset, blockList{}
+		log.end.Offset, log.lastSlot = offset, 0
 	}
 	s.recordFreeingChange()
 }
@@ -285,7 +249,9 @@ type Stats struct {
 	MemoryBytes uint64
 	// IndexBytes and CompactedBytes are the sizes of the index files and data files on disk.
 	IndexBytes, CompactedBytes uint64
-	// CompactionWrittenBytes counts what merges and compactions have written since Open.
+	// UnsortedBytes is the size of the appends that have left the cache unsorted, and wait for compaction.
+	UnsortedBytes uint64
+	// CompactionWrittenBytes counts what sorts, merges and compactions have written since Open.
 	CompactionWrittenBytes uint64
 	// DamagedAppendCount counts the appends that wait for Repair, and RepairedAppendCount the repairs since Open.
 	DamagedAppendCount, RepairedAppendCount uint64
@@ -297,13 +263,17 @@ func (s *Store) GetStats() Stats {
 		LogCount:               len(s.logs),
 		TableCount:             len(s.tables.current),
 		DataFileCount:          len(s.tables.dataFileReferences),
-		MemoryBytes:            uint64(len(s.logs)*int(unsafe.Sizeof(openLog{})) + s.memtable.sizeBytes + s.flushing.sizeBytes),
+		MemoryBytes:            uint64(len(s.logs)*int(unsafe.Sizeof(openLog{})) + s.memtable.getSizeBytes()),
 		CompactedBytes:         s.tables.dataFileBytes,
+		UnsortedBytes:          s.maintenance.unsortedBytes,
 		CompactionWrittenBytes: s.maintenance.writtenBytes,
 		DamagedAppendCount:     uint64(len(s.repairs.damages)),
 		RepairedAppendCount:    s.repairs.repairedCount,
 	}
 	for _, referenced := range s.tables.referenced {
+		if referenced.memtable != nil {
+			stats.MemoryBytes += uint64(referenced.memtable.getSizeBytes())
+		}
 		stats.IndexBytes += referenced.getFileBytes()
 		stats.MemoryBytes += uint64(len(referenced.sections)) * uint64(unsafe.Sizeof(section{}))
 	}

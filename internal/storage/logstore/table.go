@@ -48,7 +48,8 @@ type section struct {
 	incarnation   uint64
 	start, end    Boundary
 	fencePosition uint64
-	fenceCount    uint64
+	fenceCount    uint32
+	lastSlot      uint32 // In a memtable, the first slot of the last append. The fence fields are then unused.
 }
 
 // estimateBytesFrom returns the stored size of the appends from offset on. It interpolates if
@@ -95,16 +96,18 @@ func (h tableHandle) getFileBytes() uint64 {
 	return vfs.AlignUp(h.directoryPosition + h.directoryBytes)
 }
 
-// table is an index file and its decoded directory. Only the loop may use referenceCount; the other
-// fields are immutable.
+// table is an index file and its decoded directory, or a sealed memtable. Only the loop may use
+// referenceCount and isInRun; the other fields are immutable.
 type table struct {
 	tableHandle
+	memtable  *memtable       // If it is not nil, the table has no file, and no manifest lists it.
 	flushTime int64           // Wall clock of the newest Flush whose entries the table holds.
 	walRanges []positionRange // The WAL segments that the entries point into.
 	dataFiles []dataFile      // The data files that the entries point into.
 	sections  []section       // Sorted by incarnation.
 
 	referenceCount int
+	isInRun        bool // The memtable waits for its sort, or is being sorted.
 }
 
 func getNewestFlushTime(tables []*table) int64 {
@@ -146,7 +149,7 @@ func (t *table) encodeDirectory() []byte {
 	}
 	buffer = codec.AppendUvarints(buffer, uint64(len(t.sections)))
 	for _, s := range t.sections {
-		buffer = codec.AppendUvarints(buffer, s.incarnation, s.fencePosition, s.fenceCount)
+		buffer = codec.AppendUvarints(buffer, s.incarnation, s.fencePosition, uint64(s.fenceCount))
 		buffer = s.end.encode(s.start.encode(buffer))
 	}
 	return buffer
@@ -172,7 +175,7 @@ func decodeDirectory(handle tableHandle, data []byte) (*table, error) {
 	decoded.dataFiles = decodeList(&reader, func() dataFile { return dataFile{reader.ReadUvarint(), reader.ReadUvarint()} })
 	decoded.sections = decodeList(&reader, func() section {
 		return section{
-			incarnation: reader.ReadUvarint(), fencePosition: reader.ReadUvarint(), fenceCount: reader.ReadUvarint(),
+			incarnation: reader.ReadUvarint(), fencePosition: reader.ReadUvarint(), fenceCount: uint32(reader.ReadUvarint()),
 			start: decodeBoundary(&reader), end: decodeBoundary(&reader),
 		}
 	})
@@ -182,7 +185,7 @@ func decodeDirectory(handle tableHandle, data []byte) (*table, error) {
 	return decoded, nil
 }
 
-// loadTable reads and verifies a table's directory, and the size and header of each of its files.
+// loadTable reads and verifies a table's directory, and the size and header of its index file.
 func loadTable(directory storeDirectory, handle tableHandle) (*table, error) {
 	name := getIndexFileName(handle.number)
 	if err := verifyFile(directory, name, indexFileHeader, handle.getFileBytes()); err != nil {
@@ -191,22 +194,36 @@ func loadTable(directory storeDirectory, handle tableHandle) (*table, error) {
 	files := fileCache{directory: directory}
 	defer files.closeFiles()
 	data := make([]byte, handle.directoryBytes)
-	if err := files.readIndex(handle.number, handle.directoryPosition, data); err != nil {
+	if err := files.readFile(cachedFile{number: handle.number}, handle.directoryPosition, data); err != nil {
 		return nil, err
 	}
 	if computeChecksum(data) != handle.directoryChecksum {
 		return nil, fmt.Errorf("%w: directory of %q fails its checksum", vfs.ErrCorrupt, directory.getPath(name))
 	}
-	loaded, err := decodeDirectory(handle, data)
+	return decodeDirectory(handle, data)
+}
+
+// verifyDataFiles checks that the data files of tables exist, and the size and header of the newest
+// verifiedFileCount. Reads and the scrub find the truncation of an older one.
+func (d storeDirectory) verifyDataFiles(tables []*table) error {
+	const verifiedFileCount = 256
+	names, err := d.fs.List(d.path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, file := range loaded.dataFiles {
-		if err := verifyFile(directory, getDataFileName(file.number), dataFileHeader, file.sizeBytes); err != nil {
-			return nil, err
+	var files []dataFile
+	for _, listed := range tables {
+		files = append(files, listed.dataFiles...)
+	}
+	for index, file := range files {
+		name := getDataFileName(file.number)
+		if _, exists := slices.BinarySearch(names, name); !exists || index >= len(files)-verifiedFileCount {
+			if err := verifyFile(d, name, dataFileHeader, file.sizeBytes); err != nil {
+				return err
+			}
 		}
 	}
-	return loaded, nil
+	return nil
 }
 
 // verifyFile checks the size and header of a listed file.

@@ -3,15 +3,17 @@ package logstore
 import (
 	"maps"
 	"slices"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
 )
 
 // tableInput is the part of one log that goes into a new table: from startOffset to the end of the
-// writer's source tables and of memory.
+// writer's source tables, or else copied.
 type tableInput struct {
 	logID       uint64
 	incarnation uint64
 	startOffset uint64
-	memory      *blockList
+	copied      *blockList // The entries of a new data file.
 }
 
 // tableWriter writes a table in steps. Flushes, merges and compactions all use it.
@@ -51,9 +53,12 @@ func newTableWriter(directory storeDirectory, number, segmentBytes uint64, sourc
 	return writer
 }
 
-func (w *tableWriter) prepareStep(*Store) int { return stepBytes }
+// prepareStep returns the cost of a step of a merge, which reads as much as it writes.
+func (w *tableWriter) prepareStep(*Store) pacer.Cost {
+	return pacer.Cost{Bytes: 2 * stepBytes, OperationCount: 1 + stepBytes/pageBytes}
+}
 
-// runStep writes at most stepBytes. It returns true once the table is durable. An output without
+// runStep writes at most stepBytes. It returns true once the file is synced. An output without
 // sections gets no file.
 func (w *tableWriter) runStep() (bool, error) {
 	for !w.isEncoded && !w.file.hasFullStep() {
@@ -93,7 +98,8 @@ func (w *tableWriter) encodeNext() error {
 	}
 	var err error
 	if w.isInSection, err = w.cursor.advance(); err == nil && !w.isInSection {
-		w.finishSection()
+		w.finishSection(&w.blocks)
+		w.blocks.open.data = w.blocks.open.data[:0]
 	}
 	return err
 }
@@ -101,19 +107,35 @@ func (w *tableWriter) encodeNext() error {
 func (w *tableWriter) startSection() (err error) {
 	input := w.inputs[0]
 	w.inputs = w.inputs[1:]
-	w.cursor.files, w.cursor.incarnation, w.cursor.tables, w.cursor.memory = &w.files, input.incarnation, w.sourceTables, input.memory
+	if input.copied != nil {
+		w.encodeCopiedSection(input)
+		return nil
+	}
+	w.cursor.files, w.cursor.incarnation, w.cursor.tables = &w.files, input.incarnation, w.sourceTables
 	if w.isInSection, err = w.cursor.seekOffset(input.startOffset); w.isInSection {
 		w.output.sections = append(w.output.sections, section{incarnation: input.incarnation, start: w.cursor.entry.start})
 	}
 	return err
 }
 
-func (w *tableWriter) finishSection() {
-	w.encodeBlock(w.blocks.open)
+func (w *tableWriter) encodeCopiedSection(input tableInput) {
+	if input.copied.getBlockCount() == 0 {
+		return
+	}
+	w.output.sections = append(w.output.sections, section{incarnation: input.incarnation, start: input.copied.getBlock(0).start})
+	for _, sealed := range input.copied.sealed {
+		w.encodeBlock(sealed)
+	}
+	w.finishSection(input.copied)
+}
+
+// finishSection encodes the open block of blocks, and the fences.
+func (w *tableWriter) finishSection(blocks *blockList) {
+	w.encodeBlock(blocks.open)
 	current := &w.output.sections[len(w.output.sections)-1]
-	current.end, current.fencePosition, current.fenceCount = w.blocks.end, w.file.getSize(), uint64(len(w.fences)/fenceBytes)
+	current.end, current.fencePosition, current.fenceCount = blocks.end, w.file.getSize(), uint32(len(w.fences)/fenceBytes)
 	w.file.pending = append(w.file.pending, w.fences...)
-	w.fences, w.blocks.open.data = w.fences[:0], w.blocks.open.data[:0]
+	w.fences = w.fences[:0]
 }
 
 func (w *tableWriter) encodeBlock(source block) {

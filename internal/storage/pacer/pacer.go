@@ -1,10 +1,9 @@
-// Package pacer limits the disk bandwidth of background I/O and cold reads, so that they do not
+// Package pacer limits the bytes and operations of background I/O and cold reads, so that they do not
 // delay WAL flushes.
 //
-// The budget is a rate in bytes per second. It grows while WAL flushes stay near their baseline
-// and shrinks while they do not. The priorities that have work divide it by weight, and each has a
-// floor. Cold reads also have a limit that follows the longest flushes. While the WAL is idle, only the
-// concurrency limits apply.
+// Each of the two resources has a budget, which grows while WAL flushes stay near their baseline and
+// shrinks while they do not. A job takes the time of the budget that it uses more of, and the priorities
+// share that time by fair queuing. While the WAL is idle, only maxJobCount applies.
 package pacer
 
 import (
@@ -19,195 +18,147 @@ type Priority int
 const (
 	// Checkpoint is for index flushes, which bound memory and restart time.
 	Checkpoint Priority = iota
-	// Read is for cold reads and snapshots.
+	// Read is for the cold reads of tenants.
 	Read
-	// CatchUp is for entries that a lagging follower needs. Its floor follows the WAL's write rate,
-	// because it must outrun the new entries.
+	// CatchUp is for entries, snapshots and moves, at their source and at their receiver.
 	CatchUp
-	// Maintenance is for merges, compaction and file removal.
-	Maintenance
+	// Removal is for freeing the blocks of files.
+	Removal
 	// OverdueMerge is for key index merges that have fallen behind, which slows every append.
 	OverdueMerge
+	// Sort is for writing recent appends in log order. It and the priorities after it can be postponed.
+	Sort
+	// Maintenance is for merges, compaction and erasure.
+	Maintenance
 	priorityCount
 )
 
-// Rates are in bytes per second.
 const (
-	minimumRate  = 16e6
-	initialRate  = 64e6
-	maximumRate  = 512e6
-	rateIncrease = 4e6
-	rateDecrease = 0.8
-
-	// catchUpFactor is the floor of CatchUp over the WAL's write rate, of which this node leads a third to a half.
-	catchUpFactor = 0.8
-
-	adjustInterval = 50 * time.Millisecond
-	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
-	delayTarget = 3 * time.Millisecond
-	// tailDelayTarget bounds the longest flush of an interval in the same way, but limits only Read, whose
-	// CPU time delays a few flushes much more than their mean. A noisy disk leaves Read minimumReadLimit.
-	tailDelayTarget  = 4 * time.Millisecond
-	minimumReadLimit = 96e6
-	// Read runs one job for each readLimitPerJob of that limit, because small reads fill a device's queue at any
-	// rate. A further job starts only to keep the floor, as a disk with a long read latency needs.
-	readLimitPerJob = 48e6
-	// idleTimeout is the time without a flush after which the WAL counts as idle.
-	idleTimeout = 100 * time.Millisecond
-	// burstTime is how much unused budget a priority keeps. It absorbs late timers.
-	burstTime = 2 * time.Millisecond
+	// OperationBytes is the largest transfer that cloud volumes count as one operation.
+	OperationBytes = 256 << 10
+	// maxJobCount bounds the running jobs of one priority.
+	maxJobCount = 8
+	// maintenanceDivisor is the share of any other priority over that of Maintenance.
+	maintenanceDivisor = 4
 )
 
-var classLimits = [priorityCount]struct {
-	weight, floorRate float64
-	concurrency       int
-}{
-	Checkpoint:   {weight: 2, floorRate: 32e6, concurrency: 4},
-	Read:         {weight: 4, floorRate: 24e6, concurrency: 8},
-	CatchUp:      {weight: 4, floorRate: 16e6, concurrency: 8},
-	Maintenance:  {weight: 1, floorRate: 12e6, concurrency: 2},
-	OverdueMerge: {weight: 2, floorRate: 64e6, concurrency: 2},
+// Cost is the I/O of a job, which performs one operation at a time.
+type Cost struct{ Bytes, OperationCount int }
+
+// GetSequentialCost returns the cost of transferring sizeBytes in the fewest operations.
+func GetSequentialCost(sizeBytes int) Cost {
+	return Cost{sizeBytes, (sizeBytes + OperationBytes - 1) / OperationBytes}
 }
 
 type job struct {
-	costBytes  int
+	cost       Cost
 	work, done func()
-}
-
-func (j job) getTransferTime(rate float64) time.Duration {
-	return time.Duration(float64(j.costBytes) / rate * float64(time.Second))
 }
 
 type class struct {
 	queue        []job
 	runningCount int
-	nextStart    time.Duration
-	floorStart   time.Duration // When the last job's cost has passed at the floor rate.
-	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
+	virtualTime  time.Duration // The weighted budget time that its jobs have taken.
+	nextStart    time.Duration // Used only by Sort.
 }
 
 // Pacer schedules the background jobs of one disk. All methods run on the loop.
 type Pacer struct {
-	loop      eventloop.Loop
-	classes   [priorityCount]class
-	rate      float64
-	readLimit float64 // Upper bound of the rate of Read.
-	stalls    stallTracker
-	busyUntil time.Duration // The WAL is idle from this time on.
+	loop    eventloop.Loop
+	classes [priorityCount]class
+	budgets
+	stalls stallTracker
 
-	intervalStart      time.Duration
-	intervalDelay      time.Duration
-	intervalMaxDelay   time.Duration
-	intervalFlushCount int
-	intervalCostBytes  int
-	intervalWriteBytes uint64
-	writeRate          float64 // Of the WAL, over about a second.
+	virtualTime time.Duration // Of the job that started last.
+	nextStart   time.Duration // When the budgets have paid for the jobs that have started.
+	queuedTime  time.Duration // The budget time of one operation of each running job, which a flush can wait for.
+	timerEnd    time.Duration // Of the earliest pending timer, if that is in the future.
 }
 
 // New returns a Pacer that runs its jobs on loop.
-func New(loop eventloop.Loop) *Pacer {
-	return &Pacer{loop: loop, rate: initialRate, readLimit: maximumRate}
-}
+func New(loop eventloop.Loop) *Pacer { return &Pacer{loop: loop, budgets: newBudgets()} }
 
-// Go is like eventloop.Loop.Go, but starts work when the budget allows. costBytes estimates the
-// bytes that work reads and writes. The caller bounds the number of its jobs.
+// Go is like eventloop.Loop.Go, but starts work when the budgets allow. costBytes estimates the
+// bytes that work reads and writes sequentially. The caller bounds the number of its jobs.
 func (p *Pacer) Go(priority Priority, costBytes int, work, done func()) {
+	p.GoWithCost(priority, GetSequentialCost(costBytes), work, done)
+}
+
+// GoWithCost is Go for work whose I/O is not sequential.
+func (p *Pacer) GoWithCost(priority Priority, cost Cost, work, done func()) {
 	class := &p.classes[priority]
-	class.queue = append(class.queue, job{costBytes, work, done})
-	p.startJobs(priority)
+	class.queue = append(class.queue, job{cost, work, done})
+	p.startJobs()
 }
 
-// IsIdle reports whether the WAL has not flushed recently, so that the budget does not apply.
-func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
-
-// IsCongested reports whether delayed WAL flushes hold the budget below its initial rate.
-func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.rate < initialRate }
-
-// RecordWrite counts bytes that the WAL has made durable.
-func (p *Pacer) RecordWrite(sizeBytes uint64) {
-	p.intervalWriteBytes += sizeBytes
-	p.stalls.transferredBytes += int(sizeBytes)
-}
-
-// RecordFlush adjusts the budget for a WAL flush that took flushTime on a disk whose unloaded
-// flushes take baseline.
-func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
-	now := p.loop.Now()
-	p.busyUntil = now + idleTimeout + 2*flushTime
-	p.stalls.recordFlush(now, flushTime, baseline, p.writeRate)
-	p.intervalDelay += flushTime - baseline
-	p.intervalMaxDelay = max(p.intervalMaxDelay, flushTime-baseline)
-	p.intervalFlushCount++
-	elapsed := now - p.intervalStart
-	if elapsed < adjustInterval {
+// Charge counts I/O that a job has performed beyond its estimate. Later jobs wait for it.
+func (p *Pacer) Charge(priority Priority, cost Cost) {
+	if p.IsIdle() {
 		return
 	}
-	if p.intervalDelay > time.Duration(p.intervalFlushCount)*max(delayTarget, baseline) {
-		p.rate = max(p.rate*rateDecrease, minimumRate)
-	} else if usedRate := float64(p.intervalCostBytes) / elapsed.Seconds(); p.rate < max(2*usedRate, initialRate) {
-		p.rate = min(p.rate+rateIncrease, maximumRate) // A mostly unused budget does not grow.
+	class, costTime := &p.classes[priority], p.getCostTime(priority, cost)
+	earliest := p.loop.Now() - delayTarget // The unused budget that is kept absorbs late timers.
+	p.nextStart = max(p.nextStart, earliest) + costTime
+	if priority == Sort {
+		class.nextStart = max(class.nextStart, earliest) + divideByRate(cost.Bytes, p.getSortRate())
 	}
-	if p.intervalMaxDelay > max(tailDelayTarget, 2*baseline) {
-		p.readLimit = max(p.readLimit*rateDecrease, minimumReadLimit)
-	} else {
-		p.readLimit = min(p.readLimit+rateIncrease, maximumRate)
+	if priority == Maintenance {
+		costTime *= maintenanceDivisor
 	}
-	p.writeRate += (float64(p.intervalWriteBytes)/elapsed.Seconds() - p.writeRate) * min(elapsed.Seconds(), 1)
-	p.intervalStart, p.intervalDelay, p.intervalMaxDelay = now, 0, 0
-	p.intervalFlushCount, p.intervalCostBytes, p.intervalWriteBytes = 0, 0, 0
+	class.virtualTime = max(class.virtualTime, p.virtualTime) + costTime
+	p.bytes.intervalUsage += cost.Bytes
+	p.operations.intervalUsage += cost.OperationCount
 }
 
-func (p *Pacer) getClassRate(priority Priority) float64 {
-	totalWeight := 0.0
-	for other := range priorityCount {
-		if class := &p.classes[other]; other == priority || class.runningCount+len(class.queue) > 0 {
-			totalWeight += classLimits[other].weight
+// selectPriority returns the priority whose job is next, and when that job may start.
+func (p *Pacer) selectPriority(now time.Duration) (selected Priority, start time.Duration, found bool) {
+	isIdle := now >= p.busyUntil
+	for priority := range priorityCount {
+		class := &p.classes[priority]
+		isDeviceQueueFull := !isIdle && class.runningCount > 0 && p.queuedTime >= delayTarget/2
+		if len(class.queue) == 0 || class.runningCount == maxJobCount || isDeviceQueueFull {
+			continue
+		}
+		classStart := max(now, min(max(p.nextStart, class.nextStart), p.busyUntil))
+		if !found || classStart < start || classStart == start && class.virtualTime < p.classes[selected].virtualTime {
+			selected, start, found = priority, classStart, true
 		}
 	}
-	rate := max(p.rate*classLimits[priority].weight/totalWeight, classLimits[priority].floorRate)
-	switch priority {
-	case CatchUp:
-		return max(rate, catchUpFactor*p.writeRate)
-	case Read:
-		return min(rate, p.readLimit)
-	default:
-		return rate
-	}
+	return selected, start, found
 }
 
-func (p *Pacer) startJobs(priority Priority) {
-	class := &p.classes[priority]
-	for len(class.queue) > 0 && class.runningCount < classLimits[priority].concurrency {
-		now, next := p.loop.Now(), class.queue[0]
-		if now < p.busyUntil {
-			start := class.nextStart
-			if priority == Read && float64(class.runningCount) >= p.readLimit/readLimitPerJob {
-				start = max(start, class.floorStart)
-			}
-			if now < start {
-				p.scheduleStart(priority, min(start, p.busyUntil))
-				return
-			}
-			class.nextStart = max(class.nextStart, now-burstTime) + next.getTransferTime(p.getClassRate(priority))
-			class.floorStart = now + next.getTransferTime(classLimits[priority].floorRate)
-			p.intervalCostBytes += next.costBytes
+func (p *Pacer) startJobs() {
+	for now := p.loop.Now(); ; {
+		priority, start, found := p.selectPriority(now)
+		if !found {
+			return
 		}
-		class.queue[0] = job{}
-		class.queue = class.queue[1:]
-		class.runningCount++
-		p.loop.Go(next.work, func() {
-			class.runningCount--
-			p.stalls.transferredBytes += next.costBytes
-			next.done()
-			p.startJobs(priority)
-		})
+		if start > now {
+			if p.timerEnd <= now || start < p.timerEnd {
+				p.timerEnd = start
+				p.loop.After(start-now, p.startJobs)
+			}
+			return
+		}
+		p.startJob(priority)
 	}
 }
 
-func (p *Pacer) scheduleStart(priority Priority, start time.Duration) {
+func (p *Pacer) startJob(priority Priority) {
 	class := &p.classes[priority]
-	if now := p.loop.Now(); class.timerEnd <= now || start < class.timerEnd {
-		class.timerEnd = start
-		p.loop.After(start-now, func() { p.startJobs(priority) })
-	}
+	next := class.queue[0]
+	class.queue[0] = job{}
+	class.queue = class.queue[1:]
+	class.runningCount++
+	p.virtualTime = max(p.virtualTime, class.virtualTime)
+	p.Charge(priority, next.cost)
+	operationTime := p.getCostTime(priority, next.cost) / time.Duration(max(next.cost.OperationCount, 1))
+	p.queuedTime += operationTime
+	p.loop.Go(next.work, func() {
+		class.runningCount--
+		p.queuedTime -= operationTime
+		p.stalls.transferredBytes += next.cost.Bytes
+		next.done()
+		p.startJobs()
+	})
 }

@@ -1,153 +1,188 @@
 package pacer
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
-const stepBytes = 256 << 10
+const (
+	stepBytes = OperationBytes
+	baseline  = time.Millisecond
+)
 
-// measureRates keeps one job of each of priorities outstanding while the WAL reports flushTime, and
-// returns the bytes per second of each priority after the budget has settled.
-func measureRates(flushTime time.Duration, priorities ...Priority) (rates [priorityCount]float64) {
-	loop := eventloop.NewManual()
-	pacer := New(loop)
-	pacer.RecordFlush(flushTime, time.Millisecond)
-	for _, priority := range priorities {
-		var submitJob func()
-		submitJob = func() { pacer.Go(priority, stepBytes, func() { rates[priority] += stepBytes }, submitJob) }
+// modelDisk is a loop with a FIFO device, a WAL that flushes without pause, and background jobs.
+type modelDisk struct {
+	*eventloop.Manual
+	pacer                   *Pacer
+	byteRate, operationRate float64
+	writeRate               float64
+	addedDelay              time.Duration // Of each flush, whatever the load.
+	queueEnd                time.Duration
+	jobCost                 Cost // Set by the work of the job that is starting.
+
+	flushTimes []time.Duration
+	completed  [priorityCount]Cost
+}
+
+func newModelDisk(byteRate, operationRate, writeRate float64) *modelDisk {
+	d := &modelDisk{Manual: eventloop.NewManual(), byteRate: byteRate, operationRate: operationRate, writeRate: writeRate}
+	d.pacer = New(d)
+	d.startFlush(0)
+	return d
+}
+
+func (d *modelDisk) runOperation(sizeBytes int, done func()) {
+	d.queueEnd = max(d.queueEnd, d.Now()) + max(divideByRate(sizeBytes, d.byteRate), divideByRate(1, d.operationRate))
+	d.After(d.queueEnd-d.Now(), done)
+}
+
+func (d *modelDisk) startFlush(sizeBytes int) {
+	start := d.Now()
+	d.runOperation(sizeBytes, func() {
+		d.After(baseline+d.addedDelay, func() {
+			flushTime := d.Now() - start
+			d.flushTimes = append(d.flushTimes, flushTime)
+			d.pacer.RecordWrite(uint64(sizeBytes))
+			d.pacer.RecordFlush(flushTime, baseline)
+			d.startFlush(int(d.writeRate * flushTime.Seconds()))
+		})
+	})
+}
+
+func (d *modelDisk) Go(work, done func()) {
+	work()
+	cost := d.jobCost
+	var runFrom func(index int)
+	runFrom = func(index int) {
+		if index == cost.OperationCount {
+			done()
+			return
+		}
+		d.runOperation(cost.Bytes/cost.OperationCount, func() { runFrom(index + 1) })
+	}
+	runFrom(0)
+}
+
+// keepBusy keeps maxJobCount jobs of cost outstanding.
+func (d *modelDisk) keepBusy(priority Priority, cost Cost) {
+	var submitJob func()
+	submitJob = func() {
+		d.pacer.GoWithCost(priority, cost, func() { d.jobCost = cost }, func() {
+			d.completed[priority].Bytes += cost.Bytes
+			d.completed[priority].OperationCount += cost.OperationCount
+			submitJob()
+		})
+	}
+	for range maxJobCount {
 		submitJob()
 	}
-	for elapsed := time.Duration(0); elapsed < 11*time.Second; elapsed += 10 * time.Millisecond {
-		if elapsed == 10*time.Second {
-			clear(rates[:])
-		}
-		loop.Advance(10 * time.Millisecond)
-		pacer.RecordFlush(flushTime, time.Millisecond)
-	}
-	return rates
 }
 
-func checkRate(t *testing.T, priority Priority, actual, expected float64) {
+// measure returns the cost per second of each priority and the p99 of flushes, after the budgets have settled.
+func (d *modelDisk) measure() (rates [priorityCount]Cost, flushP99 time.Duration) {
+	const seconds = 10
+	d.Advance(10 * time.Second)
+	d.flushTimes, d.completed = nil, rates
+	d.Advance(seconds * time.Second)
+	for priority, cost := range d.completed {
+		rates[priority] = Cost{cost.Bytes / seconds, cost.OperationCount / seconds}
+	}
+	slices.Sort(d.flushTimes)
+	return rates, d.flushTimes[len(d.flushTimes)*99/100]
+}
+
+func checkRate(t *testing.T, name string, actual int, expected float64) {
 	t.Helper()
-	if actual < 0.95*expected || actual > 1.05*expected {
-		t.Errorf("rate of priority %d = %.0f, expected %.0f", priority, actual, expected)
+	if float64(actual) < 0.9*expected || float64(actual) > 1.1*expected {
+		t.Errorf("%s = %d, expected %.0f", name, actual, expected)
 	}
 }
 
-func TestDelayedFlushesLeaveEachPriorityItsFloor(t *testing.T) {
-	for priority, actual := range measureRates(10*time.Millisecond, Checkpoint, Read, CatchUp, Maintenance, OverdueMerge) {
-		checkRate(t, Priority(priority), actual, classLimits[priority].floorRate)
+func TestBackgroundWorkUsesTheScarceResourceWithoutDelayingFlushes(t *testing.T) {
+	for name, test := range map[string]struct {
+		byteRate, operationRate float64
+		cost, minRate           Cost
+	}{
+		"bytes":      {125e6, 100_000, GetSequentialCost(stepBytes), Cost{Bytes: 50e6}},
+		"operations": {500e6, 3000, Cost{7 * 4096, 7}, Cost{OperationCount: 1500}},
+		"fast disk":  {2000e6, 100_000, GetSequentialCost(stepBytes), Cost{Bytes: 1500e6}},
+	} {
+		d := newModelDisk(test.byteRate, test.operationRate, 20e6)
+		d.keepBusy(Read, test.cost)
+		rates, flushP99 := d.measure()
+		if rates[Read].Bytes < test.minRate.Bytes || rates[Read].OperationCount < test.minRate.OperationCount || flushP99 > 3*delayTarget {
+			t.Errorf("%s: reads = %+v/s with a flush p99 of %v, expected at least %+v and at most %v",
+				name, rates[Read], flushP99, test.minRate, 3*delayTarget)
+		}
 	}
 }
 
-func TestFastFlushesGrowBudgetThatIsSplitByWeight(t *testing.T) {
-	rates := measureRates(time.Millisecond, Read, Maintenance)
-	checkRate(t, Read, rates[Read], maximumRate*4/5)
-	checkRate(t, Maintenance, rates[Maintenance], maximumRate/5)
+func TestDelayedFlushesLeaveTheRequiredRates(t *testing.T) {
+	for _, test := range []struct {
+		priority            Priority
+		writeRate, expected float64
+	}{{Checkpoint, 1e6, requiredByteRate}, {CatchUp, 80e6, 80e6}, {Sort, 80e6, requiredByteRate / maxUnusedFactor}} {
+		d := newModelDisk(2000e6, 100_000, test.writeRate)
+		d.addedDelay = 10 * time.Millisecond
+		d.keepBusy(test.priority, GetSequentialCost(stepBytes))
+		rates, _ := d.measure()
+		checkRate(t, fmt.Sprintf("rate of priority %d", test.priority), rates[test.priority].Bytes, test.expected)
+	}
+}
+
+func TestScatteredReadsDoNotStarveACopy(t *testing.T) {
+	d := newModelDisk(500e6, 3000, 20e6)
+	d.keepBusy(Read, Cost{7 * 4096, 7})
+	d.keepBusy(CatchUp, GetSequentialCost(stepBytes))
+	if rates, _ := d.measure(); rates[CatchUp].Bytes < 80e6 || rates[Read].OperationCount < 500 {
+		t.Fatalf("copy = %+v/s and reads = %+v/s, expected at least 80 MB and 500 operations", rates[CatchUp], rates[Read])
+	}
+}
+
+func TestMaintenanceGetsASmallerShare(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 1e6)
+	d.addedDelay = 10 * time.Millisecond
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	d.keepBusy(Maintenance, GetSequentialCost(stepBytes))
+	rates, _ := d.measure()
+	checkRate(t, "rate of Sort", rates[Sort].Bytes, float64(maintenanceDivisor*rates[Maintenance].Bytes))
+}
+
+func TestSortIsNoBurst(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 80e6)
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	rates, _ := d.measure()
+	checkRate(t, "rate of Sort", rates[Sort].Bytes, 160e6)
 }
 
 func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
 	loop := eventloop.NewManual()
 	pacer := New(loop)
-	pacer.RecordFlush(time.Millisecond, time.Millisecond)
+	pacer.RecordFlush(baseline, baseline)
 	loop.Advance(time.Second)
 	runningCount, peakCount, doneCount := 0, 0, 0
 	for range 100 {
 		pacer.Go(Read, 1<<30, func() { runningCount++; peakCount = max(peakCount, runningCount) }, func() { runningCount--; doneCount++ })
 	}
-	if loop.RunUntilIdle(); doneCount != 100 || peakCount != classLimits[Read].concurrency {
-		t.Fatalf("%d jobs finished with %d at once, expected 100 with %d", doneCount, peakCount, classLimits[Read].concurrency)
+	if loop.RunUntilIdle(); doneCount != 100 || peakCount != maxJobCount {
+		t.Fatalf("%d jobs finished with %d at once, expected 100 with %d", doneCount, peakCount, maxJobCount)
 	}
 }
 
 func TestOnlyDelayedFlushesAreCongestion(t *testing.T) {
-	loop := eventloop.NewManual()
-	pacer := New(loop)
-	for _, flushTime := range []time.Duration{time.Millisecond, 10 * time.Millisecond, time.Millisecond, 10 * time.Millisecond} {
-		for range 200 {
-			loop.Advance(10 * time.Millisecond)
-			pacer.RecordFlush(flushTime, time.Millisecond)
-		}
-		if actual, expected := pacer.IsCongested(), flushTime > time.Millisecond; actual != expected {
-			t.Fatalf("IsCongested after flushes of %v = %t, expected %t", flushTime, actual, expected)
+	d := newModelDisk(500e6, 3000, 1e6)
+	for _, d.addedDelay = range []time.Duration{0, 10 * time.Millisecond, 0, 10 * time.Millisecond} {
+		d.Advance(2 * time.Second)
+		if actual, expected := d.pacer.IsCongested(), d.addedDelay > 0; actual != expected {
+			t.Fatalf("IsCongested after a delay of %v = %t, expected %t", d.addedDelay, actual, expected)
 		}
 	}
-	if loop.Advance(time.Second); pacer.IsCongested() {
-		t.Fatal("IsCongested of an idle WAL = true, expected false")
-	}
-}
-
-func TestDelayedTailLimitsOnlyReads(t *testing.T) {
-	loop := eventloop.NewManual()
-	pacer := New(loop)
-	for _, tailTime := range []time.Duration{10 * time.Millisecond, time.Millisecond} {
-		for index := range 5000 {
-			flushTime := time.Millisecond
-			if index%50 == 0 {
-				flushTime = tailTime
-			}
-			loop.Advance(2 * time.Millisecond)
-			pacer.intervalCostBytes += 1 << 20 // Only a used budget grows.
-			pacer.RecordFlush(flushTime, time.Millisecond)
-		}
-		expectedReadRate := maximumRate
-		if tailTime > time.Millisecond {
-			expectedReadRate = minimumReadLimit
-		}
-		checkRate(t, Read, pacer.getClassRate(Read), expectedReadRate)
-		checkRate(t, Maintenance, pacer.getClassRate(Maintenance), maximumRate)
-	}
-}
-
-// delayedLoop gives each job a fixed duration.
-type delayedLoop struct {
-	*eventloop.Manual
-	jobTime                 time.Duration
-	runningCount, peakCount int
-}
-
-func (l *delayedLoop) Go(work, done func()) {
-	l.runningCount++
-	l.peakCount = max(l.peakCount, l.runningCount)
-	l.After(l.jobTime, func() {
-		l.runningCount--
-		work()
-		done()
-	})
-}
-
-func TestDelayedTailLimitsReadJobsButKeepsTheFloor(t *testing.T) {
-	for _, test := range []struct {
-		tailTime, jobTime time.Duration
-		expectedPeakCount int
-	}{
-		{time.Millisecond, 8 * time.Millisecond, 8},
-		{10 * time.Millisecond, 8 * time.Millisecond, 2},
-		{10 * time.Millisecond, 50 * time.Millisecond, 5},
-	} {
-		loop := &delayedLoop{Manual: eventloop.NewManual(), jobTime: test.jobTime}
-		pacer, readBytes := New(loop), 0.0
-		var submitJob func()
-		submitJob = func() { pacer.Go(Read, stepBytes, func() { readBytes += stepBytes }, submitJob) }
-		for range 16 {
-			submitJob()
-		}
-		for index := range 5500 {
-			if index == 5000 {
-				loop.peakCount, readBytes = 0, 0
-			}
-			flushTime := time.Millisecond
-			if index%25 == 0 {
-				flushTime = test.tailTime
-			}
-			loop.Advance(2 * time.Millisecond)
-			pacer.RecordFlush(flushTime, time.Millisecond)
-		}
-		if floorRate := classLimits[Read].floorRate; loop.peakCount != test.expectedPeakCount || readBytes < 0.95*floorRate {
-			t.Errorf("%+v: %d jobs at once read %.0f bytes/s, expected at least %.0f", test, loop.peakCount, readBytes, floorRate)
-		}
+	d.addedDelay = time.Hour
+	if d.Advance(time.Second); d.pacer.IsCongested() {
+		t.Fatal("IsCongested without flushes = true, expected false")
 	}
 }

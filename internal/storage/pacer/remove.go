@@ -36,10 +36,10 @@ func (p *Pacer) RemoveFile(filesystem vfs.FS, path string, done func(error)) {
 		case r.file == nil:
 			done(r.err)
 		default:
-			p.Go(Maintenance, removalStepCostBytes, r.shrinkFile, finishStep)
+			p.Go(Removal, removalStepCostBytes, r.shrinkFile, finishStep)
 		}
 	}
-	p.Go(Maintenance, vfs.BlockBytes, func() { r.unlinkFile(filesystem, path) }, finishStep)
+	p.Go(Removal, vfs.BlockBytes, func() { r.unlinkFile(filesystem, path) }, finishStep)
 }
 
 func (r *removal) unlinkFile(filesystem vfs.FS, path string) {

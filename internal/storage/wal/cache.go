@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	maxBufferBytes    = 1 << 20
-	maxCacheBytes     = 16 << 20
-	pinnedCacheFactor = 10
+	maxBufferBytes = 1 << 20
+	maxCacheBytes  = 16 << 20
+	// defaultLimitFactor is the cache's limit over its target, until SetCacheLimit.
+	defaultLimitFactor = 10
 	// poolTrimInterval is how long a pooled buffer stays unused before it is released.
 	poolTrimInterval = 2 * time.Second
 	// poolReserveCount is the number of buffers that the pool keeps ready while the WAL is written.
@@ -29,10 +30,11 @@ type bufferMemory struct {
 // buffer is the image of consecutive frames of one segment.
 type buffer struct {
 	bufferMemory
-	position uint64 // Of data[0].
-	end      uint64 // End of the last record.
-	limit    uint64 // Upper bound of end.
-	pinCount int    // Readers that hold the buffer.
+	position  uint64 // Of data[0].
+	end       uint64 // End of the last record.
+	limit     uint64 // Upper bound of end.
+	pinCount  int    // Readers and views that hold the buffer.
+	isEvicted bool
 }
 
 // bufferList is ordered by position.
@@ -53,7 +55,9 @@ type cache struct {
 	loop        eventloop.Loop
 	bufferBytes uint64
 	targetBytes int
-	// Synced buffers from pinnedPosition on stay until the cache has pinnedCacheFactor times its target.
+	// Synced buffers stay until the cache has limitBytes if isKept, or from pinnedPosition on.
+	limitBytes     int
+	isKept         bool
 	pinnedPosition uint64
 	buffers        bufferList
 	sizeBytes      int
@@ -66,11 +70,13 @@ type cache struct {
 }
 
 func newCache(loop eventloop.Loop, segmentBytes uint64) cache {
+	targetBytes := min(maxCacheBytes, int(segmentBytes/2))
 	return cache{
 		loop:           loop,
 		bufferBytes:    min(maxBufferBytes, vfs.AlignUp(segmentBytes/8)),
 		pinnedPosition: math.MaxUint64,
-		targetBytes:    min(maxCacheBytes, int(segmentBytes/2)),
+		targetBytes:    targetBytes,
+		limitBytes:     defaultLimitFactor * targetBytes,
 	}
 }
 
@@ -138,15 +144,31 @@ func (c *cache) evictBuffers(durablePosition uint64) {
 	count := 0
 	for ; c.sizeBytes > c.targetBytes && count < len(c.buffers)-1 && c.buffers[count].end <= durablePosition; count++ {
 		evicted := c.buffers[count]
-		if evicted.end > c.pinnedPosition && c.sizeBytes <= pinnedCacheFactor*c.targetBytes {
+		if (c.isKept || evicted.end > c.pinnedPosition) && c.sizeBytes <= c.limitBytes {
 			break
 		}
 		c.sizeBytes -= len(evicted.data)
-		if evicted.pinCount == 0 && uint64(len(evicted.data)) == c.bufferBytes && c.usesHugePages() == (evicted.page != nil) {
-			c.pool = append(c.pool, evicted.bufferMemory)
-		}
+		evicted.isEvicted = true
+		c.recycleIfUnused(evicted)
 	}
 	c.buffers = slices.Delete(c.buffers, 0, count)
+	c.scheduleTrim()
+}
+
+func (c *cache) recycleIfUnused(b *buffer) {
+	if !b.isEvicted || b.pinCount > 0 {
+		return
+	}
+	if uint64(len(b.data)) == c.bufferBytes && c.usesHugePages() == (b.page != nil) {
+		c.pool = append(c.pool, b.bufferMemory)
+	}
+}
+
+func (c *cache) releaseBuffers(buffers bufferList) {
+	for _, released := range buffers {
+		released.pinCount--
+		c.recycleIfUnused(released)
+	}
 	c.scheduleTrim()
 }
 
@@ -162,7 +184,39 @@ func (c *cache) scheduleTrim() {
 	})
 }
 
-// PinCache keeps the records from position on in memory, up to 160 MiB, so that a follower which
+// SetCacheLimit sets the size up to which KeepCache and PinCache keep synced records in memory.
+func (w *WAL) SetCacheLimit(limitBytes int) { w.cache.limitBytes = limitBytes }
+
+// KeepCache keeps the newest records in memory, up to the cache's limit, while isKept is true.
+func (w *WAL) KeepCache(isKept bool) {
+	w.cache.isKept = isKept
+	w.cache.evictBuffers(w.durablePosition)
+}
+
+// CacheView gives jobs the records that were in memory when it was created. The zero value has none.
+type CacheView struct{ buffers bufferList }
+
+// AcquireView returns a view of the cached records from position on. Their memory stays until ReleaseView.
+func (w *WAL) AcquireView(position uint64) CacheView {
+	buffers := w.cache.buffers
+	first := sort.Search(len(buffers), func(index int) bool { return buffers[index].end > position })
+	for _, acquired := range buffers[first:] {
+		acquired.pinCount++
+	}
+	return CacheView{slices.Clone(buffers[first:])}
+}
+
+// ReleaseView empties view. No job may use it or its bytes any longer.
+func (w *WAL) ReleaseView(view *CacheView) {
+	w.cache.releaseBuffers(view.buffers)
+	view.buffers = nil
+}
+
+// FindBytes returns the read-only bytes of location, which must have been appended before the view was
+// created, or false if the view lacks them.
+func (v CacheView) FindBytes(location Location) ([]byte, bool) { return v.buffers.findBytes(location) }
+
+// PinCache keeps the records from position on in memory, up to the cache's limit, so that a follower which
 // returns after a few seconds catches up without disk reads. math.MaxUint64 pins nothing.
 func (w *WAL) PinCache(position uint64) { w.cache.pinnedPosition = position }
 

@@ -43,9 +43,7 @@ func (w *WAL) NewReader() *Reader {
 
 // Release ends the use of r. It runs on the loop, once, after the last read has returned.
 func (r *Reader) Release() {
-	for _, buffer := range r.buffers {
-		buffer.pinCount--
-	}
+	r.wal.cache.releaseBuffers(r.buffers)
 	r.generation.readerCount--
 	r.generation, r.buffers = nil, nil
 	r.wal.recycleFreedSegments()

@@ -82,8 +82,8 @@ func (s *simulation) createNamedTenant(request *fairlogv1.CreateTenantRequest) {
 		func() {
 			for _, earlier := range s.model.tenants {
 				if earlier.request.Name == request.Name {
-s.markGone(earlier)
-}
+					s.markGone(earlier)
+				}
 			}
 			t := &tenant{id: s.metadata.GetTenantByName(request.Name).Id, request: request}
 			s.model.tenants, s.model.tenantsByID[t.id] = append(s.model.tenants, t), t

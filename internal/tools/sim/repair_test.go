@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,9 @@ func (s *script) storeColdAppends() (first, second *write) {
 	s.store(first)
 	s.store(second)
 	s.store(s.newWrite(s.tenant, 20, 60000))
-	s.advance(3 * time.Second)
+	if s.advance(3 * time.Second); s.settings.storage.Logs.CompactionAge == 0 {
+		s.advance(40 * time.Second) // Until their run is sorted.
+	}
 	return first, second
 }
 
@@ -167,7 +170,9 @@ func TestScrubQuarantinesADamagedIndex(t *testing.T) {
 			sizes.storage.ScrubPeriod = time.Second
 			runScriptWith(t, sizes, func(s *script) {
 				s.storeColdAppends()
-				s.b.damageFile(s.b.disk.memory.ListFiles(dataDirectory + directory)[0], flippedBit, 10)
+				paths := s.b.disk.memory.ListFiles(dataDirectory + directory)
+				paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".data") })
+				s.b.damageFile(paths[0], flippedBit, 10)
 				s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
 			})
 		})

@@ -39,7 +39,8 @@ func drawSettings(random *rand.Rand) settings {
 			CheckpointInterval: drawElement(random, 200*millisecond, time.Second, 3*time.Second),
 			ScrubPeriod:        drawElement(random, 0, 0, 0, 20*time.Second),
 			Logs: logstore.Options{
-				MemtableBytes: drawElement(random, 4<<10, 1<<20),
+				CacheBytes:    drawElement(random, 256<<10, 1<<20, 0),
+				MemtableBytes: drawElement(random, 16<<10, 1<<20),
 				CompactionAge: drawElement(random, time.Second, 5*time.Second, time.Minute),
 			},
 			Keys: keyindex.Options{

@@ -1,4 +1,4 @@
-package node
+package logcopy
 
 import (
 	"errors"
@@ -6,13 +6,13 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
-	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 // appendRepair fetches one damaged append from the other replicas of its group, one after another.
 type appendRepair struct {
-	node      *Node
+	*Config
+	service   *Service
 	damage    logstore.Damage
 	groupID   uint32
 	sourceIDs []uint64 // The replicas that have not been asked.
@@ -20,13 +20,13 @@ type appendRepair struct {
 }
 
 // startNextRepair starts the most overdue repair, unless one is running.
-func (n *Node) startNextRepair() {
-	if n.isRepairing || n.failed {
+func (s *Service) startNextRepair() {
+	if s.isRepairing {
 		return
 	}
-	if damage, found := n.store.Logs.TakeDamage(); found {
-		n.isRepairing = true
-		repair := &appendRepair{node: n, damage: damage}
+	if damage, found := s.config.Store.Logs.TakeDamage(); found {
+		s.isRepairing = true
+		repair := &appendRepair{Config: &s.config, service: s, damage: damage}
 		repair.findSources()
 		repair.fetchFromNextSource()
 	}
@@ -34,15 +34,14 @@ func (n *Node) startNextRepair() {
 
 // findSources lists the reachable replicas of the log's group, in random order.
 func (r *appendRepair) findSources() {
-	n := r.node
-	for _, g := range n.groups {
-		if _, isCopied := g.copiedLogs[r.damage.LogID]; !isCopied && g.state.Logs[r.damage.LogID] == nil {
+	for _, g := range r.service.groups {
+		if _, isCopied := g.copiedLogs[r.damage.LogID]; !isCopied && g.member.GetState().Logs[r.damage.LogID] == nil {
 			continue
 		}
 		r.groupID = g.id
-		members := n.metadata.GetGroup(g.id).GetMemberReplicas()
-		for _, index := range n.random.Perm(len(members)) {
-			if p := n.getPeer(metadata.GetNodeID(members[index])); p != n.self && p.IsHeard(n.loop.Now(), peers.ContactTimeout) {
+		members := r.Metadata.GetGroup(g.id).GetMemberReplicas()
+		for _, index := range r.Random.Perm(len(members)) {
+			if nodeID := metadata.GetNodeID(members[index]); nodeID != r.NodeID && r.Host.IsNodeInContact(nodeID) {
 				r.sourceIDs = append(r.sourceIDs, members[index])
 			}
 		}
@@ -54,7 +53,7 @@ func (r *appendRepair) findSources() {
 }
 
 func (r *appendRepair) fetchFromNextSource() {
-	n, damage := r.node, r.damage
+	damage := r.damage
 	if len(r.sourceIDs) == 0 {
 		r.finishRepair(r.err)
 		return
@@ -73,27 +72,27 @@ func (r *appendRepair) fetchFromNextSource() {
 		r.err = errors.Join(r.err, fmt.Errorf("repair from node %d: %w", nodeID, err))
 		r.fetchFromNextSource()
 	}
-	n.peers.Call(nodeID, request, fetchTimeout, func(response *peerpb.Response) {
+	r.Host.Call(nodeID, request, fetchTimeout, func(response *peerpb.Response) {
 		switch {
 		case response.Failure != nil:
 			handleResult(errors.New(response.Failure.GetMessage()))
 		case len(response.Data) == 0:
 			handleResult(errors.New("the replica does not have the append"))
 		default:
-			n.store.Logs.Repair(damage, response.Data, handleResult)
+			r.Store.Logs.Repair(damage, response.Data, handleResult)
 		}
 	})
 }
 
 func (r *appendRepair) finishRepair(err error) {
-	n, damage := r.node, r.damage
-	logger := n.logger.With("group", r.groupID, "tenant", n.metadata.GetTenantByLog(damage.LogID).GetName(),
+	damage := r.damage
+	logger := r.Logger.With("group", r.groupID, "tenant", r.Metadata.GetTenantByLog(damage.LogID).GetName(),
 		"log", damage.LogID, "offset", damage.Start.Offset, "end_offset", damage.End.Offset)
 	if err == nil {
 		logger.Info("repaired a damaged append from another replica")
 	} else if damage.RetryDelay == 0 {
 		logger.Error("cannot repair a damaged append yet; this node refuses reads of it and keeps trying", "error", err)
 	}
-	n.isRepairing = false
-	n.loop.Post(n.startNextRepair)
+	r.service.isRepairing = false
+	r.Loop.Post(r.service.startNextRepair)
 }

@@ -1,7 +1,6 @@
-package node
+package logcopy
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -28,20 +27,21 @@ func FuzzSplitInterleaved(f *testing.F) {
 	stored := record.EncodeBody((&record.Append{FirstOffset: 5, RecordCount: 1, BodyBytes: 2}).EncodeEnvelope(nil), [][]byte{{1}})
 	f.Add(stored, codec.AppendUvarints(nil, 0, uint64(len(stored))))
 	f.Fuzz(func(t *testing.T, data, sizes []byte) {
-		logs, isValid := splitInterleaved(testRanges, &peerpb.Response{Data: data, Cursor: sizes})
-		var actual []byte
-		for _, log := range logs {
-			for _, stored := range log.appends {
-				actual = append(stored.EncodeEnvelope(actual), stored.Body...)
+		parts, isValid := splitInterleaved(slices.Clone(testRanges), &peerpb.Response{Data: data, Cursor: sizes})
+		actual := 0
+		for _, part := range parts {
+			if _, err := record.SplitVerified(data[actual:][:part.SizeBytes]); err != nil {
+				t.Fatalf("part %+v is not whole appends: %v", part, err)
 			}
+			actual += part.SizeBytes
 		}
-		if isValid && !bytes.Equal(actual, data) {
-			t.Fatalf("the appends encode to %x, expected %x", actual, data)
+		if isValid && actual != len(data) {
+			t.Fatalf("the parts have %d bytes, expected %d", actual, len(data))
 		}
 	})
 }
 
-func TestEmptyResponseOfAnOlderSourceEndsTheInterleavedCopy(t *testing.T) {
+func TestEmptyResponseEndsTheInterleavedCopy(t *testing.T) {
 	if _, isValid := splitInterleaved(testRanges, &peerpb.Response{}); isValid {
 		t.Fatal("isValid of a response without sizes = true, expected false")
 	}

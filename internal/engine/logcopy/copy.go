@@ -1,0 +1,159 @@
+package logcopy
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	fetchRecordBytes = 1 << 20
+	fetchKeyBytes    = 64 << 10
+	fetchTimeout     = 10 * time.Second
+	// busyRetryDelay follows a fetch that found the read queue full.
+	busyRetryDelay = 50 * time.Millisecond
+)
+
+// Sink stores what a copy fetches. Each method calls done when it can take more, with false
+// to end the copy.
+type Sink interface {
+	// SkipTo records that the source has trimmed the appends below start.
+	SkipTo(start logstore.Boundary, done func(ok bool))
+	// StoreAppends stores consecutive appends, whose stored form is data.
+	StoreAppends(data []byte, appends []record.Append, done func(ok bool))
+	StoreKeys(page []byte, done func(ok bool))
+}
+
+// Copy names the part of one log that a Sink lacks, and the replica that has it.
+type Copy struct {
+	GroupID   uint32
+	ReplicaID uint64
+	LogID     uint64
+	Target    *groupstate.Log // The copy ends when the sink has all that this names.
+	Offset    uint64          // The sink's end offset.
+	SinceTime int64           // The sink has the keys up to this commit time.
+}
+
+// CopyLog passes sink the records, and then the keys, that part names. isDropped means that the source no longer has the log.
+func (s *Service) CopyLog(part Copy, sink Sink, done func(ok, isDropped bool)) {
+	(&logCopy{Copy: part, Config: &s.config, sink: sink, done: done}).copyRecords()
+}
+
+type logCopy struct {
+	Copy
+	*Config
+	sink Sink
+	done func(ok, isDropped bool)
+
+	// The next records are fetched while the sink stores the last ones. The response is handled only
+	// after that, and never if the sink has ended the copy.
+	isStoring        bool
+	deferredResponse func()
+}
+
+func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.Log, response *peerpb.Response)) {
+	request.GroupId, request.ReplicaId, request.LogId = c.GroupID, c.ReplicaID, c.LogID
+	handleResponse := func(response *peerpb.Response) {
+		reader := codec.NewReader(response.Log)
+		switch source := groupstate.DecodeLog(&reader); {
+		case response.Failure.GetReason() == fairlogv1.Reason_THROTTLED:
+			c.Loop.After(response.Failure.RetryAfter.AsDuration(), func() { c.fetch(request, handle) })
+		case response.Failure != nil || reader.Err() != nil:
+			c.done(false, response.Failure == nil && len(response.Log) == 0)
+		default:
+			handle(source, response)
+		}
+	}
+	c.Host.Call(metadata.GetNodeID(c.ReplicaID), request, fetchTimeout, func(response *peerpb.Response) {
+		if c.isStoring {
+			c.deferredResponse = func() { handleResponse(response) }
+		} else {
+			handleResponse(response)
+		}
+	})
+}
+
+// continueWith returns a sink callback that calls next unless the sink ends the copy.
+func (c *logCopy) continueWith(next func()) func(bool) {
+	return func(ok bool) {
+		if ok {
+			next()
+		} else {
+			c.done(false, false)
+		}
+	}
+}
+
+func (c *logCopy) skipTo(start logstore.Boundary) {
+	c.Offset = start.Offset
+	c.sink.SkipTo(start, c.continueWith(c.copyRecords))
+}
+
+// copyRecords starts or continues the copy.
+func (c *logCopy) copyRecords() {
+	if c.Offset < c.Target.Start.Offset {
+		c.skipTo(c.Target.Start)
+		return
+	}
+	if c.Offset >= c.Target.EndOffset {
+		c.copyKeys(nil)
+		return
+	}
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, Offset: c.Offset, EndOffset: c.Target.EndOffset}
+	c.fetch(request, func(source *groupstate.Log, response *peerpb.Response) {
+		if c.Offset < source.Start.Offset {
+			c.skipTo(source.Start)
+			return
+		}
+		appends, err := record.SplitVerified(response.Data)
+		if err != nil || len(appends) == 0 || appends[0].FirstOffset != c.Offset {
+			c.done(false, false)
+			return
+		}
+		c.Offset = appends[len(appends)-1].GetEndOffset()
+		if c.Offset >= c.Target.EndOffset {
+			c.sink.StoreAppends(response.Data, appends, c.continueWith(c.copyRecords))
+			return
+		}
+		c.isStoring = true
+		c.copyRecords()
+		c.sink.StoreAppends(response.Data, appends, c.continueWith(c.finishStoring))
+	})
+}
+
+func (c *logCopy) finishStoring() {
+	resume := c.deferredResponse
+	c.isStoring, c.deferredResponse = false, nil
+	if resume != nil {
+		resume()
+	}
+}
+
+func (c *logCopy) copyKeys(cursor []byte) {
+	if c.SinceTime >= c.Target.LastTime {
+		c.done(true, false)
+		return
+	}
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, Data: cursor}
+	c.fetch(request, func(_ *groupstate.Log, response *peerpb.Response) {
+		next := func() { c.copyKeys(response.Cursor) }
+		if len(response.Cursor) == 0 {
+			next = func() { c.done(true, false) }
+		}
+		switch {
+		case len(response.Data) == 0:
+			next()
+		case keyindex.ValidatePage(response.Data) != nil:
+			c.done(false, false)
+		default:
+			c.sink.StoreKeys(response.Data, c.continueWith(next))
+		}
+	})
+}

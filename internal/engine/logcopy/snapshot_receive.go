@@ -1,0 +1,201 @@
+package logcopy
+
+import (
+	"math"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+const (
+	// A node copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each. One source,
+	// whose disk limits the rate, serves at most half of them.
+	maxSnapshotCopies = 4
+	maxLogCopies      = 4
+	// A snapshot within repeatWindow of its group's previous one may use as many further slots. Were it to
+	// queue behind the other groups, a rebuild would have to outrun the writes of all groups together.
+	repeatWindow = 30 * time.Second
+)
+
+// incomingSnapshot is a snapshot whose records and keys are being copied. Only what this replica
+// lacks is copied, and the finished data files and keys are kept if the snapshot is abandoned.
+type incomingSnapshot struct {
+	group    *Group
+	snapshot *replica.Snapshot
+	state    *groupstate.State
+	sourceID uint64
+
+	isStarted     bool
+	remaining     []uint64 // IDs of the logs that are still to be copied.
+	runningCount  int
+	chunkPosition uint64 // Of the first copied chunk in this node's WAL, or 0.
+}
+
+// OfferSnapshot queues the copy of a snapshot from the replica sourceID, whose decoded State is state. It
+// returns false if an earlier snapshot is being copied, or one that is as new is waiting.
+func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.State, sourceID uint64) bool {
+	if g.incoming != nil && (g.incoming.isStarted || snapshot.Index <= g.incoming.snapshot.Index) {
+		return false
+	}
+	g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: sourceID}
+	g.incoming.freeTrimmed()
+	g.service.startSnapshotCopies()
+	return true
+}
+
+// AbandonSnapshot ends the copy of a snapshot, which assumes that the applied state does not change.
+func (g *Group) AbandonSnapshot() { g.incoming = nil }
+
+// GetPinnedPosition returns the position from which a checkpoint must retain the WAL for copied chunks, or math.MaxUint64.
+func (g *Group) GetPinnedPosition() uint64 {
+	if g.incoming == nil || g.incoming.chunkPosition == 0 {
+		return math.MaxUint64
+	}
+	return g.incoming.chunkPosition
+}
+
+func (g *Group) listCopiedLog(logID uint64) {
+	if _, isListed := g.copiedLogs[logID]; !isListed {
+		g.copiedLogs[logID] = 0
+	}
+}
+
+// freeTrimmed frees the records that the snapshot no longer has, which lets a full disk recover.
+func (s *incomingSnapshot) freeTrimmed() {
+	logs := s.group.Store.Logs
+	for _, logID := range s.group.member.GetState().ListLogIDs() {
+		offset := logs.GetEndOffset(logID)
+		if log := s.state.Logs[logID]; log != nil {
+			offset = log.Start.Offset
+		}
+		logs.Trim(logID, offset)
+	}
+}
+
+// startSnapshotCopies starts the waiting snapshots that the node has room for.
+func (s *Service) startSnapshotCopies() {
+	runningCount, countsBySource := 0, map[uint32]int{}
+	for _, g := range s.groups {
+		if g.incoming != nil && g.incoming.isStarted {
+			runningCount++
+			countsBySource[metadata.GetNodeID(g.incoming.sourceID)]++
+		}
+	}
+	for _, g := range s.groups {
+		next, limit := g.incoming, g.getCopyLimit()
+		if next == nil || !next.isReady() || runningCount >= limit {
+			continue
+		}
+		sourceNodeID := metadata.GetNodeID(next.sourceID)
+		if countsBySource[sourceNodeID] >= limit/2 {
+			continue
+		}
+		runningCount++
+		countsBySource[sourceNodeID]++
+		g.Logger.Info("copying a snapshot", "group", g.id, "index", next.snapshot.Index, "from", sourceNodeID)
+		next.isStarted = true
+		next.copyInterleaved()
+	}
+}
+
+// getCopyLimit returns the number of running copies below which the group's may start.
+func (g *Group) getCopyLimit() int {
+	switch {
+	case g.id == metadata.GroupID: // It has no logs to copy.
+		return math.MaxInt
+	case g.Loop.Now() < g.repeatUntil:
+		return 2 * maxSnapshotCopies
+	default:
+		return maxSnapshotCopies
+	}
+}
+
+func (s *incomingSnapshot) isReady() bool {
+	// The metadata group's snapshot names a metadata version, which arrives like any other.
+	lacksMetadata := s.group.id == metadata.GroupID && s.group.Metadata.GetVersion() < s.state.MetadataVersion
+	return !s.isStarted && !lacksMetadata && s.canContinue()
+}
+
+func (s *incomingSnapshot) isCurrent() bool { return s.group.incoming == s }
+
+func (s *incomingSnapshot) canContinue() bool {
+	return s.isCurrent() && s.group.Host.GetNodeSpaceLevel(s.group.NodeID) != storage.SpaceFull
+}
+
+// abandon ends the copy. The leader repeats its offer.
+func (s *incomingSnapshot) abandon() {
+	if s.isCurrent() {
+		s.group.AbandonSnapshot()
+	}
+}
+
+// copyLogs copies the missing records and keys of each log, and then the staged chunks.
+func (s *incomingSnapshot) copyLogs() {
+	s.remaining, s.runningCount = s.state.ListLogIDs(), maxLogCopies
+	for range maxLogCopies {
+		s.copyNextLog()
+	}
+}
+
+func (s *incomingSnapshot) copyNextLog() {
+	g := s.group
+	if !s.canContinue() {
+		s.abandon()
+		return
+	}
+	if len(s.remaining) == 0 {
+		if s.runningCount--; s.runningCount == 0 {
+			s.copyChunks(s.state.ListStagedChunks())
+		}
+		return
+	}
+	part := s.describeMissingPart(s.remaining[0])
+	s.remaining = s.remaining[1:]
+	g.listCopiedLog(part.LogID)
+	sink := &snapshotSink{pageWriter{snapshot: s}, part.LogID}
+	g.service.CopyLog(part, sink, func(isCopied, isDropped bool) {
+		sink.commitPages(func(isStored bool) {
+			switch {
+			case !isStored || !isCopied && !isDropped:
+				s.abandon()
+			case isDropped: // An entry after the snapshot drops the log here too.
+				g.Store.Logs.Trim(part.LogID, part.Target.EndOffset)
+			case part.Target.Phase != groupstate.Importing:
+				g.copiedLogs[part.LogID] = max(part.SinceTime, part.Target.LastTime)
+			}
+			g.Loop.Post(s.copyNextLog)
+		})
+	})
+}
+
+func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
+	g := s.group
+	part := Copy{
+		GroupID: g.id, ReplicaID: s.sourceID, LogID: logID, Target: s.state.Logs[logID],
+		Offset: g.Store.Logs.GetEndOffset(logID), SinceTime: g.copiedLogs[logID],
+	}
+	// A move fills a log out of time order, so the times of an importing log say nothing about its keys.
+	if applied := g.member.GetState().Logs[logID]; applied != nil && applied.Phase != groupstate.Importing {
+		part.SinceTime = max(part.SinceTime, applied.LastTime)
+	}
+	if part.Target.Phase == groupstate.Importing {
+		part.SinceTime = -1
+	}
+	return part
+}
+
+// install hands the snapshot to Raft, now that a checkpoint holds its records and keys, and retains its chunks.
+func (s *incomingSnapshot) install() {
+	g := s.group
+	if !s.isCurrent() {
+		return
+	}
+	g.incoming, s.snapshot.State = nil, s.state.Encode()
+	g.repeatUntil = g.Loop.Now() + repeatWindow
+	g.Logger.Info("copied a snapshot", "group", g.id, "index", s.snapshot.Index)
+	g.member.StepCopiedSnapshot(s.snapshot)
+	g.service.startSnapshotCopies()
+}

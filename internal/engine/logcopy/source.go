@@ -1,0 +1,127 @@
+package logcopy
+
+import (
+	"errors"
+	"fmt"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// ServeFetch answers a FETCH_RECORDS, FETCH_KEYS or FETCH_CHUNKS of the node callerID.
+func (s *Service) ServeFetch(callerID uint32, request *peerpb.Request, respond Responder) {
+	switch g, failure := s.findSource(request); {
+	case failure != nil:
+		respond(nil, failure)
+	case request.Method == peerpb.Request_FETCH_CHUNKS:
+		g.serveChunks(callerID, request, respond)
+	case request.LogId == 0:
+		g.serveInterleaved(request, respond)
+	default:
+		g.serveLog(request, respond)
+	}
+}
+
+// findSource returns the group whose replica request names.
+func (s *Service) findSource(request *peerpb.Request) (*Group, *fairlogv1.Failure) {
+	if index, found := s.findGroup(request.GroupId); found && s.groups[index].member.IsStartedAs(request.ReplicaId) {
+		return s.groups[index], nil
+	}
+	return nil, s.config.refuseAsUnavailable("no longer has replica %d", request.ReplicaId)
+}
+
+func (c *Config) refuseAsUnavailable(format string, arguments ...any) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d %s", c.NodeID, fmt.Sprintf(format, arguments...))
+}
+
+// serveLog answers a logCopy. The response describes the log as it is when the read has ended.
+func (g *Group) serveLog(request *peerpb.Request, respond Responder) {
+	finish := func(response *peerpb.Response, err error) {
+		_, failure := g.service.findSource(request)
+		log := g.member.GetState().Logs[request.LogId]
+		switch err = g.Host.CheckStorageError(err); {
+		case failure != nil || log == nil:
+			respond(nil, failure)
+		case errors.Is(err, logstore.ErrBusy):
+			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "the read queue is full").WithRetryAfter(busyRetryDelay))
+		case err != nil && !errors.Is(err, logstore.ErrTrimmed):
+			respond(nil, g.refuseAsUnavailable("could not read log %d: %v", request.LogId, err))
+		default:
+			response.Log = log.Encode(nil)
+			respond(response, nil)
+		}
+	}
+	switch {
+	case request.Method == peerpb.Request_FETCH_KEYS:
+		g.Store.Keys.Export(request.LogId, request.SinceTime, request.Data, fetchKeyBytes, func(page, nextCursor []byte, err error) {
+			finish(&peerpb.Response{Data: page, Cursor: nextCursor}, err)
+		})
+	case request.Offset >= min(request.EndOffset, g.Store.Logs.GetEndOffset(request.LogId)):
+		finish(&peerpb.Response{}, nil)
+	default:
+		g.Store.Logs.ReadForCopy(request.LogId, request.Offset, request.EndOffset, fetchRecordBytes, func(data []byte, err error) {
+			finish(&peerpb.Response{Data: data}, err)
+		})
+	}
+}
+
+// serveInterleaved answers an interleavedCopy. A range starts later than requested if its log is trimmed there.
+func (g *Group) serveInterleaved(request *peerpb.Request, respond Responder) {
+	ranges := decodeRanges(request.Data)
+	if ranges == nil {
+		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT,
+			"the request has no log ID, and its data is not 1 to %d ranges", logstore.MaxRangeCount))
+		return
+	}
+	for index, r := range ranges {
+		if log := g.member.GetState().Logs[r.LogID]; log != nil {
+			ranges[index].Offset = max(r.Offset, log.Start.Offset)
+		} else {
+			ranges[index].EndOffset = 0
+		}
+	}
+	g.Store.Logs.ReadInterleaved(ranges, fetchInterleavedBytes, func(data []byte, sizes []int, err error) {
+		if g.Host.CheckStorageError(err) != nil {
+			respond(nil, g.refuseAsUnavailable("could not read the logs of group %d: %v", g.id, err))
+			return
+		}
+		response := &peerpb.Response{Data: data}
+		for _, sizeBytes := range sizes {
+			response.Cursor = codec.AppendUvarints(response.Cursor, uint64(sizeBytes))
+		}
+		respond(response, nil)
+	})
+}
+
+// serveChunks answers copyChunks. If the WAL no longer has the chunks, the caller gets a newer snapshot.
+func (g *Group) serveChunks(callerID uint32, request *peerpb.Request, respond Responder) {
+	var chunks []groupstate.Chunk
+	var locations []wal.Location
+	for reader := codec.NewReader(request.Data); reader.Len() > 0; {
+		chunk := groupstate.DecodeChunk(&reader)
+		isInRecord := uint64(chunk.Offset)+uint64(chunk.Length) <= uint64(chunk.Record.Length)
+		isInWAL := int(chunk.Record.Length) <= g.Store.WAL.GetMaxRecordBytes() && chunk.Record.End() <= g.Store.WAL.GetDurablePosition()
+		if reader.Err() != nil || len(chunks) == fetchChunkCount || !isInRecord || !isInWAL {
+			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT,
+				"chunk %d of the request is malformed or outside the WAL", len(chunks)))
+			return
+		}
+		chunks, locations = append(chunks, chunk), append(locations, chunk.Record)
+	}
+	g.member.ReadRecords(locations, func(records [][]byte) {
+		if records == nil {
+			g.replaceOfferedSnapshot(callerID)
+			respond(nil, g.refuseAsUnavailable("no longer has the staged chunks"))
+			return
+		}
+		response := &peerpb.Response{}
+		for index, chunk := range chunks {
+			response.Data = append(response.Data, records[index][chunk.Offset:][:chunk.Length]...)
+		}
+		respond(response, nil)
+	})
+}

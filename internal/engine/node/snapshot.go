@@ -1,0 +1,63 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+func (g *group) receiveSnapshot(message *replica.Message) {
+	snapshot, err := replica.DecodeSnapshot(slices.Clone(message.Context))
+	var state *groupstate.State
+	if err == nil {
+		state, err = groupstate.Decode(snapshot.State)
+	}
+	switch {
+	case err != nil:
+		g.node.logger.Warn("discarded a malformed snapshot", "group", g.id, "error", err)
+	case snapshot.Index <= g.replica.GetAppliedIndex():
+		g.replica.StepSnapshot(message.From, message.Term, snapshot)
+		g.observeRole()
+	case !g.replica.IsLeader():
+		if g.copies.OfferSnapshot(snapshot, state, message.From) {
+			g.leaderCommit = max(g.leaderCommit, snapshot.Index)
+		}
+	}
+}
+
+// StepCopiedSnapshot implements logcopy.Member. The snapshot is committed, so it is valid under a later leader too.
+func (g *group) StepCopiedSnapshot(snapshot *replica.Snapshot) {
+	if leaderID := g.replica.GetLeaderID(); leaderID != 0 && !g.replica.IsLeader() && g.replica.GetTerm() >= snapshot.Term {
+		g.replica.StepSnapshot(leaderID, g.replica.GetTerm(), snapshot)
+	}
+}
+
+// IsStartedAs implements logcopy.Member.
+func (g *group) IsStartedAs(replicaID uint64) bool {
+	return g.replica.GetID() == replicaID && g.replica.IsStarted()
+}
+
+// GetState implements logcopy.Member.
+func (g *group) GetState() *groupstate.State { return g.state }
+
+// GetReplica implements logcopy.Member.
+func (g *group) GetReplica() *replica.Replica { return g.replica }
+
+// GetNodeSpaceLevel implements logcopy.Host.
+func (n *Node) GetNodeSpaceLevel(nodeID uint32) storage.SpaceLevel {
+	return n.getPeer(nodeID).GetSpaceLevel()
+}
+
+// IsNodeInContact implements logcopy.Host.
+func (n *Node) IsNodeInContact(nodeID uint32) bool {
+	return n.getPeer(nodeID).IsHeard(n.loop.Now(), peers.ContactTimeout)
+}
+
+// AppendCopiedData implements logcopy.Host.
+func (n *Node) AppendCopiedData(data []byte) wal.Location {
+	return n.appendRecord(nil, data, recordCopiedData)
+}

@@ -1,0 +1,130 @@
+package logstore
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+const (
+	chunkSlotCount = 512
+	// maxSlotCount bounds a memtable, and so the walk that finds an entry in it.
+	maxSlotCount = 256 << 10
+	slotBytes    = int(unsafe.Sizeof(slot{}))
+)
+
+// slot is one piece of an append. The first slot of an append also has start and previous. The append's
+// end is the start of its successor, and its pieces fill consecutive slots.
+type slot struct {
+	start    Boundary
+	position uint64
+	length   uint32
+	previous uint32 // Number of the first slot of the log's previous append, or 0.
+}
+
+// memtable holds the entries of all logs in the order of their arrival, so that adding one is a sequential
+// write. Each log's entries are linked backward. A slot never changes, so jobs can read it meanwhile.
+type memtable struct {
+	chunks    [maxSlotCount / chunkSlotCount]*[chunkSlotCount]slot
+	slotCount uint32
+	positions positionRange // Spans all pieces. Its start is noPosition while there is none.
+}
+
+func newMemtable() *memtable { return &memtable{positions: positionRange{start: noPosition}} }
+
+func (m *memtable) getSizeBytes() int { return int(m.slotCount) * slotBytes }
+
+// getSlot returns the slot with number, which counts from 1.
+func (m *memtable) getSlot(number uint32) *slot {
+	return &m.chunks[(number-1)/chunkSlotCount][(number-1)%chunkSlotCount]
+}
+
+func (m *memtable) addSlot(start Boundary, piece wal.Location, previous uint32) {
+	if m.slotCount%chunkSlotCount == 0 {
+		m.chunks[m.slotCount/chunkSlotCount] = new([chunkSlotCount]slot)
+	}
+	m.slotCount++
+	*m.getSlot(m.slotCount) = slot{start, piece.Position, piece.Length, previous}
+	m.positions = positionRange{min(m.positions.start, piece.Position), max(m.positions.end, piece.End())}
+}
+
+// loadEntry sets loaded to the append whose first slot has number, and that ends at end.
+func (m *memtable) loadEntry(loaded *entry, number uint32, end Boundary) {
+	loaded.start, loaded.end, loaded.pieces = m.getSlot(number).start, end, loaded.pieces[:0]
+	for restBytes := loaded.getSizeBytes(); restBytes > 0; number++ {
+		next := m.getSlot(number)
+		loaded.pieces = append(loaded.pieces, wal.Location{Position: next.position, Length: next.length})
+		restBytes -= int(next.length)
+	}
+}
+
+// Add indexes a committed append, whose stored form is the concatenation of pieces. It retains
+// neither argument. It ignores an append below the end offset, and panics on a gap: Trim sets the
+// first offset of a log that does not start at 0.
+func (s *Store) Add(logID uint64, a *record.Append, pieces []wal.Location) {
+	log := s.getOrCreateLog(logID)
+	if a.FirstOffset < log.end.Offset {
+		return
+	}
+	if log.startOffset == log.end.Offset {
+		log.end.Byte, log.lastSlot = a.FirstByte, 0 // Trim does not know the byte of an offset.
+	}
+	if a.FirstOffset != log.end.Offset || a.FirstByte != log.end.Byte || a.RecordCount == 0 || len(pieces) == 0 {
+		panic(fmt.Sprintf("log %d: append with firstOffset=%d firstByte=%d recordCount=%d pieceCount=%d does not continue %+v",
+			logID, a.FirstOffset, a.FirstByte, a.RecordCount, len(pieces), log.end))
+	}
+	if pieces[0].Position >= s.sorting.duePosition || int(s.memtable.slotCount)+len(pieces) > s.sorting.dueSlotCount {
+		s.startNextRun(pieces[0].Position)
+	}
+	if log.lastSlot == 0 {
+		log.memtable, log.memtableStart = s.memtable, log.end
+	}
+	start, previous := log.end, log.lastSlot
+	log.lastSlot = s.memtable.slotCount + 1
+	for _, piece := range pieces {
+		s.memtable.addSlot(start, piece, previous)
+		log.end.Byte += uint64(piece.Length)
+	}
+	log.end.Offset, log.end.PreviousCommitTime = a.GetEndOffset(), max(a.CommitTime, start.PreviousCommitTime)
+	s.changeCount++
+}
+
+func (l *logState) isInOpenMemtable(offset uint64) bool {
+	return l.lastSlot != 0 && offset >= l.memtableStart.Offset
+}
+
+// getMemtableSection describes the log's entries in the open memtable. It must have one.
+func (l *logState) getMemtableSection() section {
+	return section{incarnation: l.incarnation, start: l.memtableStart, end: l.end, lastSlot: l.lastSlot}
+}
+
+// sealMemtable turns the open memtable, unless it is empty, into the last table.
+func (s *Store) sealMemtable() {
+	if s.memtable.slotCount == 0 {
+		return
+	}
+	rules, positions := s.makePolicy(), s.memtable.positions
+	firstSegment, lastSegment := positions.start/rules.segmentBytes, positions.end/rules.segmentBytes
+	sealed := &table{
+		memtable: s.memtable, flushTime: rules.now,
+		walRanges: []positionRange{{firstSegment * rules.segmentBytes, (lastSegment + 1) * rules.segmentBytes}},
+		sections:  make([]section, 0, min(len(s.logs), int(s.memtable.slotCount))),
+	}
+	hasLastingAppends := false
+	for _, log := range s.logs {
+		if log.lastSlot != 0 {
+			added := log.getMemtableSection()
+			sealed.sections = append(sealed.sections, added)
+			hasLastingAppends = hasLastingAppends || !rules.isExpiring(&log.logState, &added, rules.getSortHorizon())
+		}
+		log.memtable, log.lastSlot = nil, 0
+	}
+	s.sealedBytes += s.memtable.getSizeBytes()
+	s.memtable = newMemtable()
+	s.recentTables = append(slices.Clone(s.recentTables[max(len(s.recentTables)-1, 0):]), sealed)
+	s.addToRun(sealed, hasLastingAppends)
+	s.replaceTables(&s.tables.current, append(slices.Clip(s.tables.current), sealed))
+}

@@ -1,0 +1,170 @@
+package logstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+const (
+	// A run spans 1/runCacheDivisor of Options.CacheBytes in the WAL, and at most maxRunSegmentCount segments.
+	runCacheDivisor    = 4
+	maxRunSegmentCount = 4
+	// maxSortCount lets a sort start while the previous one waits for its syncs.
+	maxSortCount = 2
+)
+
+// sortState tracks the open run: the newest appends, which are still in the WAL's cache. A full run is sorted,
+// that is, compacted from that cache. Nothing waits for a sort. If the disk cannot keep up, a run stays in the
+// WAL, and maintenance compacts it later.
+type sortState struct {
+	runBytes uint64
+	tables   []*table // The sealed memtables of the open run, which are the last of Store.tables.current.
+	// The run is full at duePosition, or when the open memtable has dueSlotCount. Both are 0 if no run is open.
+	duePosition  uint64
+	dueSlotCount int
+	startTime    time.Duration
+
+	runningCount int
+	// isAllExpiring is set while retention is about to trim every new append, so that the cache is not needed.
+	isAllExpiring bool
+	// behindUntil is the end of a period, after a skipped run, in which older runs are not compacted either.
+	behindUntil time.Duration
+}
+
+func (s *Store) initializeSorting() {
+	segmentBytes := s.options.WAL.GetSegmentBytes()
+	s.sorting.runBytes = min(uint64(s.options.CacheBytes/runCacheDivisor), maxRunSegmentCount*segmentBytes)
+	// A sort holds its own buffers, so the cache needs only the open run and the entries that are not applied yet.
+	s.options.WAL.SetCacheLimit(int(s.sorting.runBytes) * 3 / 2)
+}
+
+// addToRun is called before sealed becomes the last table.
+func (s *Store) addToRun(sealed *table, hasLastingAppends bool) {
+	state := &s.sorting
+	state.dueSlotCount = max(state.dueSlotCount-int(sealed.memtable.slotCount), 0)
+	state.isAllExpiring = !hasLastingAppends && len(state.tables) == 0
+	if !state.isAllExpiring {
+		sealed.isInRun = true
+		state.tables = append(state.tables, sealed)
+	}
+	s.updateCacheRetention()
+}
+
+func (s *Store) updateCacheRetention() {
+	s.options.WAL.KeepCache(s.sorting.duePosition != 0 && !s.sorting.isAllExpiring)
+}
+
+// startNextRun ends the open run, if there is one, and opens one at position.
+func (s *Store) startNextRun(position uint64) {
+	s.sortRun()
+	state := &s.sorting
+	state.duePosition, state.dueSlotCount, state.startTime = position+state.runBytes, maxSlotCount, s.loop.Now()
+	s.updateCacheRetention()
+}
+
+// closeRun ends the open run. The next Add opens one.
+func (s *Store) closeRun() {
+	s.sortRun()
+	s.sorting.duePosition, s.sorting.dueSlotCount = 0, 0
+	s.updateCacheRetention()
+}
+
+// closeOldRun bounds how long a slowly filled run keeps its WAL segments and its memory.
+func (s *Store) closeOldRun(rules *policy) {
+	if s.sorting.duePosition != 0 && (s.loop.Now()-s.sorting.startTime >= 2*rules.getSettleAge() || rules.isSpaceLow) {
+		s.closeRun()
+	}
+}
+
+// sortRun starts to sort the open run, or leaves it to the next Flush and to maintenance.
+func (s *Store) sortRun() {
+	s.sealMemtable()
+	state := &s.sorting
+	sources := slices.DeleteFunc(state.tables, func(t *table) bool { return !slices.Contains(s.tables.current, t) })
+	state.tables = nil
+	switch {
+	case len(sources) == 0:
+	case s.maintenance.isSpaceLow || s.isClosed || !s.isMostlyCached(sources):
+		s.removeFromRun(sources)
+	case state.runningCount == maxSortCount || s.pacer.IsCongested():
+		rules := s.makePolicy()
+		state.behindUntil = s.loop.Now() + rules.getSettleAge()
+		s.removeFromRun(sources)
+	default:
+		s.startSort(sources)
+	}
+}
+
+// removeFromRun asks for a Flush, which replaces those of tables that are still in use by an index file.
+func (s *Store) removeFromRun(tables []*table) {
+	s.changeCount++
+	for _, removed := range tables {
+		removed.isInRun = false
+	}
+}
+
+// isMostlyCached reports whether the WAL's cache has the middle entry of the middle table of sources.
+func (s *Store) isMostlyCached(sources []*table) bool {
+	entries := sources[len(sources)/2].memtable
+	middle := entries.getSlot(entries.slotCount/2 + 1)
+	_, isCached := s.options.WAL.GetCached(wal.Location{Position: middle.position, Length: middle.length})
+	return isCached
+}
+
+func (s *Store) startSort(sources []*table) {
+	inputs, isPartial := s.selectSortInputs(sources)
+	if len(inputs) == 0 {
+		s.removeFromRun(sources)
+		return
+	}
+	task := s.newCompaction(s.acquireTables(sources), inputs)
+	task.isRun, task.isPartial = true, isPartial
+	position := uint64(noPosition)
+	for _, source := range sources {
+		position = min(position, source.memtable.positions.start)
+	}
+	task.view = s.options.WAL.AcquireView(position)
+	s.sorting.runningCount++
+	s.runCompaction(pacer.Sort, task, func(error) {
+		s.sorting.runningCount--
+		s.removeFromRun(sources)
+	})
+}
+
+// selectSortInputs returns the live part of each log in sources. It leaves out the logs whose part is about to
+// expire, which isPartial reports, unless they are negligible beside the WAL segments that they would keep.
+func (s *Store) selectSortInputs(sources []*table) (inputs []tableInput, isPartial bool) {
+	rules, nextSections := s.makePolicy(), make([]int, len(sources))
+	inputs = make([]tableInput, 0, len(sources[0].sections))
+	var lasting []tableInput
+	var liveBytes, expiringBytes uint64
+	for _, log := range s.logs {
+		var last *section
+		logBytes := uint64(0)
+		for index, source := range sources {
+			next := &nextSections[index]
+			for ; *next < len(source.sections) && source.sections[*next].incarnation <= log.incarnation; *next++ {
+				if found := &source.sections[*next]; found.incarnation == log.incarnation {
+					last, logBytes = found, logBytes+found.estimateBytesFrom(log.startOffset)
+				}
+			}
+		}
+		if logBytes == 0 {
+			continue
+		}
+		input := tableInput{logID: log.id, incarnation: log.incarnation, startOffset: log.startOffset}
+		inputs, liveBytes = append(inputs, input), liveBytes+logBytes
+		if rules.isExpiring(&log.logState, last, rules.getSortHorizon()) {
+			expiringBytes += logBytes
+		} else {
+			lasting = append(lasting, input)
+		}
+	}
+	if expiringBytes > liveBytes/negligibleDivisor {
+		return lasting, true
+	}
+	return inputs, false
+}

@@ -1,0 +1,178 @@
+package logstore
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// countReads returns the number of disk reads during action, of files whose names end with suffix.
+func (h *harness) countReads(suffix string, action func()) (readCount int) {
+	h.fs.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRead && strings.HasSuffix(path, suffix) {
+			readCount++
+		}
+		return nil
+	})
+	action()
+	h.fs.SetHook(nil)
+	return readCount
+}
+
+// writeSteadily appends to every log in turn, with a checkpoint after each 25 rounds.
+func (h *harness) writeSteadily(roundCount, recordBytes int) (peakSegmentCount int) {
+	for round := range roundCount {
+		for logID := range h.logs {
+			h.addAppend(logID, 1, recordBytes, 1)
+		}
+		h.wal.Flush()
+		if h.loop.Advance(10 * time.Millisecond); round%25 == 24 {
+			h.runCheckpoint()
+			peakSegmentCount = max(peakSegmentCount, h.getLiveSegmentCount())
+		}
+	}
+	return peakSegmentCount
+}
+
+func TestRetainedAppendsAreSortedWithoutReadingTheWAL(t *testing.T) {
+	const logCount, roundCount = 50, 500
+	h := newHarness(t, 1, 1<<20, logCount, 0)
+	readCount := h.countReads(".wal", func() {
+		if actual, limit := h.writeSteadily(roundCount, 1000), 2*maxRunSegmentCount+1; actual > limit {
+			t.Errorf("peak live segment count = %d, expected at most %d", actual, limit)
+		}
+		h.runIdle(time.Minute)
+	})
+	storedBytes := logCount * h.logs[0].end.Byte
+	if actual := h.store.GetStats().CompactionWrittenBytes; readCount > 0 || actual < storedBytes || actual > storedBytes*21/20 {
+		t.Errorf("sorts wrote %d bytes after %d reads of the WAL, expected about %d after none", actual, readCount, storedBytes)
+	}
+	h.crashAndRestart()
+	if actual, limit := h.countReads("", h.verifyLogs), logCount*roundCount/50; actual > limit {
+		t.Errorf("cold read count of %d appends = %d, expected at most %d", logCount*roundCount, actual, limit)
+	}
+}
+
+func TestCongestedDiskPostponesSortingAndLaterCatchesUp(t *testing.T) {
+	h := newHarness(t, 1, testSegmentBytes, 10, 0)
+	isCongested := true
+	var delayFlush func()
+	delayFlush = func() {
+		if isCongested {
+			h.store.pacer.RecordFlush(100*time.Millisecond, time.Millisecond)
+			h.loop.After(5*time.Millisecond, delayFlush)
+		}
+	}
+	delayFlush()
+	h.loop.Advance(time.Second)
+	h.writeSteadily(300, 1000)
+	if h.runIdle(10 * time.Second); h.store.GetStats().CompactedBytes > 0 || h.store.GetStats().UnsortedBytes < 2<<20 {
+		t.Fatalf("stats on a congested disk = %+v, expected only unsorted bytes", h.store.GetStats())
+	}
+	isCongested = false
+	if h.runIdle(time.Minute); h.getLiveSegmentCount() > 0 || h.store.GetStats().UnsortedBytes > 0 {
+		t.Fatalf("%d segments are live with %+v, expected none", h.getLiveSegmentCount(), h.store.GetStats())
+	}
+	h.verifyLogs()
+}
+
+func TestLightReadWaitsForBoundedWorkOfScatteredReads(t *testing.T) {
+	const logCount = 400
+	h := newHarness(t, 1, 1<<20, logCount, time.Millisecond)
+	h.setRetention(time.Second)
+	h.writeSteadily(100, 20)
+	h.crashAndRestart()
+	h.setRetention(time.Second)
+	for logID := uint64(1); logID < logCount; logID++ {
+		var readAgain func([]byte, error)
+		readAgain = func(_ []byte, err error) {
+			h.requireNoError(err)
+			h.store.Read(logID, 0, math.MaxUint64, 1<<20, 1, readAgain)
+		}
+		readAgain(nil, nil)
+	}
+	for range 5 {
+		readCount := h.countReads("", func() {
+			_, err := h.readLog(0, 0, 1)
+			h.requireNoError(err)
+		})
+		if limit := 4 * roundOperationCount; readCount > limit {
+			t.Fatalf("a read of one append waited for %d disk reads, expected at most %d", readCount, limit)
+		}
+	}
+}
+
+// ingestFrom writes the appends of source from firstIndex on to an Ingestion, in pages of 7 appends of each log.
+func (h *harness) ingestFrom(source *harness, firstIndex int) (ingestion *Ingestion, err error) {
+	ingestion = h.store.NewIngestion()
+	for first := firstIndex; first < len(source.logs[0].appends) && err == nil; first += 7 {
+		var data []byte
+		var parts []IngestedPart
+		for logID, log := range source.logs {
+			part := log.readAppends(uint64(first), uint64(first+7), math.MaxInt)
+			data, parts = append(data, part...), append(parts, IngestedPart{uint64(logID), len(part)})
+		}
+		err = h.waitForError(func(done func(error)) { ingestion.Write(data, parts, done) })
+	}
+	return ingestion, err
+}
+
+func (h *harness) waitForError(start func(done func(error))) (err error) {
+	isDone := false
+	start(func(result error) { err, isDone = result, true })
+	h.waitUntil(func() bool { return isDone })
+	return err
+}
+
+func (h *harness) commitIngestion(ingestion *Ingestion) error {
+	return h.waitForError(func(done func(error)) { ingestion.Commit(func() bool { return true }, done) })
+}
+
+func TestIngestedAppendsContinueOrReplaceTheirLogs(t *testing.T) {
+	for _, firstIndex := range []int{5, 20} {
+		source, h := newHarness(t, 1, testSegmentBytes, 3, 0), newHarness(t, 1, testSegmentBytes, 3, 0)
+		source.addRounds(200)
+		h.addRounds(5) // The same seed gives the same appends.
+		endPosition := h.wal.GetEndPosition()
+		ingestion, err := h.ingestFrom(source, firstIndex)
+		h.requireNoError(errors.Join(err, h.commitIngestion(ingestion)))
+		for logID := range source.logs {
+			if firstIndex > 5 {
+				source.trimLog(logID, uint64(firstIndex))
+			}
+		}
+		h.logs = source.logs
+		if h.verifyLogs(); h.wal.GetEndPosition() != endPosition {
+			t.Errorf("WAL end = %d, expected %d as before the ingestion", h.wal.GetEndPosition(), endPosition)
+		}
+		h.loop.Advance(source.loop.Now())
+		h.addRounds(10)
+		h.crashAndRestart()
+		h.verifyLogs()
+	}
+}
+
+func TestIngestionIsDiscardedAfterDamageOrAChangeOfItsLog(t *testing.T) {
+	for _, cause := range []string{"damage", "append", "drop"} {
+		source, h := newHarness(t, 1, testSegmentBytes, 2, 0), newHarness(t, 1, testSegmentBytes, 2, 0)
+		if source.addRounds(300); cause == "damage" {
+			source.logs[1].appends[290].stored[500] ^= 1
+		}
+		ingestion, _ := h.ingestFrom(source, 0)
+		switch cause {
+		case "append":
+			h.addAppend(0, 1, 10, 1)
+		case "drop":
+			h.dropLog(0)
+		}
+		err := h.commitIngestion(ingestion)
+		if h.loop.Advance(time.Second); err == nil || errors.Is(err, vfs.ErrCorrupt) || len(h.listFiles()) > 0 {
+			t.Errorf("%s: error = %v and files = %v, expected a refusal and none", cause, err, h.listFiles())
+		}
+		h.verifyLogs()
+	}
+}

@@ -1,0 +1,35 @@
+package logstore
+
+import "github.com/hollowmere/fairlog/internal/storage/pacer"
+
+// steppedTask is background work that is divided into jobs.
+type steppedTask interface {
+	// prepareStep runs on the loop and returns the cost of the next step. The other methods run in jobs.
+	prepareStep(s *Store) pacer.Cost
+	runStep() (isDone bool, err error)
+	closeFiles()
+}
+
+// runSteps runs the steps of task through the pacer, one at a time, until it is done or fails.
+// It then makes the names of the new files durable.
+func (s *Store) runSteps(priority pacer.Priority, task steppedTask, done func(error)) {
+	var isDone bool
+	var err error
+	s.pacer.GoWithCost(priority, task.prepareStep(s), func() {
+		if isDone, err = task.runStep(); isDone || err != nil {
+			task.closeFiles()
+		}
+		if isDone && err == nil {
+			err = s.directory.syncNames()
+		}
+	}, func() {
+		switch {
+		case isDone || err != nil:
+			done(err)
+		case s.isClosed:
+			s.loop.Go(task.closeFiles, func() { done(errClosed) })
+		default:
+			s.runSteps(priority, task, done)
+		}
+	})
+}

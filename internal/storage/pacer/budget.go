@@ -1,0 +1,126 @@
+package pacer
+
+import "time"
+
+const (
+	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
+	delayTarget    = 3 * time.Millisecond
+	adjustInterval = 50 * time.Millisecond
+	// An interval above the target multiplies the budgets by rateDecrease, or by as little as half of it for a
+	// long delay. Any other adds a fixed step, and
+	// the fraction of growthTime that has passed since the last decrease. So a budget approaches the rate
+	// that last delayed flushes slowly, and leaves it behind quickly once that rate no longer does.
+	rateDecrease = 0.8
+	growthTime   = 40 * time.Second
+	// A budget grows to at most maxUnusedFactor times its use or its required rate.
+	maxUnusedFactor = 4
+
+	// The required rates, per second, are available whatever the delay to the priorities that cannot be postponed.
+	requiredByteRate      = 32e6
+	requiredOperationRate = 500
+)
+
+// budget is the allowed rate of one resource, per second.
+type budget struct {
+	rate, requiredRate, step float64
+	intervalUsage            int
+	usedRate                 float64 // Over about a second.
+}
+
+func updateMean(mean, sample float64, elapsed time.Duration) float64 {
+	return mean + (sample-mean)*min(elapsed.Seconds(), 1)
+}
+
+// adjustRate ends an interval of length elapsed, whose delay was delayRatio times the target.
+func (b *budget) adjustRate(elapsed, undelayedTime time.Duration, delayRatio float64) {
+	intervalRate := float64(b.intervalUsage) / elapsed.Seconds()
+	b.usedRate, b.intervalUsage = updateMean(b.usedRate, intervalRate, elapsed), 0
+	usedRate := max(b.usedRate, intervalRate, b.requiredRate)
+	if delayRatio > 1 {
+		b.rate = max(min(b.rate, 2*usedRate)*rateDecrease/min(delayRatio, 2), b.requiredRate/maxUnusedFactor)
+		return
+	}
+	grownRate := b.step + b.rate*(1+min(undelayedTime.Seconds()/growthTime.Seconds(), 1-rateDecrease))
+	b.rate = min(grownRate, maxUnusedFactor*usedRate)
+}
+
+// budgets derives the rates of background I/O from the WAL's flushes.
+type budgets struct {
+	bytes, operations budget
+	writeRate         float64       // Of the WAL, in bytes per second over about a second.
+	busyUntil         time.Duration // The WAL is idle from this time on.
+	lastDecrease      time.Duration
+
+	intervalStart      time.Duration
+	intervalDelay      time.Duration
+	intervalFlushCount int
+	intervalWriteBytes uint64
+}
+
+func newBudgets() budgets {
+	const stepBytes = requiredByteRate / 16
+	return budgets{
+		bytes: budget{rate: maxUnusedFactor * requiredByteRate, requiredRate: requiredByteRate, step: stepBytes},
+		operations: budget{
+			rate: maxUnusedFactor * requiredOperationRate, requiredRate: requiredOperationRate, step: requiredOperationRate / 16,
+		},
+	}
+}
+
+func divideByRate(amount int, rate float64) time.Duration {
+	return time.Duration(float64(amount) / rate * float64(time.Second))
+}
+
+// getCostTime returns the time in which the budgets pay for cost. The priorities that cannot be
+// postponed get at least the WAL's write rate, because a lagging replica or reader must outrun the writes.
+func (b *budgets) getCostTime(priority Priority, cost Cost) time.Duration {
+	byteRate, operationRate := b.bytes.rate, b.operations.rate
+	if priority < Sort {
+		byteRate, operationRate = max(byteRate, requiredByteRate, b.writeRate), max(operationRate, requiredOperationRate)
+	}
+	return max(divideByRate(cost.Bytes, byteRate), divideByRate(cost.OperationCount, operationRate))
+}
+
+// getSortRate returns the limit of Sort, which keeps up with the WAL without being a burst on the disk.
+func (b *budgets) getSortRate() float64 { return 2 * max(b.writeRate, requiredByteRate) }
+
+// GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in delayTarget. A
+// flush waits for a whole operation, and each job waits for a turn of the event loop.
+func (p *Pacer) GetJobBytes() int {
+	const unitBytes = OperationBytes / 4
+	return (1 + int(p.writeRate*delayTarget.Seconds())/unitBytes) * unitBytes
+}
+
+// IsIdle reports whether the WAL has not flushed recently, so that the budgets do not apply.
+func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
+
+// IsCongested reports whether delayed WAL flushes hold the byte budget below its required rate.
+func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.bytes.rate < requiredByteRate }
+
+// RecordWrite counts bytes that the WAL has made durable.
+func (p *Pacer) RecordWrite(sizeBytes uint64) {
+	p.intervalWriteBytes += sizeBytes
+	p.stalls.transferredBytes += int(sizeBytes)
+}
+
+// RecordFlush adjusts the budgets for a WAL flush that took flushTime on a disk whose unloaded
+// flushes take baseline.
+func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
+	now := p.loop.Now()
+	p.busyUntil = now + 2*(adjustInterval+flushTime)
+	p.stalls.recordFlush(now, flushTime, baseline, p.writeRate)
+	p.intervalDelay += flushTime - baseline
+	p.intervalFlushCount++
+	elapsed := now - p.intervalStart
+	if elapsed < adjustInterval {
+		return
+	}
+	delayRatio := float64(p.intervalDelay) / float64(p.intervalFlushCount) / float64(max(delayTarget, baseline))
+	if delayRatio > 1 {
+		p.lastDecrease = now
+	}
+	p.bytes.adjustRate(elapsed, now-p.lastDecrease, delayRatio)
+	p.operations.adjustRate(elapsed, now-p.lastDecrease, delayRatio)
+	p.writeRate = updateMean(p.writeRate, float64(p.intervalWriteBytes)/elapsed.Seconds(), elapsed)
+	p.intervalStart, p.intervalDelay, p.intervalFlushCount, p.intervalWriteBytes = now, 0, 0, 0
+}
