@@ -71,7 +71,7 @@ func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.
 			handle(source, response)
 		}
 	}
-	c.Host.Call(metadata.GetNodeID(c.ReplicaID), request, fetchTimeout, func(response *peerpb.Response) {
+	c.Caller.Call(metadata.GetNodeID(c.ReplicaID), request, fetchTimeout, func(response *peerpb.Response) {
 		if c.isStoring {
 			c.deferredResponse = func() { handleResponse(response) }
 		} else {

@@ -72,7 +72,7 @@ func (r *appendRepair) fetchFromNextSource() {
 		r.err = errors.Join(r.err, fmt.Errorf("repair from node %d: %w", nodeID, err))
 		r.fetchFromNextSource()
 	}
-	r.Host.Call(nodeID, request, fetchTimeout, func(response *peerpb.Response) {
+	r.Caller.Call(nodeID, request, fetchTimeout, func(response *peerpb.Response) {
 		switch {
 		case response.Failure != nil:
 			handleResult(errors.New(response.Failure.GetMessage()))

@@ -23,9 +23,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
+// Caller sends requests to other nodes.
+type Caller interface {
+	Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response))
+}
+
 // Host is what copies need from their node.
 type Host interface {
-	Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response))
 	// GetNodeSpaceLevel returns the last known level of a node, which may be this one.
 	GetNodeSpaceLevel(nodeID uint32) storage.SpaceLevel
 	IsNodeInContact(nodeID uint32) bool
@@ -58,6 +62,7 @@ type Config struct {
 	Metadata *metadata.State
 	Random   *rand.Rand
 	Logger   *slog.Logger
+	Caller   Caller
 	Host     Host
 }
 

@@ -24,7 +24,7 @@ func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 	for _, chunk := range requested {
 		request.Data, sizeBytes = chunk.Encode(request.Data), sizeBytes+int(chunk.Length)
 	}
-	g.Host.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+	g.Caller.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		if !s.canContinue() || response.Failure != nil || len(response.Data) != sizeBytes {
 			s.abandon()
 			return

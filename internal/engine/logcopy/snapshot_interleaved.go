@@ -74,7 +74,7 @@ func (c *interleavedCopy) fetchPage() {
 	ranges := slices.Clone(c.ranges[:count])
 	c.ranges, c.isFetching = c.ranges[count:], true
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID, Data: encodeRanges(ranges)}
-	g.Host.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+	g.Caller.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		var parts []logstore.IngestedPart
 		var isValid bool
 		g.Loop.Go(func() { parts, isValid = splitInterleaved(ranges, response) }, func() {

@@ -7,7 +7,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/storage/wal"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 const (
@@ -15,31 +15,54 @@ const (
 	fullDiskSnapshotPeriod = 3 * time.Second
 	// snapshotWaitTimeout bounds how long a copy that cannot end defers the snapshots of other groups.
 	snapshotWaitTimeout = 30 * time.Second
+	// maxScatteredEntryCount is the number of small disk reads that cost more than a snapshot's checkpoints and keys.
+	maxScatteredEntryCount = 4096
 )
 
 // outgoingSnapshot is a leader's progress in preparing a snapshot.
 type outgoingSnapshot struct {
-	isFlushing bool // The snapshot is captured, and waits for a checkpoint.
-	offeredAt  time.Duration
+	isFlushing  bool // The snapshot is captured, and waits for a checkpoint.
+	offeredAt   time.Duration
+	replayUntil time.Duration // Until when a replay counts as the end of a snapshot.
 }
 
-// AbandonLongReplays chooses a snapshot for each follower whose lag is growing, if its entries are partly trimmed
-// records, or would each take a disk read. A snapshot copies only what is retained, and reads it in log order.
+// AbandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries are
+// then partly trimmed records, which the leader would keep and read, and the follower write. See journal/catch-up.md.
 func (g *Group) AbandonLongReplays() {
 	if g.member.NeedsCatchUpForQuorum() { // A snapshot needs a checkpoint, and the leader's disk may be the stalled one.
 		return
 	}
-	leader, retainedBytes := g.member.GetReplica(), g.member.GetState().CountRetainedBytes()
+	// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
+	leader, snapshotBytes := g.member.GetReplica(), g.member.GetState().CountRetainedBytes()+g.Store.WAL.GetSegmentBytes()/4
 	for _, follower := range leader.GetFollowers() {
-		// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
-		maxLagBytes := g.Store.WAL.GetSegmentBytes() / 4
-		if _, isCached := g.Store.WAL.GetCached(wal.Location{Position: leader.GetPinnedPosition(follower, 0)}); isCached {
-			maxLagBytes += retainedBytes
-		}
-		if leader.AbandonLongReplay(follower, int(maxLagBytes)) {
+		if leader.AbandonLongReplay(follower, int(snapshotBytes)) {
 			g.Logger.Info("a follower's lag is growing, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 		}
 	}
+}
+
+// AbandonScatteredReplays chooses a snapshot for each follower whose entries would take many small disk reads. A
+// snapshot reads the same records in log order. The replay that follows a snapshot is exempt, so that it can end.
+func (g *Group) AbandonScatteredReplays(now time.Duration) {
+	leader := g.member.GetReplica()
+	for _, follower := range leader.GetFollowers() {
+		if follower.IsAwaitingSnapshot() {
+			g.outgoing.replayUntil = now + repeatWindow
+		}
+		if now >= g.outgoing.replayUntil && g.isReplayScattered(follower) && !g.member.NeedsCatchUpForQuorum() {
+			leader.RequireSnapshot(follower)
+			g.Logger.Info("a follower's entries are scattered on disk, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
+		}
+	}
+}
+
+func (g *Group) isReplayScattered(follower *replica.Follower) bool {
+	entryCount, sizeBytes, first := g.member.GetReplica().DescribeReplay(follower)
+	if entryCount <= maxScatteredEntryCount || sizeBytes/entryCount >= logstore.OperationCostBytes {
+		return false
+	}
+	_, isCached := g.Store.WAL.GetCached(first)
+	return !isCached
 }
 
 // RefreshFullFollowers gives a snapshot to each lagging follower with a full disk, unless the last one is recent.

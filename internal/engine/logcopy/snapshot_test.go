@@ -58,7 +58,8 @@ func newFixture(t *testing.T, logCount uint64, roundCount int) *fixture {
 			Loop: f.loop, FS: disk, Directory: directory, Random: random, OnFatal: disktest.Check, SegmentBytes: 1 << 20,
 		}))
 		n.Config = &Config{
-			Loop: f.loop, Store: store, Metadata: metadata.NewState(), Random: random, Logger: slog.New(slog.DiscardHandler), Host: n,
+			Loop: f.loop, Store: store, Metadata: metadata.NewState(), Random: random, Logger: slog.New(slog.DiscardHandler),
+			Caller: n, Host: n,
 		}
 		n.group = NewService(*n.Config).AddGroup(testGroupID, n)
 		store.Start(n)

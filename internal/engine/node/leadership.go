@@ -90,6 +90,7 @@ func (l *leadership) tick(now time.Duration) {
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {
 		l.MaintainLogs(n.findLargeLogBytes())
 		l.group.copies.AbandonLongReplays()
+		l.group.copies.AbandonScatteredReplays(n.loop.Now())
 	}
 	if l.group.hasQuorumWithSpace(storage.SpaceFull) {
 		l.group.copies.RefreshFullFollowers(n.loop.Now())

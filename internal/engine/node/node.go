@@ -128,7 +128,8 @@ func New(config Config) (*Node, error) {
 		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback,
 	})
 	n.copies = logcopy.NewService(logcopy.Config{
-		NodeID: n.id, Loop: n.loop, Store: n.store, Metadata: n.metadata, Random: n.random, Logger: n.logger, Host: n,
+		NodeID: n.id, Loop: n.loop, Store: n.store, Metadata: n.metadata, Random: n.random, Logger: n.logger,
+		Caller: n.peers, Host: n,
 	})
 	n.setObserver(config.Observer)
 	if err := n.recoverState(); err != nil {

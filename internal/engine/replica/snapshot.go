@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 // Snapshot is a group's state at one index. State is small: it names the records and keys, which
@@ -85,6 +86,16 @@ func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {
 	r.RequireSnapshot(follower)
 	follower.isReplayAbandoned = true
 	return true
+}
+
+// DescribeReplay returns the number and payload size of the entries that follower is still to be sent,
+// and the WAL record of the first.
+func (r *Replica) DescribeReplay(follower *Follower) (entryCount, sizeBytes int, first wal.Location) {
+	if follower.state != streaming || follower.nextIndex <= r.log.baseIndex || follower.nextIndex > r.log.getLastIndex() {
+		return 0, 0, first
+	}
+	sentIndex := follower.nextIndex - 1
+	return int(r.log.getLastIndex() - sentIndex), r.CountBytesAfter(sentIndex), r.log.getRecordLocation(follower.nextIndex)
 }
 
 func (r *Replica) sendSnapshot(follower *Follower) {

@@ -197,7 +197,7 @@ func (h *harness) dropLog(logID int) {
 }
 
 // matchRead reports whether actual is a correct result of a Read, and returns the offset after it.
-// A result may end early only at an append boundary, after the pieces of one of 64 concurrent reads.
+// A result may end early only at an append boundary, after at least one append.
 func (l modelLog) matchRead(actual []byte, offset, endOffset uint64, maxBytes int) (nextOffset uint64, isCorrect bool) {
 	expected := l.readAppends(offset, endOffset, maxBytes)
 	nextOffset, sizeBytes, pieceCount := offset, 0, 0
@@ -206,7 +206,7 @@ func (l modelLog) matchRead(actual []byte, offset, endOffset uint64, maxBytes in
 			nextOffset, sizeBytes, pieceCount = next.end.Offset, sizeBytes+len(next.stored), pieceCount+next.pieceCount
 		}
 	}
-	mayEnd := len(actual) == len(expected) || sizeBytes == len(actual) && pieceCount >= roundOperationCount/64
+	mayEnd := len(actual) == len(expected) || sizeBytes == len(actual) && pieceCount > 0
 	return nextOffset, mayEnd && bytes.HasPrefix(expected, actual)
 }
 

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
@@ -14,6 +15,11 @@ type maintenanceState struct {
 	isSpaceLow    bool
 	writtenBytes  uint64
 	unsortedBytes uint64 // As of the last plan.
+	// unsortedReadCount counts the disk operations of reads in the WAL since the last plan. The last one began at readPosition.
+	unsortedReadCount int
+	readPosition      uint64
+	timerNumber       uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
+	timerCount        uint64
 }
 
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
@@ -44,14 +50,39 @@ func (s *Store) SetSpaceLow(isLow bool) { s.maintenance.isSpaceLow = isLow }
 // scheduleMaintenance looks for work again after a random delay, of 3 s on average by default.
 func (s *Store) scheduleMaintenance() {
 	interval := float64(s.options.CompactionAge / 100)
-	s.loop.After(max(time.Millisecond, time.Duration(interval*(0.5+s.options.Random.Float64()))), s.planMaintenance)
+	state := &s.maintenance
+	state.timerCount++
+	number := state.timerCount
+	state.timerNumber = number
+	s.loop.After(max(time.Millisecond, time.Duration(interval*(0.5+s.options.Random.Float64()))), func() {
+		if state.timerNumber == number {
+			s.planMaintenance()
+		}
+	})
+}
+
+// recordUnsortedRead asks for the compaction of appends whose readers pay for each with a disk operation.
+func (s *Store) recordUnsortedRead(batches []batch) {
+	state := &s.maintenance
+	for _, next := range slices.Backward(batches) {
+		if position := next.fragments[0].position; !isCompacted(position) {
+			state.unsortedReadCount, state.readPosition = state.unsortedReadCount+next.cost.OperationCount, position
+		}
+	}
+	if state.unsortedReadCount >= roundOperationCount && state.timerNumber != 0 {
+		s.planMaintenance()
+	}
 }
 
 func (s *Store) planMaintenance() {
 	if s.isClosed {
 		return
 	}
-	rules := s.makePolicy()
+	rules, state := s.makePolicy(), &s.maintenance
+	if state.unsortedReadCount >= roundOperationCount {
+		rules.readPosition = state.readPosition
+	}
+	state.timerNumber, state.unsortedReadCount = 0, 0
 	s.closeOldRun(&rules)
 	tables := s.tables.current
 	if len(tables) == 0 {
@@ -77,7 +108,7 @@ func (s *Store) planMaintenance() {
 		case len(inputs) == 0 || s.isClosed:
 			s.scheduleMaintenance()
 		case plan.isCompaction:
-			s.startCompaction(s.acquireTables(tables[plan.first:plan.end]), inputs, plan.isOptional)
+			s.startCompaction(s.acquireTables(tables[plan.first:plan.end]), inputs, plan)
 		default:
 			s.startMerge(s.acquireTables(tables[plan.first:plan.end]), inputs)
 		}
@@ -93,10 +124,12 @@ func (s *Store) startMerge(sources []*table, inputs []tableInput) {
 	})
 }
 
-func (s *Store) startCompaction(sources []*table, inputs []tableInput, isOptional bool) {
-	task := s.newCompaction(sources, inputs)
-	task.isOptional = isOptional
-	s.runCompaction(pacer.Maintenance, task, s.continueMaintenance)
+func (s *Store) startCompaction(sources []*table, inputs []tableInput, plan maintenancePlan) {
+	task, priority := s.newCompaction(sources, inputs), pacer.Maintenance
+	if task.isOptional = plan.isOptional; plan.isForReaders {
+		priority = pacer.OverdueMerge
+	}
+	s.runCompaction(priority, task, s.continueMaintenance)
 }
 
 func (s *Store) continueMaintenance(lastError error) {

@@ -31,6 +31,7 @@ type policy struct {
 	compactionAge time.Duration
 	segmentBytes  uint64
 	walEnd        uint64
+	readPosition  uint64 // If not 0, where readers are in unsorted appends.
 	isDiskBusy    bool
 	isSpaceLow    bool
 }
@@ -101,6 +102,8 @@ type maintenancePlan struct {
 	isCompaction bool
 	// isOptional marks a compaction that only clusters data, and so stops when the disk is busy.
 	isOptional bool
+	// isForReaders marks one that costs a busy disk less than the scattered reads that it ends.
+	isForReaders bool
 }
 
 // planner chooses the next maintenance task from a snapshot.
@@ -171,7 +174,8 @@ func (p *planner) markSparseTables() {
 // 1% of the data that they cover.
 func (p *planner) choosePlan() (maintenancePlan, bool) {
 	for _, choose := range []func() (maintenancePlan, bool){
-		p.chooseForcedMerge, p.choosePrune, p.chooseMerge, p.chooseSparseCompaction, p.chooseClusteringCompaction,
+		p.chooseForcedMerge, p.chooseCompactionForReaders, p.choosePrune, p.chooseMerge,
+		p.chooseSparseCompaction, p.chooseClusteringCompaction,
 	} {
 		if plan, found := choose(); found {
 			return plan, true
@@ -264,6 +268,16 @@ func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
 		minAge = 0
 	}
 	return p.chooseCompaction(minAge, func(usage *tableUsage) bool { return usage.isSparse })
+}
+
+// chooseCompactionForReaders sorts the first table that readers have not passed, unless it is about to expire.
+func (p *planner) chooseCompactionForReaders() (maintenancePlan, bool) {
+	index := slices.IndexFunc(p.usages, func(usage tableUsage) bool {
+		isAhead := usage.isInWAL() && usage.walRanges[len(usage.walRanges)-1].end > p.readPosition
+		return isAhead && !isMemtable(usage) && usage.liveBytes > 0 && !p.isWorthWaiting(&usage)
+	})
+	found := p.readPosition != 0 && !p.isSpaceLow && index >= 0
+	return maintenancePlan{first: index, end: index + 1, isCompaction: true, isForReaders: true}, found
 }
 
 // chooseClusteringCompaction sorts the appends that a restart or a busy disk has left in the WAL.

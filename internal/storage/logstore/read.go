@@ -42,6 +42,8 @@ type readRequest struct {
 	view           wal.CacheView // While the read is planned.
 	operationLimit int           // The plan ends once it has this many disk operations.
 	pinnedPosition uint64        // The first unflushed position when the read became active.
+	scan           scanView      // Likewise.
+	hasJoinedScan  bool
 	batches        []batch
 	jobCount       int
 	plan           readPlan
@@ -156,7 +158,7 @@ func (r *readRequest) needsSeek(previousEnd uint64, piece wal.Location) bool {
 		return false
 	}
 	_, isCached := findCached(r.view, piece)
-	return !isCached
+	return !isCached && r.scan.findWindow(piece) < 0
 }
 
 // makeLimitedPlan is makePlan within the read's operationLimit. It runs in a job.
@@ -164,11 +166,12 @@ func (r *readRequest) makeLimitedPlan(files *fileCache) (readPlan, error) {
 	entries := &cursor{files: files, incarnation: r.snapshot.incarnation, tables: r.tables, log: &r.snapshot}
 	seekCount := 1
 	plan, _, err := r.makePlan(entries, func(plan *readPlan) bool {
-		if !r.needsSeek(plan.fragments[len(plan.fragments)-1].getEnd(), entries.entry.pieces[0]) {
+		last, next := plan.fragments[len(plan.fragments)-1], entries.entry.pieces[0]
+		if !r.needsSeek(last.getEnd(), next) {
 			return false
 		}
 		seekCount++
-		return seekCount+files.indexCost.OperationCount > r.operationLimit
+		return seekCount+files.indexCost.OperationCount > r.operationLimit || r.scan.endsBefore(last.position, next.Position)
 	})
 	return plan, err
 }
@@ -187,6 +190,9 @@ func (r *readRequest) prepareData(files *fileCache) (batches []batch) {
 	r.data = make([]byte, r.plan.getSizeBytes())
 	return makeBatches(slices.DeleteFunc(r.plan.fragments, func(copied fragment) bool {
 		cached, isCached := findCached(r.view, copied.getLocation())
+		if !isCached {
+			cached, isCached = r.scan.takeBytes(copied.getLocation())
+		}
 		copy(copied.getDestination(r.data), cached)
 		return isCached
 	}))

@@ -106,6 +106,8 @@ func (r *readScheduler) activateReads() {
 		request.flow.activeCount++
 		request.tables, request.pinnedPosition = s.acquireTables(s.tables.current), s.memtable.positions.start
 		request.operationLimit = min(max(share, minReadOperationCount), maxReadOperationCount)
+		request.snapshot = request.log.logState
+		s.snapshotRanges(request.ranges)
 		request.chargeFlow(pacer.Cost{OperationCount: 1})
 		r.planRead(request)
 	}
@@ -127,10 +129,8 @@ func (r *readScheduler) planRead(request *readRequest) {
 	if request.isScrub {
 		files.directory.pages = nil
 	} else {
-		request.view = s.options.WAL.AcquireView(0)
+		request.view, request.scan = s.options.WAL.AcquireView(0), s.makeScanView()
 	}
-	request.snapshot = request.log.logState
-	s.snapshotRanges(request.ranges)
 	var batches []batch
 	s.pacer.GoWithCost(r.priority, pacer.Cost{}, func() {
 		defer files.closeFiles()
@@ -142,8 +142,11 @@ func (r *readScheduler) planRead(request *readRequest) {
 		s.pacer.Charge(r.priority, files.indexCost)
 		request.chargeFlow(files.indexCost)
 		request.batches = batches
-		r.startPlannedRead(request)
-		r.activateReads()
+		s.recordUnsortedRead(batches)
+		if !s.joinScan(request, func() { r.planRead(request) }) {
+			r.startPlannedRead(request)
+			r.activateReads()
+		}
 	})
 }
 

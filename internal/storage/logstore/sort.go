@@ -89,7 +89,7 @@ func (s *Store) sortRun() {
 	case len(sources) == 0:
 	case s.maintenance.isSpaceLow || s.isClosed || !s.isMostlyCached(sources):
 		s.removeFromRun(sources)
-	case state.runningCount == maxSortCount || s.pacer.IsCongested():
+	case state.runningCount == maxSortCount:
 		rules := s.makePolicy()
 		state.behindUntil = s.loop.Now() + rules.getSettleAge()
 		s.removeFromRun(sources)

@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,9 +70,9 @@ func TestCongestedDiskPostponesSortingAndLaterCatchesUp(t *testing.T) {
 	}
 	delayFlush()
 	h.loop.Advance(time.Second)
-	h.writeSteadily(300, 1000)
-	if h.runIdle(10 * time.Second); h.store.GetStats().CompactedBytes > 0 || h.store.GetStats().UnsortedBytes < 2<<20 {
-		t.Fatalf("stats on a congested disk = %+v, expected only unsorted bytes", h.store.GetStats())
+	h.writeSteadily(100, 20_000)
+	if h.runIdle(10 * time.Second); h.store.GetStats().UnsortedBytes < 5<<20 {
+		t.Fatalf("stats on a congested disk = %+v, expected at least 5 MiB of unsorted bytes", h.store.GetStats())
 	}
 	isCongested = false
 	if h.runIdle(time.Minute); h.getLiveSegmentCount() > 0 || h.store.GetStats().UnsortedBytes > 0 {
@@ -174,5 +175,43 @@ func TestIngestionIsDiscardedAfterDamageOrAChangeOfItsLog(t *testing.T) {
 			t.Errorf("%s: error = %v and files = %v, expected a refusal and none", cause, err, h.listFiles())
 		}
 		h.verifyLogs()
+	}
+}
+
+func TestReadersOfExpiringAppendsShareASequentialScan(t *testing.T) {
+	const logCount, roundCount = 100, 300
+	h := newHarness(t, 1, 4<<20, logCount, 0)
+	h.setRetention(time.Minute)
+	h.writeSteadily(roundCount, 1000)
+	h.crashAndRestart()
+	h.setRetention(time.Minute)
+	var offsets [logCount]uint64
+	const readCount = roundCount * 9 / 10 // The last window is incomplete.
+	actual := h.countReads(".wal", func() {
+		for logID := 0; slices.Min(offsets[:]) < readCount; logID = (logID + 1) % logCount {
+			data, err := h.readLog(logID, offsets[logID], 16<<10)
+			nextOffset, isCorrect := h.logs[logID].matchRead(data, offsets[logID], math.MaxUint64, 16<<10)
+			if offsets[logID] = nextOffset; err != nil || !isCorrect {
+				t.Fatalf("log %d returned %d bytes and error %v, expected the model's appends", logID, len(data), err)
+			}
+		}
+	})
+	if limit := logCount * readCount / 50; actual > limit || h.store.GetStats().CompactedBytes > 0 {
+		t.Errorf("disk read count = %d with %+v, expected at most %d and no compaction", actual, h.store.GetStats(), limit)
+	}
+	if h.loop.Advance(3 * streamIdleTimeout); len(h.store.scan.windows) > 0 {
+		t.Errorf("an idle store has %d scan windows, expected 0", len(h.store.scan.windows))
+	}
+}
+
+func TestLoneReadIsNotShortened(t *testing.T) {
+	for _, retentionAge := range []time.Duration{0, time.Second} {
+		h := newHarness(t, 1, 1<<20, 100, 0)
+		h.setRetention(retentionAge)
+		h.writeSteadily(200, 1000)
+		h.runIdle(time.Minute)
+		if data, err := h.readLog(0, 0, 1<<20); err != nil || uint64(len(data)) != h.logs[0].end.Byte {
+			t.Errorf("retentionAge=%v: read %d bytes with error %v, expected %d", retentionAge, len(data), err, h.logs[0].end.Byte)
+		}
 	}
 }

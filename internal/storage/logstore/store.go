@@ -91,6 +91,7 @@ type Store struct {
 	sorting     sortState
 	reads       readScheduler // Of tenants.
 	copies      readScheduler // Of other replicas.
+	scan        sharedScan
 	streams     []*readStream
 	boundaries  boundaryQueue
 	maintenance maintenanceState

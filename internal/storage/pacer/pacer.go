@@ -24,7 +24,7 @@ const (
 	CatchUp
 	// Removal is for freeing the blocks of files.
 	Removal
-	// OverdueMerge is for key index merges that have fallen behind, which slows every append.
+	// OverdueMerge is for merges and compactions that have fallen behind, which slows appends or reads.
 	OverdueMerge
 	// Sort is for writing recent appends in log order. It and the priorities after it can be postponed.
 	Sort

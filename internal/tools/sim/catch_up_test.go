@@ -9,7 +9,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 )
 
-const abandonedReplayLog = "log: a follower lags by more than its group retains, and gets a snapshot"
+const abandonedReplayLog = "log: a follower's lag is growing, so it gets a snapshot"
+const scatteredReplayLog = "log: a follower's entries are scattered on disk, so it gets a snapshot"
 
 // startSteadyWrites sends 20 MB/s to a new tenant, until finishRun.
 func (s *script) startSteadyWrites(groupID uint32, retentionBytes uint64) *load {
@@ -90,5 +91,20 @@ func TestRebuildCopiesSeveralSnapshotsFromOneSource(t *testing.T) {
 		s.c.restartNode()
 		s.advance(8 * time.Second)
 		s.assertTrue(len(isFetched) == 3, "%d copies have begun, expected 3", len(isFetched))
+	})
+}
+
+func TestFollowerGetsASnapshotInsteadOfSmallEntriesFromDisk(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.startPayments(2 * time.Millisecond)
+		s.advance(time.Second)
+		s.c.stopNode(false)
+		s.advance(15 * time.Second)
+		s.c.restartNode()
+		s.waitFor("the restart", func() bool { return s.c.process.isServing() })
+		s.waitFor("the catch-up", func() bool {
+			return s.c.getReplicaReport().AppliedIndex+10 > s.waitForLeader().getReplicaReport().AppliedIndex
+		})
+		s.assertTrue(s.counts[scatteredReplayLog] == 1, "abandoned replay count = %d, expected 1", s.counts[scatteredReplayLog])
 	})
 }

@@ -1,0 +1,197 @@
+package logstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// A segment has scanWindowsPerSegment windows.
+const scanWindowsPerSegment = 4
+
+// scanWindow is a part of the WAL that several logs read.
+type scanWindow struct {
+	wal.Location
+	data []byte // Nil until it is loaded, and immutable afterwards.
+
+	seekCount int // The scattered reads that it has cost or saved.
+	lastLog   *openLog
+	isShared  bool // By several logs.
+	isLoading bool
+	waiters   []func()
+	lastUse   time.Duration
+}
+
+// sharedScan serves the readers of appends that stay in the WAL. Once their scattered reads in a window have
+// cost as much as the window, it is read sequentially for all of them. Their reads then end with each window,
+// so that they advance together.
+type sharedScan struct {
+	windows  []*scanWindow // The least recently used first.
+	hasTimer bool
+}
+
+// scanView is the state of a sharedScan for a job.
+type scanView struct {
+	loaded      []*scanWindow
+	hitCounts   []int
+	windowBytes uint64 // If not 0, a read of the WAL ends at a multiple of it.
+}
+
+func (s *Store) getScanWindowBytes() uint64 {
+	return s.options.WAL.GetSegmentBytes() / scanWindowsPerSegment
+}
+
+func (s *Store) makeScanView() (view scanView) {
+	for _, window := range s.scan.windows {
+		if window.data != nil {
+			view.loaded, view.hitCounts = append(view.loaded, window), append(view.hitCounts, 0)
+		}
+		if window.data != nil || window.isShared {
+			view.windowBytes = s.getScanWindowBytes()
+		}
+	}
+	return view
+}
+
+// findWindow returns the index of the loaded window that holds piece, or -1.
+func (v *scanView) findWindow(piece wal.Location) int {
+	return slices.IndexFunc(v.loaded, func(w *scanWindow) bool { return w.Position <= piece.Position && piece.End() <= w.End() })
+}
+
+// takeBytes returns the bytes of piece, and counts the hit, if a loaded window holds them.
+func (v *scanView) takeBytes(piece wal.Location) ([]byte, bool) {
+	index := v.findWindow(piece)
+	if index < 0 {
+		return nil, false
+	}
+	v.hitCounts[index]++
+	return v.loaded[index].data[piece.Position-v.loaded[index].Position:][:piece.Length], true
+}
+
+// endsBefore reports whether a read whose last piece is at previous should not seek to position.
+func (v *scanView) endsBefore(previous, position uint64) bool {
+	return v.windowBytes != 0 && !isCompacted(position) && position/v.windowBytes != previous/v.windowBytes
+}
+
+// joinScan records the hits and misses of a planned read. It returns true if the read should wait for a
+// window, and then calls resume.
+func (s *Store) joinScan(request *readRequest, resume func()) bool {
+	for index, window := range request.scan.loaded {
+		if hitCount := request.scan.hitCounts[index]; hitCount > 0 {
+			s.useScanWindow(window.Position, request.log).seekCount += hitCount
+		}
+	}
+	request.scan = scanView{}
+	if len(request.batches) == 0 || request.isScrub || request.hasJoinedScan {
+		return false
+	}
+	position, windowBytes := request.batches[0].fragments[0].position, s.getScanWindowBytes()
+	if isCompacted(position) || (position/windowBytes+1)*windowBytes > s.options.WAL.GetDurablePosition() {
+		return false
+	}
+	window := s.useScanWindow(position, request.log)
+	for _, next := range request.batches {
+		for rest := next.fragments; len(rest) > 0 && rest[0].position < window.End(); window.seekCount++ {
+			count, _ := takeSpan(rest)
+			rest = rest[count:]
+		}
+	}
+	if window.data == nil && !window.isLoading && s.isWorthLoading(window) {
+		s.loadScanWindow(window)
+	}
+	if window.isLoading {
+		window.waiters, request.hasJoinedScan = append(window.waiters, resume), true
+		request.batches, request.data = nil, nil
+	}
+	return window.isLoading
+}
+
+// isWorthLoading reports whether the seeks in window, or those that its predecessor has saved, cost as much as a load.
+func (s *Store) isWorthLoading(window *scanWindow) bool {
+	return slices.ContainsFunc(s.scan.windows, func(other *scanWindow) bool {
+		isPredecessor := other.data != nil && other.Position+s.getScanWindowBytes() == window.Position
+		return (other == window || isPredecessor) && other.seekCount*OperationCostBytes >= max(int(other.Length), 4*stepBytes)
+	})
+}
+
+// useScanWindow returns the window that contains position, as the most recently used.
+func (s *Store) useScanWindow(position uint64, log *openLog) *scanWindow {
+	const maxWindowCount = 64
+	scan, windowBytes := &s.scan, s.getScanWindowBytes()
+	window := &scanWindow{Location: wal.Location{Position: position - position%windowBytes, Length: uint32(windowBytes)}, lastLog: log}
+	if index := slices.IndexFunc(scan.windows, func(w *scanWindow) bool { return w.Position == window.Position }); index >= 0 {
+		window = scan.windows[index]
+		scan.windows = slices.Delete(scan.windows, index, index+1)
+	} else if len(scan.windows) >= maxWindowCount {
+		s.evictScanWindow(func(w *scanWindow) bool { return !w.isLoading })
+	}
+	window.isShared = window.isShared || window.lastLog != log
+	window.lastLog, window.lastUse = log, s.loop.Now()
+	scan.windows = append(scan.windows, window)
+	s.scheduleScanExpiry()
+	return window
+}
+
+// evictScanWindow removes the least recently used window that is eligible, and reports whether there was one.
+func (s *Store) evictScanWindow(isEligible func(*scanWindow) bool) bool {
+	index := slices.IndexFunc(s.scan.windows, isEligible)
+	if index >= 0 {
+		s.scan.windows = slices.Delete(s.scan.windows, index, index+1)
+	}
+	return index >= 0
+}
+
+func (s *Store) scheduleScanExpiry() {
+	scan := &s.scan
+	if scan.hasTimer || len(scan.windows) == 0 {
+		return
+	}
+	scan.hasTimer = true
+	s.loop.After(streamIdleTimeout, func() {
+		scan.hasTimer = false
+		scan.windows = slices.DeleteFunc(scan.windows, func(w *scanWindow) bool {
+			return !w.isLoading && s.loop.Now()-w.lastUse >= streamIdleTimeout
+		})
+		s.scheduleScanExpiry()
+	})
+}
+
+// loadScanWindow starts to load window, unless windows that are loading take an eighth of Options.CacheBytes.
+func (s *Store) loadScanWindow(window *scanWindow) {
+	usedBytes := 0
+	for _, other := range s.scan.windows {
+		if other.isLoading || other.data != nil {
+			usedBytes += int(other.Length)
+		}
+	}
+	if usedBytes >= s.options.CacheBytes/8 && !s.evictScanWindow(func(w *scanWindow) bool { return w.data != nil }) {
+		return
+	}
+	window.isLoading = true
+	reader := s.options.WAL.NewReader()
+	var data []byte
+	var err error
+	var readFrom func(offset int)
+	readFrom = func(offset int) {
+		step := window.Slice(offset, min(int(window.Length)-offset, 4*stepBytes))
+		if step.Length > 0 && err == nil && !s.isClosed {
+			s.pacer.Go(pacer.Read, int(step.Length), func() {
+				data = resizeBuffer(data, int(window.Length))
+				err = reader.Read(step, data[offset:])
+			}, func() { readFrom(offset + int(step.Length)) })
+			return
+		}
+		reader.Release()
+		if err == nil { // Otherwise each read meets the error, or avoids it, by itself.
+			window.data = data
+		}
+		waiters := window.waiters
+		window.isLoading, window.waiters, window.seekCount, window.lastUse = false, nil, 0, s.loop.Now()
+		for _, resume := range waiters {
+			resume()
+		}
+	}
+	readFrom(0)
+}
