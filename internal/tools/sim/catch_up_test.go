@@ -98,10 +98,10 @@ func TestFollowerGetsASnapshotInsteadOfSmallEntriesFromDisk(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.startPayments(2 * time.Millisecond)
 		s.advance(time.Second)
-		s.c.stopNode(false)
+		link := s.getLink(s.a.id, s.c.id)
+		link.dropsFrame = func(class transport.Class, _ []byte) bool { return class != transport.Control }
 		s.advance(15 * time.Second)
-		s.c.restartNode()
-		s.waitFor("the restart", func() bool { return s.c.process.isServing() })
+		link.dropsFrame = nil
 		s.waitFor("the catch-up", func() bool {
 			return s.c.getReplicaReport().AppliedIndex+10 > s.waitForLeader().getReplicaReport().AppliedIndex
 		})
