@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	formatVersion = 1
-
 	identityMagic   = "FLID"
 	bootsMagic      = "FLBT"
 	checkpointMagic = "FLCP"
@@ -25,9 +23,17 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// getFormatVersion returns the version in which the file with magic is written. Each reads all earlier versions.
+func getFormatVersion(magic string) uint32 {
+	if magic == bootsMagic {
+		return 2 // An epoch can start inside a segment, which a reader of version 1 would take for damage.
+	}
+	return 1
+}
+
 func encodeEnvelope(magic string, body []byte) []byte {
 	data := append(make([]byte, 0, envelopeHeaderBytes+len(body)+checksumBytes), magic...)
-	return appendChecksum(append(binary.LittleEndian.AppendUint32(data, formatVersion), body...))
+	return appendChecksum(append(binary.LittleEndian.AppendUint32(data, getFormatVersion(magic)), body...))
 }
 
 func appendChecksum(data []byte) []byte {
@@ -42,8 +48,8 @@ func decodeEnvelope(magic string, data []byte, decodeBody func(*codec.Reader)) e
 		binary.LittleEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
 		return fmt.Errorf("%w: content of %d bytes fails its checksum", vfs.ErrCorrupt, len(data))
 	}
-	if version := binary.LittleEndian.Uint32(data[len(magic):]); version != formatVersion {
-		return fmt.Errorf("format version is %d, but this program supports only %d", version, formatVersion)
+	if version := binary.LittleEndian.Uint32(data[len(magic):]); version == 0 || version > getFormatVersion(magic) {
+		return fmt.Errorf("format version is %d, but this program supports only up to %d", version, getFormatVersion(magic))
 	}
 	reader := codec.NewReader(data[envelopeHeaderBytes:end])
 	if decodeBody(&reader); reader.Err() != nil || reader.Len() > 0 {

@@ -86,11 +86,11 @@ func (l *leadership) tick(now time.Duration) {
 	n.metadataCache.ConfirmDeletions(l.group.id, l.Term)
 	if n.isTickDue(2, l.group.id) {
 		l.moves.StartListed()
+		l.group.copies.AbandonScatteredReplays(n.loop.Now())
 	}
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {
 		l.MaintainLogs(n.findLargeLogBytes())
 		l.group.copies.AbandonLongReplays()
-		l.group.copies.AbandonScatteredReplays(n.loop.Now())
 	}
 	if l.group.hasQuorumWithSpace(storage.SpaceFull) {
 		l.group.copies.RefreshFullFollowers(n.loop.Now())
