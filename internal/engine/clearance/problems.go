@@ -58,11 +58,15 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 	if m.stage > catchingUp || m.replica.GetLeaderID() != 0 {
 		return "", ""
 	}
+	if !s.Host.IsMetadataCurrent() {
+		return KindUnconfirmed, "it waits for newer metadata from any other node"
+	}
 	verdict := s.getVerdict(m)
 	if verdict == continuity.Current || s.isVouchedFor(m) {
+		members := slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas())
 		return KindUnconfirmed, fmt.Sprintf("it waits for a majority, and has not heard from %s. "+
 			"If their disks are lost for good, run 'fairlog node recover %d'",
-			formatNodes(slices.DeleteFunc(s.listOtherMembers(m), s.hasReturnedMark)), s.NodeID)
+			formatNodes(slices.DeleteFunc(members, s.hasReturnedMark)), s.NodeID)
 	}
 	obstacle := "it waits for a leader with the entries that it lacks"
 	if missing := s.listMissingAnswers(m); len(missing) > 0 {
