@@ -71,7 +71,7 @@ func (s *Set) rankTenants(now time.Duration) ([]*fairlogv1.TenantUsage, *fairlog
 			if t.isOverQuota() {
 				overQuota.addTenant(t, rate)
 			}
-			if t.usage.meter.IsMissingTarget() {
+			if isMissed := t.usage.meter.CheckTarget(); isMissed {
 				missingTarget.addTenant(t, t.usage.meter.FindRecentP99().Seconds())
 			}
 		}
@@ -101,7 +101,7 @@ func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
 		PointRate: uint64(t.usage.pointRate.Get(now)), BulkRate: uint64(t.usage.bulkRate.Get(now)),
 		P99Ms: float64(t.usage.meter.FindRecentP99().Microseconds()) / 1000, QueuedBytes: uint64(t.pendingBytes),
 		Throttled: t.isThrottled(now), RefusalCounts: t.usage.meter.GetRefusals().GetByName(),
-		MissedTarget: t.usage.meter.IsMissingTarget(), OverQuota: t.isOverQuota(),
+		MissedTarget: t.usage.meter.CheckTarget(), OverQuota: t.isOverQuota(),
 		ShareRate: uint64(t.share.GetShareRate(now)),
 	}
 }

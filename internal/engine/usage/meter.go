@@ -54,28 +54,11 @@ func (m *Meter) listRecent() [2]*Counts {
 
 // CountPoint counts a stored point append.
 func (m *Meter) CountPoint(cost int, latency time.Duration, isInShare bool) {
-	r, counts, bucket := m.recorder, m.openPeriod(), findBucket(latency)
-	counts.pointCount++
-	counts.pointBytes += uint64(cost)
-	counts.peakPointRate = counts.pointBytes / uint64(PeriodDuration/time.Second)
-	counts.maxLatency = max(counts.maxLatency, latency)
-	counts.latency[bucket]++
-	band := &r.inShare
-	if !isInShare {
-		band = &r.overShare
-		counts.overShareCount++
+	r := m.recorder
+	r.samples[r.sampleCount] = sample{m.openPeriod(), latency, uint32(cost), isInShare}
+	if r.sampleCount++; r.sampleCount == len(r.samples) {
+		r.applySamples()
 	}
-	if latency > r.latencyTarget {
-		band.lateCount++
-		counts.lateCount++
-		if isInShare {
-			counts.lateInShareCount++
-		}
-	}
-	band.buckets[bucket]++
-	band.sumSeconds += float64(latency) * (1 / float64(time.Second))
-	r.storedCount++
-	r.pointBytes += uint64(cost)
 }
 
 // CountBulk counts a stored bulk append.
@@ -107,8 +90,9 @@ func (m *Meter) HasRecentRefusal(reason fairlogv1.Reason) bool {
 	return false
 }
 
-// IsMissingTarget is the missed_target of fairlogv1.TenantUsage.
-func (m *Meter) IsMissingTarget() bool {
+// CheckTarget returns the missed_target of fairlogv1.TenantUsage.
+func (m *Meter) CheckTarget() (isMissed bool) {
+	m.recorder.applySamples()
 	var sum verdictCounts
 	for _, counts := range m.listRecent() {
 		if counts != nil {
@@ -120,6 +104,7 @@ func (m *Meter) IsMissingTarget() bool {
 
 // FindRecentP99 returns the p99 latency of the recent point appends, or 0 without any.
 func (m *Meter) FindRecentP99() time.Duration {
+	m.recorder.applySamples()
 	var sum histogram
 	var maxLatency time.Duration
 	for _, counts := range m.listRecent() {

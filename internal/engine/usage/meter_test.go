@@ -35,6 +35,7 @@ func TestQuantilesAreCloseUpperBounds(t *testing.T) {
 			meter.CountPoint(1, latencies[index], true)
 		}
 		slices.Sort(latencies)
+		recorder.EndPeriod()
 		var decoded Counts
 		decoded.AddRecord(meter.latest.BuildRecord())
 		row := decoded.BuildRow(time.Minute)
@@ -69,6 +70,7 @@ func TestVerdictsFollowShareAndLatency(t *testing.T) {
 		for range test.throttledCount {
 			meter.CountRefusal(fairlogv1.Reason_THROTTLED)
 		}
+		recorder.EndPeriod()
 		row := meter.latest.BuildRow(time.Minute)
 		if row.WithinShare != test.expectedWithinShare || row.MissedTarget != test.expectedMissed {
 			t.Errorf("%s: within_share = %t and missed_target = %t, expected %t and %t",
@@ -96,13 +98,13 @@ func TestBusyTenantDoesNotHideQuietTenantsMiss(t *testing.T) {
 	countPoints(&busy, 100_000, time.Millisecond, true)
 	countPoints(&quiet, 10, 89*time.Millisecond, true)
 	var report fairlogv1.NodeReport
-	if recorder.FillReport(&report); report.InShareP99Ms != 1 || busy.IsMissingTarget() {
-		t.Errorf("node p99 = %v ms, busy tenant missing = %t, expected 1 ms and false", report.InShareP99Ms, busy.IsMissingTarget())
+	if recorder.FillReport(&report); report.InShareP99Ms != 1 || busy.CheckTarget() {
+		t.Errorf("node p99 = %v ms, busy tenant missing = %t, expected 1 ms and false", report.InShareP99Ms, busy.CheckTarget())
 	}
 	for periodCount, expected := range []time.Duration{89 * time.Millisecond, 89 * time.Millisecond, 0} {
 		recorder.Tick(int64(time.Hour)+int64(periodCount)*int64(PeriodDuration), testTarget)
-		if actual := quiet.FindRecentP99(); actual != expected || quiet.IsMissingTarget() != (expected > 0) {
-			t.Errorf("after %d periods: p99 = %v, missing = %t, expected %v", periodCount, actual, quiet.IsMissingTarget(), expected)
+		if actual := quiet.FindRecentP99(); actual != expected || quiet.CheckTarget() != (expected > 0) {
+			t.Errorf("after %d periods: p99 = %v, missing = %t, expected %v", periodCount, actual, quiet.CheckTarget(), expected)
 		}
 	}
 	if recorder.FillReport(&report); report.InShareP99Ms != 0 {

@@ -1,7 +1,7 @@
 // Package usage measures the appends of each tenant at its leader: rates, latencies and refusals.
 //
 // It runs on the event loop. Time is divided into periods of the wall clock. A tenant's first append in a period
-// allocates its Counts, and each further one only increments counters. The end of a period hands all of its Counts
+// allocates its Counts, and no further one allocates anything. The end of a period hands all of its Counts
 // to another goroutine, at a cost that does not depend on their number. See journal/usage-history.md.
 package usage
 
@@ -46,6 +46,9 @@ type Recorder struct {
 	period        Period
 	unmetered     map[uint64]*Counts // Of CountTenantRefusals in this period, by tenant ID.
 
+	sampleCount int
+	samples     [128]sample
+
 	storedCount, pointBytes, bulkBytes uint64
 	refusals                           RefusalCounts
 	inShare, overShare                 bandLatency
@@ -60,6 +63,7 @@ func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
 		r.period.StartUnixNano = start
 	}
 	if latencyTarget != r.latencyTarget {
+		r.applySamples()
 		r.latencyTarget = latencyTarget
 		r.inShare, r.overShare = bandLatency{}, bandLatency{}
 		r.inShareAtStart, r.inShareAtPreviousStart = histogram{}, histogram{}
@@ -68,6 +72,7 @@ func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
 
 // EndPeriod ends the current period. Besides Tick, only a node that is stopping calls it.
 func (r *Recorder) EndPeriod() {
+	r.applySamples()
 	if r.OnPeriod != nil && len(r.period.Tenants) > 0 {
 		r.OnPeriod(r.period)
 	}
@@ -100,6 +105,7 @@ func (r *Recorder) CountRefusal(reason fairlogv1.Reason) { r.refusals.add(reason
 
 // FillReport sets the fields of report that describe all appends of the node.
 func (r *Recorder) FillReport(report *fairlogv1.NodeReport) {
+	r.applySamples()
 	report.StoredAppendCount, report.PointBytes, report.BulkBytes = r.storedCount, r.pointBytes, r.bulkBytes
 	report.RefusalCounts = r.refusals.GetByName()
 	report.InShareLatency, report.OverShareLatency = r.describeLatency(&r.inShare), r.describeLatency(&r.overShare)
