@@ -69,7 +69,8 @@ func printUsage(command *cobra.Command, usage *fairlogv1.GetUsageHistoryResponse
 	slices.Sort(usage.MissingNodeIds)
 	if usage.MissingNodeIds = slices.Compact(usage.MissingNodeIds); len(usage.MissingNodeIds) > 0 {
 		fmt.Fprintf(command.ErrOrStderr(),
-			"the history of nodes %v could not be read in full, so some appends that they led may be missing\n", usage.MissingNodeIds)
+			"the history of nodes %v could not be read in full, so some appends that they led may be missing\n",
+			usage.MissingNodeIds)
 	}
 	if len(usage.Rows) == 0 {
 		return printResult(command, usage, "no appends in this interval; the history lacks up to the last 10 s")
@@ -152,8 +153,9 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	if text == "now" || age.Set(text) == nil {
 		return now.Add(-time.Duration(age)), nil
 	}
+	layouts := []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly}
 	for _, candidate := range []string{text, now.Format(time.DateOnly) + "T" + text} {
-		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		for _, layout := range layouts {
 			if instant, err := time.ParseInLocation(layout, candidate, now.Location()); err == nil {
 				return instant, nil
 			}

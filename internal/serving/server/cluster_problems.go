@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,6 +33,8 @@ const (
 	maxListedNameCount  = 5
 )
 
+var expiredCertificateText = x509.CertificateInvalidError{Reason: x509.Expired}.Error()
+
 func newProblem(kind, severity, format string, arguments ...any) *fairlogv1.Problem {
 	return &fairlogv1.Problem{Kind: kind, Severity: severity, Message: fmt.Sprintf(format, arguments...)}
 }
@@ -49,6 +52,11 @@ func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 	for _, node := range v.nodes {
 		if v.reports[node.Id] == nil {
 			problems.add("node_down", severityWarning, "Node %d in zone %s is down.", node.Id, node.Zone)
+		}
+		// gRPC returns the error of a handshake only as text.
+		if _, validity, isExpired := strings.Cut(v.failures[node.Id].GetMessage(), expiredCertificateText); isExpired {
+			problems.add("certificate_expired", severityCritical,
+				"The certificate of node %d is refused: %s.", node.Id, strings.TrimSuffix(validity, `"`))
 		}
 	}
 	problems = append(problems, v.findGroupProblems()...)

@@ -50,9 +50,7 @@ func (s clusterService) GetUsageHistory(
 	if len(nodeIDs) == 0 {
 		return nil, newStatusError(newUnavailable("node %d has not received the cluster's metadata yet", s.options.NodeID))
 	}
-	response := query.CollectPage(nodeIDs, func(nodeID uint32, request *fairlogv1.GetNodeUsageRequest) (*fairlogv1.GetNodeUsageResponse, error) {
-		return s.readNodeUsage(ctx, nodeID, request)
-	})
+	response := query.CollectPage(ctx, nodeIDs, s.readNodeUsage)
 	for _, row := range response.Rows {
 		row.Tenant = s.metadata.GetTenant(row.TenantId).GetName()
 	}

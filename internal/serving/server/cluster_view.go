@@ -12,6 +12,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 const (
@@ -29,6 +30,8 @@ type clusterView struct {
 	reports map[uint32]*fairlogv1.NodeReport
 	leaders map[uint32]leaderReport // By group.
 	voters  map[replicaLocation]bool
+	// failures has the reason for each missing report.
+	failures map[uint32]*fairlogv1.Failure
 }
 
 type leaderReport struct {
@@ -42,37 +45,38 @@ type replicaLocation struct{ groupID, nodeID uint32 }
 func (s *Server) collectView(ctx context.Context) *clusterView {
 	nodes := getMemberNodes(s.metadata)
 	var mutex sync.Mutex
-	reports := map[uint32]*fairlogv1.NodeReport{}
+	reports, failures := map[uint32]*fairlogv1.NodeReport{}, map[uint32]*fairlogv1.Failure{}
 	var calls errgroup.Group
 	calls.SetLimit(maxFanOutCount)
 	for _, node := range nodes {
 		calls.Go(func() error {
-			if report := s.fetchReport(ctx, node.Id); report.GetNodeId() == node.Id {
-				mutex.Lock()
-				defer mutex.Unlock()
+			report, failure := s.fetchReport(ctx, node.Id)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if failures[node.Id] = failure; report.GetNodeId() == node.Id {
 				reports[node.Id] = report
 			}
 			return nil
 		})
 	}
 	_ = calls.Wait()
-	return newClusterView(nodes, s.metadata.GetGroups(), reports)
+	view := newClusterView(nodes, s.metadata.GetGroups(), reports)
+	view.failures = failures
+	return view
 }
 
-// fetchReport returns nil if the node does not answer.
-func (s *Server) fetchReport(ctx context.Context, nodeID uint32) *fairlogv1.NodeReport {
+func (s *Server) fetchReport(ctx context.Context, nodeID uint32) (*fairlogv1.NodeReport, *fairlogv1.Failure) {
 	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
 	defer cancel()
 	if nodeID == s.options.NodeID {
-		report, _ := s.getReport(ctx)
-		return report
+		return s.getReport(ctx)
 	}
 	connection, failure := s.peers.connectNode(ctx, nodeID)
 	if failure != nil {
-		return nil
+		return nil, failure
 	}
-	report, _ := fairlogv1.NewClusterServiceClient(connection).GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
-	return report
+	report, err := fairlogv1.NewClusterServiceClient(connection).GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
+	return report, clientcore.GetFailure(err)
 }
 
 func newClusterView(nodes []*metadatapb.Node, groups []*metadatapb.Group, reports map[uint32]*fairlogv1.NodeReport) *clusterView {

@@ -18,7 +18,7 @@ func (s clusterService) ConfirmDisk(ctx context.Context, request *fairlogv1.Conf
 		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", request.NodeId))
 	}
 	// The report proves that the address belongs to that node, so the request is forwarded only once.
-	if s.fetchReport(ctx, request.NodeId).GetNodeId() != request.NodeId {
+	if report, _ := s.fetchReport(ctx, request.NodeId); report.GetNodeId() != request.NodeId {
 		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
 			"node %d does not answer, and only a running node's disk can be confirmed", request.NodeId))
 	}

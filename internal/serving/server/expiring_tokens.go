@@ -57,7 +57,8 @@ func (e *expiringTokens) collectTokens(state *metadata.State, now time.Time) []*
 	var tokens []*fairlogv1.ExpiringToken
 	for _, use := range uses {
 		tenant := state.GetTenant(use.claims.TenantID)
-		if isTenantDeleted := use.claims.TenantID != 0 && tenant == nil; isTenantDeleted || state.IsTokenRevoked(use.claims.TokenID) {
+		isTenantDeleted := use.claims.TenantID != 0 && tenant == nil
+		if isTenantDeleted || state.IsTokenRevoked(use.claims.TokenID) {
 			continue
 		}
 		tokens = append(tokens, &fairlogv1.ExpiringToken{

@@ -59,7 +59,8 @@ func (s *Server) LogProblems(ctx context.Context) {
 				continue
 			}
 			reports := []*fairlogv1.NodeReport{report}
-			log.logChanges(slices.Concat(findNodeProblems(report, now), findTenantProblems(reports), findTokenProblems(reports)), now)
+			problems := slices.Concat(findNodeProblems(report, now), findTenantProblems(reports), findTokenProblems(reports))
+			log.logChanges(problems, now)
 		}
 	}
 }

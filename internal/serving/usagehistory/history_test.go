@@ -101,16 +101,18 @@ func (n *testNode) addAppends(sinceStart, latency time.Duration, tenantIDs ...ui
 // queryAllPages selects the 8 days from testStart on.
 func (c *testCluster) queryAllPages(tenantID uint64, isSummary bool) (rows []*fairlogv1.UsageRow, missingNodeIDs []uint32) {
 	request := &fairlogv1.GetUsageHistoryRequest{From: timestamppb.New(testStart), Summary: isSummary}
-	readNode := func(nodeID uint32, request *fairlogv1.GetNodeUsageRequest) (*fairlogv1.GetNodeUsageResponse, error) {
+	readNode := func(
+		ctx context.Context, nodeID uint32, request *fairlogv1.GetNodeUsageRequest,
+	) (*fairlogv1.GetNodeUsageResponse, error) {
 		if c.nodes[nodeID].isDown {
 			return nil, errors.New("the node is down")
 		}
-		return c.nodes[nodeID].ReadRecords(c.Context(), request)
+		return c.nodes[nodeID].ReadRecords(ctx, request)
 	}
 	for {
 		query, err := NewQuery(request, tenantID, testStart.AddDate(0, 0, 8))
 		c.requireNoError(err)
-		page := query.CollectPage(slices.Collect(maps.Keys(c.nodes)), readNode)
+		page := query.CollectPage(c.Context(), slices.Collect(maps.Keys(c.nodes)), readNode)
 		if rows = append(rows, page.Rows...); len(page.Rows) > maxPageRowCount {
 			c.Errorf("row count of a page = %d, expected at most %d", len(page.Rows), maxPageRowCount)
 		}

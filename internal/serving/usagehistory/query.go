@@ -2,6 +2,7 @@ package usagehistory
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -28,7 +29,9 @@ type Query struct {
 }
 
 // NodeReader calls GetNodeUsage at a node, within a bounded time. It must be safe for concurrent use.
-type NodeReader func(nodeID uint32, request *fairlogv1.GetNodeUsageRequest) (*fairlogv1.GetNodeUsageResponse, error)
+type NodeReader func(
+	ctx context.Context, nodeID uint32, request *fairlogv1.GetNodeUsageRequest,
+) (*fairlogv1.GetNodeUsageResponse, error)
 
 // NewQuery validates request. tenantID is 0 for every tenant.
 func NewQuery(request *fairlogv1.GetUsageHistoryRequest, tenantID uint64, now time.Time) (Query, error) {
@@ -68,13 +71,13 @@ type nodeRead struct {
 }
 
 // CollectPage adds up the histories of nodeIDs. For each source that is not among their answers, it uses the copies.
-func (q Query) CollectPage(nodeIDs []uint32, readNode NodeReader) *fairlogv1.GetUsageHistoryResponse {
+func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeReader) *fairlogv1.GetUsageHistoryResponse {
 	q.request.MaxRecordCount = uint32(q.computeNodeRecordCount(len(nodeIDs)))
 	var reads, copyReads []*nodeRead
 	for _, nodeID := range nodeIDs {
 		reads = append(reads, &nodeRead{nodeID: nodeID})
 	}
-	q.runReads(reads, readNode)
+	q.runReads(ctx, reads, readNode)
 	hasAnswered := map[Source]bool{}
 	for _, read := range reads {
 		hasAnswered[decodeSource(read.response.GetSource())] = true
@@ -86,7 +89,7 @@ func (q Query) CollectPage(nodeIDs []uint32, readNode NodeReader) *fairlogv1.Get
 			}
 		}
 	}
-	q.runReads(copyReads, readNode)
+	q.runReads(ctx, copyReads, readNode)
 	return q.mergeReads(append(reads, copyReads...))
 }
 
@@ -103,13 +106,13 @@ func (q Query) computeNodeRecordCount(nodeCount int) int {
 	return recordCount
 }
 
-func (q Query) runReads(reads []*nodeRead, readNode NodeReader) {
+func (q Query) runReads(ctx context.Context, reads []*nodeRead, readNode NodeReader) {
 	var calls sync.WaitGroup
 	for _, read := range reads {
 		request := q.request.CloneVT()
 		request.CopiedSource = read.copiedSource
 		calls.Go(func() {
-			if response, err := readNode(read.nodeID, request); err == nil {
+			if response, err := readNode(ctx, read.nodeID, request); err == nil {
 				read.response = response
 			}
 		})
