@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -25,6 +26,10 @@ func checkAddressFree(address string) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
+	}
+	// A process that another goroutine is starting holds the socket until its exec, so Close alone may not free the port.
+	if socket, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
 	}
 	return listener.Close()
 }
