@@ -10,9 +10,13 @@ type flushSource struct {
 	memtables []*memtable
 	logs      [][]memtableLog // A copy of each memtable's logs, which the loop may still change.
 
-	sorted        []entry  // By (log, hash, age).
-	sectionStarts []uint32 // Index in sorted of each section, and len(sorted).
-	unread        []entry  // The rest of the current section.
+	grouped       []entry  // By section, and then by age.
+	sectionStarts []uint32 // Index in grouped of each section, and len(grouped).
+
+	entries      []entry  // Of the current section.
+	order        []uint32 // Their indexes, by hash and then by age.
+	readCount    int      // Of order.
+	bucketStarts []uint32 // Scratch space of startSection.
 }
 
 func newFlushSource(memtables []*memtable) *flushSource {
@@ -23,53 +27,41 @@ func newFlushSource(memtables []*memtable) *flushSource {
 	return source
 }
 
+// planSections groups the entries by section. startSection then sorts each group while it is in the CPU's cache.
 func (f *flushSource) planSections() ([]section, error) {
 	sections, sectionIndexes := f.listSections()
-	visitEntries := func(visit func(stored *memtableEntry, s *section)) {
+	visitEntries := func(visit func(stored *memtableEntry, sectionIndex int)) {
 		for tableIndex, table := range f.memtables {
 			for entryIndex := range uint32(table.entryCount) {
 				stored := table.getEntry(entryIndex)
 				if index := sectionIndexes[tableIndex][stored.logIndex]; index >= 0 {
-					visit(stored, &sections[index])
+					visit(stored, index)
 				}
 			}
 		}
 	}
-	visitEntries(func(stored *memtableEntry, s *section) {
-		value := stored.getValue()
-		s.includeValue(&value)
-		s.keyCount++
+	f.sectionStarts = make([]uint32, len(sections)+1)
+	visitEntries(func(_ *memtableEntry, sectionIndex int) { f.sectionStarts[sectionIndex+1]++ })
+	accumulateCounts(f.sectionStarts)
+	f.grouped = make([]entry, f.sectionStarts[len(sections)])
+	positions := slices.Clone(f.sectionStarts)
+	visitEntries(func(stored *memtableEntry, sectionIndex int) {
+		f.grouped[positions[sectionIndex]] = entry{stored.hash, stored.getValue()}
+		positions[sectionIndex]++
 	})
-	var keyCount uint32
 	for index := range sections {
-		f.sectionStarts = append(f.sectionStarts, keyCount)
-		sections[index].firstSlot = keyCount
-		keyCount += sections[index].keyCount
-	}
-	f.sectionStarts = append(f.sectionStarts, keyCount)
-
-	// Hashes are uniform, so a counting sort into one bucket per key leaves few entries in any bucket.
-	bucketPositions := make([]uint32, keyCount+1)
-	visitEntries(func(stored *memtableEntry, s *section) {
-		bucketPositions[getSlot(s.firstSlot, s.keyCount, stored.hash)+1]++
-	})
-	for index := range keyCount {
-		bucketPositions[index+1] += bucketPositions[index]
-	}
-	f.sorted = make([]entry, keyCount)
-	visitEntries(func(stored *memtableEntry, s *section) {
-		position := &bucketPositions[getSlot(s.firstSlot, s.keyCount, stored.hash)]
-		f.sorted[*position] = entry{stored.hash, stored.getValue()}
-		*position++
-	})
-	var start uint32
-	for _, end := range bucketPositions[:keyCount] {
-		if end-start > 1 {
-			slices.SortStableFunc(f.sorted[start:end], func(a, b entry) int { return compareHashes(a.hash, b.hash) })
+		sections[index].keyCount = f.sectionStarts[index+1] - f.sectionStarts[index]
+		for position := f.sectionStarts[index]; position < f.sectionStarts[index+1]; position++ {
+			sections[index].includeValue(&f.grouped[position].value)
 		}
-		start = end
 	}
 	return sections, nil
+}
+
+func accumulateCounts(counts []uint32) {
+	for index := 1; index < len(counts); index++ {
+		counts[index] += counts[index-1]
+	}
 }
 
 // listSections returns a section for each log, and for each memtableLog its section's index or -1.
@@ -100,19 +92,38 @@ func (f *flushSource) listSections() ([]section, [][]int) {
 	return sections, sectionIndexes
 }
 
+// startSection sorts by counting. Hashes are uniform, so with one bucket for each key, few share a bucket.
 func (f *flushSource) startSection(index int) error {
-	f.unread = f.sorted[f.sectionStarts[index]:f.sectionStarts[index+1]]
+	entries := f.grouped[f.sectionStarts[index]:f.sectionStarts[index+1]]
+	count := len(entries)
+	order, starts := slices.Grow(f.order[:0], count)[:count], slices.Grow(f.bucketStarts[:0], count+1)[:count+1]
+	clear(starts)
+	for index := range entries {
+		starts[getSlot(1, uint32(count), entries[index].hash)]++
+	}
+	accumulateCounts(starts)
+	for index := range entries {
+		position := &starts[getSlot(0, uint32(count), entries[index].hash)]
+		order[*position] = uint32(index)
+		*position++
+	}
+	for sortedCount := 1; sortedCount < count; sortedCount++ { // An insertion sort within the buckets.
+		for index := sortedCount; index > 0 && compareHashes(entries[order[index]].hash, entries[order[index-1]].hash) < 0; index-- {
+			order[index], order[index-1] = order[index-1], order[index]
+		}
+	}
+	f.entries, f.order, f.bucketStarts, f.readCount = entries, order, starts, 0
 	return nil
 }
 
 func (f *flushSource) readEntry(destination *entry) (bool, error) {
-	if len(f.unread) == 0 {
+	if f.readCount == len(f.order) {
 		return false, nil
 	}
-	*destination = f.unread[0]
-	for f.unread = f.unread[1:]; len(f.unread) > 0 && f.unread[0].hash == destination.hash; f.unread = f.unread[1:] {
-		if f.unread[0].value.CommitTime > destination.value.CommitTime {
-			destination.value = f.unread[0].value
+	*destination = f.entries[f.order[f.readCount]]
+	for f.readCount++; f.readCount < len(f.order) && f.entries[f.order[f.readCount]].hash == destination.hash; f.readCount++ {
+		if later := &f.entries[f.order[f.readCount]].value; later.CommitTime > destination.value.CommitTime {
+			destination.value = *later
 		}
 	}
 	return true, nil
