@@ -1,6 +1,7 @@
 // Command keybench measures the key index alone, on the real disk, and verifies every answer.
 //
-// Each write looks up a new key and stores it. The writes go to 750 logs with Zipf frequencies, as
+// Each write stores a new key, and looks it up first if the node leads its log. The writes go
+// to 750 logs with Zipf frequencies, as
 // fast as the index takes them, with the commit times and checkpoints of 75,000 writes per second.
 package main
 
@@ -93,44 +94,71 @@ func formatLatencies(latencies []time.Duration) string {
 	return fmt.Sprintf("p50 %v, p99 %v, p99.9 %v", latencies[count/2], latencies[count*99/100], latencies[count*999/1000])
 }
 
-// runWrites returns a sample of the writes, and of the lookup latencies in the last quarter.
-func runWrites(store *indexStore, g *generator, keyCount int) (samples []write, latencies []time.Duration) {
+// driver runs the phases of a measurement.
+type driver struct {
+	store      *indexStore
+	generator  *generator
+	writeCount int
+	sampleStep int
+	samples    []write
+}
+
+// runWrites returns a sample of the lookup latencies. The node leads every ledStep-th log, or none if that is 0.
+func (d *driver) runWrites(keyCount int, ledStep uint64) (latencies []time.Duration) {
 	checkAbsent := func(_ keyindex.Value, found bool) {
 		if found {
 			exitOnError(errors.New("a new key was found"))
 		}
 	}
 	writes := make([]write, batchWrites)
-	for writeCount := 0; writeCount < keyCount; {
-		store.runBatch(func() {
+	for end := d.writeCount + keyCount; d.writeCount < end; {
+		d.store.runBatch(func() {
 			for index := range writes {
 				w, done := &writes[index], checkAbsent
-				g.fillWrite(w)
-				if writeCount%(keyCount/storedSampleCount) == 0 {
-					samples = append(samples, write{w.logID, slices.Clone(w.raw), w.value})
+				d.generator.fillWrite(w)
+				if d.writeCount++; d.writeCount%d.sampleStep == 0 {
+					d.samples = append(d.samples, write{w.logID, slices.Clone(w.raw), w.value})
 				}
-				if writeCount++; writeCount%latencySampleStep == 0 && writeCount > keyCount/4*3 {
+				if ledStep == 0 || w.logID%ledStep != 0 {
+					continue
+				}
+				if d.writeCount%latencySampleStep == 0 {
 					start := time.Now()
 					done = func(value keyindex.Value, found bool) {
 						latencies = append(latencies, time.Since(start))
 						checkAbsent(value, found)
 					}
 				}
-				store.lookupKey(w.logID, w.raw, done)
+				d.store.lookupKey(w.logID, w.raw, done)
 			}
 		})
-		store.runBatch(func() {
+		d.store.runBatch(func() {
 			for _, w := range writes {
-				store.putKey(w.logID, w.raw, w.value)
+				d.store.putKey(w.logID, w.raw, w.value)
 			}
 		})
-		if writeCount%checkpointWrites == 0 {
-			store.startCheckpoint()
+		if d.writeCount%checkpointWrites == 0 {
+			d.store.startCheckpoint()
 		}
 	}
-	store.startCheckpoint()
-	store.startCheckpoint()
-	return samples, latencies
+	return latencies
+}
+
+func (d *driver) runPhase(name string, keyCount int, ledStep uint64) {
+	if keyCount == 0 {
+		return
+	}
+	store, start, startCPU := d.store, time.Now(), getCPUTime()
+	store.lookupCount, store.loadCount = 0, 0
+	latencies := d.runWrites(keyCount, ledStep)
+	stats := store.getStats()
+	fmt.Printf("%s: %d keys in %.1f s, CPU %v for each; %d runs, %d merges running, %d MiB of memory (%.3f bytes for each key)\n",
+		name, keyCount, time.Since(start).Seconds(), (getCPUTime()-startCPU)/time.Duration(keyCount),
+		stats.RunCount, stats.MergeCount, stats.MemoryBytes>>20, float64(stats.MemoryBytes)/float64(d.writeCount))
+	if len(latencies) > 0 {
+		fmt.Printf("  lookup of a new key: %s; %.4f%% read the disk\n",
+			formatLatencies(latencies), 100*float64(store.loadCount)/float64(store.lookupCount))
+	}
 }
 
 func verifySamples(store *indexStore, samples []write) (latencies []time.Duration) {
@@ -153,25 +181,33 @@ func main() {
 	parent := flag.String("directory", ".", "directory in which to create the temporary index")
 	millions := flag.Int("million-keys", 20, "number of keys, in millions")
 	ordered := flag.Bool("ordered", false, "use UUIDv7 strings instead of 16 random bytes")
+	measuredMillions := flag.Int("measured-million-keys", 20, "number of the last keys that are also looked up, in millions")
+	ledStep := flag.Uint64("replicas", 1, "the node leads one log in this many")
+	memoryMiB := flag.Uint64("memory-mib", 0, "memory budget (default: that of the index)")
 	flag.Parse()
-	if *millions < 1 {
-		exitOnError(fmt.Errorf("-million-keys is %d, expected at least 1", *millions))
+	if *millions < 1 || *measuredMillions < 1 || *ledStep < 1 {
+		exitOnError(fmt.Errorf("-million-keys, -measured-million-keys and -replicas are %d, %d and %d, expected at least 1",
+			*millions, *measuredMillions, *ledStep))
 	}
 	exitOnError(vfs.NewOS().MakeDirectory(*parent))
 	directory, err := os.MkdirTemp(*parent, "keybench")
 	exitOnError(err)
-	store, keyCount := openStore(directory), *millions*1_000_000
-	divideByKeyCount := func(total uint64) float64 { return float64(total) / float64(keyCount) }
-
-	start, startCPU := time.Now(), getCPUTime()
-	samples, latencies := runWrites(store, newGenerator(*ordered), keyCount)
-	fmt.Printf("%d keys (ordered=%t) in %.1f s, CPU %.0f ns per write\n", keyCount, *ordered, time.Since(start).Seconds(), divideByKeyCount(uint64(getCPUTime()-startCPU)))
-	memoryBytes, diskBytes, writtenBytes, details := store.describeIndex()
-	fmt.Printf("bytes per key: memory %.2f, stored %.1f, written %.1f; %s\n", divideByKeyCount(memoryBytes), divideByKeyCount(diskBytes), divideByKeyCount(writtenBytes), details)
-	fmt.Println("lookup of a new key:", formatLatencies(latencies))
-	fmt.Println("lookup of a stored key:", formatLatencies(verifySamples(store, samples)))
+	store := openStore(directory, *memoryMiB<<20)
+	keyCount, measuredCount := *millions*1_000_000, min(*measuredMillions, *millions)*1_000_000
+	d := &driver{store: store, generator: newGenerator(*ordered), sampleStep: keyCount / storedSampleCount}
+	d.runPhase("fill", keyCount-measuredCount, 0)
+	d.runPhase("warm-up", measuredCount/4*3, *ledStep)
+	d.runPhase("measurement", measuredCount/4, *ledStep)
+	store.startCheckpoint()
+	store.startCheckpoint()
+	fmt.Printf("bytes for each key: stored %.1f, written %.1f\n",
+		float64(store.getStats().DiskBytes)/float64(keyCount), float64(store.filesystem.GetWrittenBytes())/float64(keyCount))
+	fmt.Println("lookup of a stored key:", formatLatencies(verifySamples(store, d.samples)))
 	fmt.Println("open:", store.reopenIndex())
-	verifySamples(store, samples[:storedSampleCount/10])
+	verifySamples(store, d.samples[:storedSampleCount/10])
+	for range 3 {
+		d.runPhase("after open", checkpointWrites, *ledStep)
+	}
 	store.closeIndex()
 	exitOnError(os.RemoveAll(directory))
 }

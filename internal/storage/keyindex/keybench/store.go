@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -14,6 +13,7 @@ import (
 // indexStore drives a keyindex.Index on an event loop.
 type indexStore struct {
 	directory  string
+	options    keyindex.Options
 	filesystem *vfs.Faulty
 	hasher     keyindex.Hasher
 	loop       *eventloop.Runner
@@ -28,9 +28,10 @@ type indexStore struct {
 	loadCount           int
 }
 
-func openStore(directory string) *indexStore {
+func openStore(directory string, memoryBudgetBytes uint64) *indexStore {
 	s := &indexStore{
 		directory: directory, filesystem: vfs.NewFaulty(vfs.NewOS(), vfs.DiskModel{}), hasher: keyindex.NewHasher([16]byte{1}),
+		options:             keyindex.Options{MemoryBudgetBytes: memoryBudgetBytes, OnFatal: exitOnError},
 		checkpointSemaphore: make(chan struct{}, 1), batchDone: make(chan struct{}, 1),
 	}
 	s.openIndex()
@@ -40,7 +41,7 @@ func openStore(directory string) *indexStore {
 func (s *indexStore) openIndex() {
 	var err error
 	s.loop = eventloop.NewRunner()
-	s.index, err = keyindex.Open(s.loop, pacer.New(s.loop), s.filesystem, s.directory, s.manifest, keyindex.Options{OnFatal: exitOnError})
+	s.index, err = keyindex.Open(s.loop, pacer.New(s.loop), s.filesystem, s.directory, s.manifest, s.options)
 	exitOnError(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
@@ -97,11 +98,9 @@ func (s *indexStore) startCheckpoint() {
 	})
 }
 
-func (s *indexStore) describeIndex() (memoryBytes, diskBytes, writtenBytes uint64, details string) {
-	var stats keyindex.Stats
+func (s *indexStore) getStats() (stats keyindex.Stats) {
 	s.runBatch(func() { stats = s.index.GetStats() })
-	return stats.MemoryBytes, stats.DiskBytes, s.filesystem.GetWrittenBytes(), fmt.Sprintf("%d runs, %d merges running, %.4f%% of lookups read the disk",
-		stats.RunCount, stats.MergeCount, 100*float64(s.loadCount)/float64(s.lookupCount))
+	return stats
 }
 
 // reopenIndex closes and opens the index, and returns the duration of the opening.
