@@ -27,7 +27,7 @@ func init() {
 type tenantSettings struct {
 	weight                                                uint32
 	reservedRate, limitRate, storageQuota, retentionBytes byteCountValue
-	retentionAge, keyRetention                            longDurationValue
+	retentionAge, keyRetention, maxKeyAge                 longDurationValue
 }
 
 func addTenantSettingFlags(command *cobra.Command) *tenantSettings {
@@ -40,6 +40,7 @@ func addTenantSettingFlags(command *cobra.Command) *tenantSettings {
 	flags.Var(&settings.retentionBytes, "retention-bytes", "trim the oldest records above this size; 0 for no limit")
 	flags.Var(&settings.retentionAge, "retention-age", "trim records older than this, such as 30d; 0 for no limit")
 	flags.Var(&settings.keyRetention, "key-retention", "how long the keys of trimmed records are kept; at least 24h")
+	flags.Var(&settings.maxKeyAge, "max-key-age", "keep keys only this long, even if their records remain; at least 1h, 0 for no limit")
 	return settings
 }
 
@@ -66,6 +67,7 @@ func (s *tenantSettings) buildUpdateRequest(command *cobra.Command, name string)
 		RetentionBytes: getByteCount("retention-bytes", &s.retentionBytes),
 		RetentionAge:   getDuration("retention-age", s.retentionAge),
 		KeyRetention:   getDuration("key-retention", s.keyRetention),
+		MaxKeyAge:      getDuration("max-key-age", s.maxKeyAge),
 	}
 	if isSet("weight") {
 		if s.weight == 0 {
@@ -94,6 +96,7 @@ func newTenantCreateCommand() *cobra.Command {
 			Name: given.Name, GroupId: *groupID, Weight: given.GetWeight(),
 			ReservedRate: given.GetReservedRate(), LimitRate: given.GetLimitRate(), StorageQuota: given.GetStorageQuota(),
 			RetentionAge: given.RetentionAge, RetentionBytes: given.GetRetentionBytes(), KeyRetention: given.KeyRetention,
+			MaxKeyAge: given.MaxKeyAge,
 		})
 		if err != nil {
 			return err
@@ -151,7 +154,7 @@ func newTenantUpdateCommand() *cobra.Command {
 	hold := command.Flags().Bool("hold", false, "refuse trims and deletion, and suspend retention; --hold=false releases")
 	guard := addDeletionGuard(command)
 	command.MarkFlagsOneRequired("weight", "reserved-rate", "limit-rate", "storage-quota",
-		"retention-bytes", "retention-age", "key-retention", "hold")
+		"retention-bytes", "retention-age", "key-retention", "max-key-age", "hold")
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		request, err := settings.buildUpdateRequest(command, arguments[0])
 		if err != nil {
@@ -244,6 +247,7 @@ func printTenant(command *cobra.Command, tenant *fairlogv1.Tenant) error {
 		printRow("retention bytes", formatByteLimit(tenant.RetentionBytes, ""))
 		printRow("retention age", formatDurationLimit(tenant.RetentionAge))
 		printRow("key retention", formatDurationLimit(tenant.KeyRetention))
+		printRow("max key age", formatDurationLimit(tenant.MaxKeyAge))
 		printRow("hold", tenant.Hold)
 		usage := tenant.Usage
 		if usage == nil {

@@ -185,7 +185,8 @@ type Tenant struct {
 	// Set by GetTenant if the tenant's leader answers.
 	Usage *TenantUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Trim and DeleteTenant are refused, and retention deletes nothing.
-	Hold          bool `protobuf:"varint,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold          bool                 `protobuf:"varint,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	MaxKeyAge     *durationpb.Duration `protobuf:"bytes,30,opt,name=max_key_age,json=maxKeyAge,proto3" json:"max_key_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +319,13 @@ func (x *Tenant) GetHold() bool {
 	return false
 }
 
+func (x *Tenant) GetMaxKeyAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxKeyAge
+	}
+	return nil
+}
+
 type CreateTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 128 bytes of letters, digits, '.', '_' and '-', starting with a letter or digit.
@@ -332,7 +340,9 @@ type CreateTenantRequest struct {
 	// Default and minimum 24 hours.
 	KeyRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
 	// Default: the group with the least weight.
-	GroupId       uint32 `protobuf:"varint,9,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupId uint32 `protobuf:"varint,9,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// If set, keys are kept this long, at least an hour, whatever key_retention and the records' retention are.
+	MaxKeyAge     *durationpb.Duration `protobuf:"bytes,30,opt,name=max_key_age,json=maxKeyAge,proto3" json:"max_key_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +438,13 @@ func (x *CreateTenantRequest) GetGroupId() uint32 {
 		return x.GroupId
 	}
 	return 0
+}
+
+func (x *CreateTenantRequest) GetMaxKeyAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxKeyAge
+	}
+	return nil
 }
 
 type CreateTenantsRequest struct {
@@ -635,6 +652,7 @@ type UpdateTenantRequest struct {
 	RetentionBytes *uint64                `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3,oneof" json:"retention_bytes,omitempty"`
 	KeyRetention   *durationpb.Duration   `protobuf:"bytes,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
 	Hold           *bool                  `protobuf:"varint,9,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
+	MaxKeyAge      *durationpb.Duration   `protobuf:"bytes,30,opt,name=max_key_age,json=maxKeyAge,proto3" json:"max_key_age,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -730,6 +748,13 @@ func (x *UpdateTenantRequest) GetHold() bool {
 		return *x.Hold
 	}
 	return false
+}
+
+func (x *UpdateTenantRequest) GetMaxKeyAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxKeyAge
+	}
+	return nil
 }
 
 type MoveTenantRequest struct {
@@ -1908,7 +1933,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"\x92\x04\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"\xcd\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +
@@ -1925,7 +1950,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rkey_retention\x18\v \x01(\v2\x19.google.protobuf.DurationR\fkeyRetention\x12&\n" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12-\n" +
 	"\x05usage\x18\r \x01(\v2\x17.fairlog.v1.TenantUsageR\x05usage\x12\x12\n" +
-	"\x04hold\x18\x0e \x01(\bR\x04hold\"\xee\x02\n" +
+	"\x04hold\x18\x0e \x01(\bR\x04hold\x129\n" +
+	"\vmax_key_age\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\tmaxKeyAge\"\xa9\x03\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12#\n" +
@@ -1936,7 +1962,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rretention_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\x12>\n" +
 	"\rkey_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\fkeyRetention\x12\x19\n" +
-	"\bgroup_id\x18\t \x01(\rR\agroupId\"Q\n" +
+	"\bgroup_id\x18\t \x01(\rR\agroupId\x129\n" +
+	"\vmax_key_age\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\tmaxKeyAge\"Q\n" +
 	"\x14CreateTenantsRequest\x129\n" +
 	"\atenants\x18\x01 \x03(\v2\x1f.fairlog.v1.CreateTenantRequestR\atenants\"&\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
@@ -1947,7 +1974,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"k\n" +
 	"\x13ListTenantsResponse\x12,\n" +
 	"\atenants\x18\x01 \x03(\v2\x12.fairlog.v1.TenantR\atenants\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe0\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9b\x04\n" +
 	"\x13UpdateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12(\n" +
@@ -1958,7 +1985,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rretention_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fretentionAge\x12,\n" +
 	"\x0fretention_bytes\x18\a \x01(\x04H\x04R\x0eretentionBytes\x88\x01\x01\x12>\n" +
 	"\rkey_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\fkeyRetention\x12\x17\n" +
-	"\x04hold\x18\t \x01(\bH\x05R\x04hold\x88\x01\x01B\t\n" +
+	"\x04hold\x18\t \x01(\bH\x05R\x04hold\x88\x01\x01\x129\n" +
+	"\vmax_key_age\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\tmaxKeyAgeB\t\n" +
 	"\a_weightB\x10\n" +
 	"\x0e_reserved_rateB\r\n" +
 	"\v_limit_rateB\x10\n" +
@@ -2128,71 +2156,74 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	29, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
 	29, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
 	30, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	29, // 6: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	29, // 7: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	4,  // 8: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
-	3,  // 9: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	29, // 10: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	29, // 11: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	29, // 12: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	29, // 13: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
-	29, // 14: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	31, // 15: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	29, // 16: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	29, // 17: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	1,  // 18: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 19: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 20: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 21: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 22: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 23: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 24: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 25: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	12, // 26: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	32, // 27: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	33, // 28: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	34, // 29: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	35, // 30: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	36, // 31: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	14, // 32: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	17, // 33: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	17, // 34: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	17, // 35: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	18, // 36: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	20, // 37: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	21, // 38: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	22, // 39: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	24, // 40: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	25, // 41: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 42: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 43: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 44: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 45: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 46: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 47: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 48: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 49: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	13, // 50: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	37, // 51: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	38, // 52: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 53: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	39, // 54: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	40, // 55: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 56: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 57: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 58: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	19, // 59: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 60: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
-	0,  // 61: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 62: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	23, // 63: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 64: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 65: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	42, // [42:66] is the sub-list for method output_type
-	18, // [18:42] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	29, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	29, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	29, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
+	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
+	29, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	29, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	29, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	29, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	29, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	29, // 17: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	31, // 18: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	29, // 19: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	29, // 20: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	1,  // 21: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 22: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 23: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 24: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 25: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 26: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 27: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 28: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	12, // 29: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	32, // 30: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	33, // 31: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	34, // 32: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	35, // 33: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	36, // 34: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	14, // 35: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	17, // 36: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	17, // 37: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	17, // 38: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	18, // 39: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	20, // 40: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	21, // 41: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	22, // 42: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	24, // 43: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	25, // 44: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 45: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 46: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 47: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 48: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 49: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 50: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 51: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 52: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	13, // 53: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	37, // 54: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	38, // 55: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 56: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	39, // 57: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	40, // 58: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 59: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 60: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 61: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	19, // 62: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 63: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
+	0,  // 64: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 65: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	23, // 66: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 67: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 68: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	45, // [45:69] is the sub-list for method output_type
+	21, // [21:45] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -16,9 +17,9 @@ const (
 
 // computeKeyHorizon returns the commit time below which the keys of log may be forgotten.
 func (t *tenant) computeKeyHorizon(log *groupstate.Log) int64 {
-	// A key outlives both its records and key_retention.
-	horizon := t.findCommitTimeOfAge(t.record.KeyRetentionNs + int64(clockSkewMargin))
-	if log.Start.Offset < log.EndOffset {
+	// Without max_key_age, a key outlives both its records and key_retention.
+	horizon := t.findCommitTimeOfAge(cmp.Or(t.record.MaxKeyAgeNs, t.record.KeyRetentionNs) + int64(clockSkewMargin))
+	if t.record.MaxKeyAgeNs == 0 && log.Start.Offset < log.EndOffset {
 		horizon = min(horizon, log.Start.PreviousCommitTime)
 	}
 	return min(horizon, log.LastTime+1) // An unapplied append can have this commit time.

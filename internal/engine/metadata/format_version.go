@@ -32,6 +32,19 @@ func (s *State) CheckFormatVersion(version uint32, feature string) *fairlogv1.Fa
 		feature, version, s.GetFormatVersion())
 }
 
+// CheckCommandFields refuses a command that sets a field which some node of the cluster would ignore.
+func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failure {
+	update := command.GetUpdateTenant()
+	hasMaxKeyAge := func(request *fairlogv1.CreateTenantRequest) bool { return request.GetMaxKeyAge() != nil }
+	switch {
+	case update.GetHold():
+		return s.CheckFormatVersion(FormatVersion2, "a hold")
+	case update.GetMaxKeyAge() != nil || slices.ContainsFunc(command.GetCreateTenants().GetTenants(), hasMaxKeyAge):
+		return s.CheckFormatVersion(FormatVersion2, "max_key_age")
+	}
+	return nil
+}
+
 // IsRegistered reports whether node has a data directory that belongs to the cluster.
 func IsRegistered(node *metadatapb.Node) bool {
 	return node.GetDiskId() != 0 && node.Lifecycle != metadatapb.Node_REMOVED

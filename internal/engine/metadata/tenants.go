@@ -21,6 +21,7 @@ func (s *State) DescribeTenant(tenant *metadatapb.Tenant) *fairlogv1.Tenant {
 		RetentionAge:   durationpb.New(time.Duration(tenant.RetentionAgeNs)),
 		RetentionBytes: tenant.RetentionBytes,
 		KeyRetention:   durationpb.New(time.Duration(tenant.KeyRetentionNs)),
+		MaxKeyAge:      durationpb.New(time.Duration(tenant.MaxKeyAgeNs)),
 		Hold:           tenant.Hold,
 	}
 }
@@ -136,6 +137,7 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 		StorageQuota: request.StorageQuota, RetentionBytes: request.RetentionBytes,
 		RetentionAgeNs: int64(request.RetentionAge.AsDuration()),
 		KeyRetentionNs: int64(max(request.KeyRetention.AsDuration(), MinKeyRetention)),
+		MaxKeyAgeNs:    int64(request.MaxKeyAge.AsDuration()),
 	})
 	return nil
 }
@@ -160,6 +162,9 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 	assignIfSet(&updated.Hold, request.Hold)
 	if request.RetentionAge != nil {
 		updated.RetentionAgeNs = int64(request.RetentionAge.AsDuration())
+	}
+	if request.MaxKeyAge != nil {
+		updated.MaxKeyAgeNs = int64(request.MaxKeyAge.AsDuration())
 	}
 	if request.KeyRetention != nil {
 		updated.KeyRetentionNs = int64(max(request.KeyRetention.AsDuration(), MinKeyRetention))

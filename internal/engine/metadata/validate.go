@@ -24,6 +24,7 @@ const (
 	MaxWeight            = 10_000
 	MaxNameBytes         = 128
 	MinKeyRetention      = 24 * time.Hour
+	MinMaxKeyAge         = time.Hour
 
 	maxRevokedTokenCount = 100_000
 	maxTokenIDBytes      = 64
@@ -160,6 +161,7 @@ func validateCreateTenants(requests []*fairlogv1.CreateTenantRequest) *fairlogv1
 			validateRange("weight", max(request.Weight, 1), 1, MaxWeight),
 			validateRates(request.ReservedRate, request.LimitRate),
 			validateRetention("retention_age", request.RetentionAge, 0),
+			validateRetention("max_key_age", request.MaxKeyAge, MinMaxKeyAge),
 			validateRetention("key_retention", request.KeyRetention, MinKeyRetention),
 		); failure != nil {
 			return newArgumentFailure("tenant %q: %s", request.Name, failure.Message)
@@ -178,5 +180,6 @@ func validateUpdateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.Fai
 		validateRange("weight", weight, 1, MaxWeight),
 		validateRates(request.GetReservedRate(), request.GetLimitRate()),
 		validateRetention("retention_age", request.RetentionAge, 0),
+		validateRetention("max_key_age", request.MaxKeyAge, MinMaxKeyAge),
 		validateRetention("key_retention", request.KeyRetention, MinKeyRetention))
 }

@@ -12,7 +12,10 @@ const (
 	// MinBytes is the lowest limit with which a node serves the largest append and reads it back.
 	MinBytes = 256 << 20
 
-	// Queues stop growing at a limit of maxQueueScaleBytes, because longer queues only add delay.
+	// Up to a limit of baseBytes, every part scales with the limit. Above it, the scale grows a quarter as fast,
+	// and the key index gets the rest: it alone needs more memory as the history grows.
+	baseBytes = 1 << 30
+	// Queues stop growing at a scale of maxQueueScaleBytes, because longer queues only add delay.
 	// Caches stop at maxCacheScaleBytes, and connections and calls at maxClientScaleBytes.
 	maxQueueScaleBytes  = 2 << 30
 	maxCacheScaleBytes  = 4 << 30
@@ -34,14 +37,15 @@ type Plan struct {
 
 // NewPlan divides totalBytes, which must be at least MinBytes.
 func NewPlan(totalBytes int) Plan {
-	queueScale, clientScale := min(totalBytes, maxQueueScaleBytes), min(totalBytes, maxClientScaleBytes)
+	scaleBytes := min(totalBytes, baseBytes+(totalBytes-baseBytes)/4)
+	queueScale, clientScale := min(scaleBytes, maxQueueScaleBytes), min(scaleBytes, maxClientScaleBytes)
 	plan := Plan{
 		TotalBytes:       totalBytes,
 		ConnectionBytes:  clientScale / 8,
 		CallBytes:        clientScale / 8,
 		RequestBytes:     queueScale / 16 * 5,
 		ReplicationBytes: queueScale / 16,
-		CacheBytes:       min(totalBytes, maxCacheScaleBytes) / 8,
+		CacheBytes:       min(scaleBytes, maxCacheScaleBytes) / 8,
 	}
 	plan.KeyIndexBytes = totalBytes/16*13 -
 		plan.ConnectionBytes - plan.CallBytes - plan.RequestBytes - plan.ReplicationBytes - plan.CacheBytes

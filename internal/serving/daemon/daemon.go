@@ -23,6 +23,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/serving/statuspage"
 	"github.com/hollowmere/fairlog/internal/serving/usagehistory"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -149,6 +150,7 @@ func (d *daemon) openStore() (err error) {
 	options := storage.Options{
 		Loop: d.loop, FS: filesystem, Directory: d.config.DataDirectory, ClusterID: d.key.GetClusterID(), NodeID: d.config.NodeID,
 		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, ScrubPeriod: d.config.ScrubPeriod,
+		Keys: keyindex.Options{MemoryBudgetBytes: uint64(d.config.PlanMemory().KeyIndexBytes)},
 	}
 	options.Logs.CacheBytes = d.config.PlanMemory().CacheBytes
 	if err := retryWhileLocked(func() (err error) { d.store, err = storage.Open(options); return err }); err != nil {

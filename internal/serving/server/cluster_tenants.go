@@ -38,10 +38,7 @@ func (s *Server) proposeCommand(ctx context.Context, command *metadatapb.Command
 	}
 	_ = s.syncMetadata(ctx) // If this fails, the audit log's old values may be stale.
 	entries := s.describeCommand(command)
-	var failure *fairlogv1.Failure
-	if command.GetUpdateTenant().GetHold() {
-		failure = s.metadata.CheckFormatVersion(metadata.FormatVersion2, "a hold")
-	}
+	failure := s.metadata.CheckCommandFields(command)
 	if failure == nil {
 		failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.ProposeMetadata(command, done) })
 	}

@@ -156,5 +156,8 @@ func (s *simulation) mayBeTrimmed(t *tenant, a *storedAppend) bool {
 
 // mayBeExpired reports whether the tenant is allowed to have forgotten k.
 func (s *simulation) mayBeExpired(t *tenant, k *key) bool {
+	if age := t.request.MaxKeyAge.AsDuration(); age > 0 {
+		return k.firstSentTime < s.getWallTime()-int64(age)
+	}
 	return k.firstSentTime < s.getWallTime()-int64(metadata.MinKeyRetention) && (k.stored == nil || s.mayBeTrimmed(t, k.stored))
 }

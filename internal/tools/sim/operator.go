@@ -64,6 +64,8 @@ func (s *simulation) drawTenantRequest() *fairlogv1.CreateTenantRequest {
 		request.LimitRate = 300000
 	case 3:
 		request.StorageQuota = 1 << 20
+	case 4:
+		request.MaxKeyAge = durationpb.New(metadata.MinMaxKeyAge)
 	}
 	return request
 }

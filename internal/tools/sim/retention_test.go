@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // withholdMetadataFromLeader returns the group's leader, which goes on leading but receives no change of the metadata.
@@ -45,5 +46,22 @@ func TestLeaderWithStaleMetadataDoesNotApplyARemovedRetentionLimit(t *testing.T)
 		startOffset := leader.process.engine.GetGroupState(scriptGroupID).Logs[record.LogId].Start.Offset
 		s.assertTrue(record.RetentionBytes == 100 && startOffset == 0,
 			"the leader has retention_bytes %d and start offset %d, expected the stale 100 and 0", record.RetentionBytes, startOffset)
+	})
+}
+
+func TestMaxKeyAgeExpiresKeysAndKeepsRecords(t *testing.T) {
+	runScript(t, func(s *script) {
+		unlimited := s.newPayment()
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{MaxKeyAge: durationpb.New(2 * time.Hour)})
+		limited := s.newPayment()
+		s.store(unlimited)
+		s.store(limited)
+		s.skipIdleTime(2 * time.Hour)
+		s.submitTo(s.getTenantLeader(), limited).expectSuccess() // The idempotency check fails a second copy.
+		s.skipIdleTime(time.Hour)
+		s.submitTo(s.getTenantLeader(), limited).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+		s.expectStartOffset(0)
+		s.skipIdleTime(yearDuration)
+		s.submitTo(s.getTenantLeader(), unlimited).expectSuccess()
 	})
 }

@@ -397,7 +397,8 @@ type Tenant struct {
 	// The epochs after the first, oldest first.
 	Epochs []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record may be deleted.
-	Hold          bool `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold          bool  `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
+	MaxKeyAgeNs   int64 `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +536,13 @@ func (x *Tenant) GetHold() bool {
 		return x.Hold
 	}
 	return false
+}
+
+func (x *Tenant) GetMaxKeyAgeNs() int64 {
+	if x != nil {
+		return x.MaxKeyAgeNs
+	}
+	return 0
 }
 
 // Tombstone reserves the name of a deleted tenant until no leader of its group can serve its log.
@@ -1261,7 +1269,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x10initial_replicas\x18\x02 \x03(\x04R\x0finitialReplicas\x12)\n" +
 	"\x10desired_replicas\x18\x03 \x03(\x04R\x0fdesiredReplicas\x12'\n" +
-	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\"\xf0\x03\n" +
+	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\"\x95\x04\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -1279,7 +1287,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12\"\n" +
 	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
-	"\x04hold\x18\x15 \x01(\bR\x04hold\"W\n" +
+	"\x04hold\x18\x15 \x01(\bR\x04hold\x12#\n" +
+	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\"W\n" +
 	"\tTombstone\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +

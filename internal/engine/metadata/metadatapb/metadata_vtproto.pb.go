@@ -151,6 +151,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.TargetGroupId = m.TargetGroupId
 	r.TargetLogId = m.TargetLogId
 	r.Hold = m.Hold
+	r.MaxKeyAgeNs = m.MaxKeyAgeNs
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*LogEpoch, len(rhs))
 		for k, v := range rhs {
@@ -877,6 +878,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxKeyAgeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxKeyAgeNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Hold {
 		i--
@@ -1995,6 +2003,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.Hold {
 		n += 3
+	}
+	if m.MaxKeyAgeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxKeyAgeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3628,6 +3639,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Hold = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxKeyAgeNs", wireType)
+			}
+			m.MaxKeyAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxKeyAgeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6612,6 +6642,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Hold = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxKeyAgeNs", wireType)
+			}
+			m.MaxKeyAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxKeyAgeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
