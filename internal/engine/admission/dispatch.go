@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -21,7 +20,9 @@ func (s *Scheduler) StartRound(now time.Duration) {
 	s.refreshWindows()
 	for _, g := range s.groups {
 		for len(g.limitedTenants) > 0 && g.limitedTenants[0].tag <= float64(now) {
-			g.limitedTenants[0].tenant.schedulePoints()
+			t := g.limitedTenants[0].tenant
+			t.refillBuckets()
+			t.schedulePoints()
 		}
 		for kind := range queueKindCount {
 			if len(g.queues[kind]) > 0 {
@@ -30,10 +31,6 @@ func (s *Scheduler) StartRound(now time.Duration) {
 		}
 	}
 	s.advanceClocks(elapsed)
-	s.maxOvertakingRate = math.Inf(1)
-	if s.findLowestTag(establishedQueue) != nil {
-		s.maxOvertakingRate = s.fairRate.highestRate / 2
-	}
 }
 
 func (s *Scheduler) refreshWindows() {
@@ -75,17 +72,12 @@ func (s *Scheduler) DequeueItem() *Item {
 	if item := s.dequeueArrival(); item != nil {
 		return item
 	}
-	for t := s.findNextTenant(establishedQueue); t != nil; t = s.findNextTenant(establishedQueue) {
-		if t.refillBuckets(); t.isEstablished() {
-			return t.dequeueScheduledPoint(establishedQueue)
-		}
-		t.schedulePoints()
-	}
 	if t := s.findNextTenant(promotionQueue); t != nil {
-		return t.dequeueScheduledPoint(promotionQueue)
+		return t.dequeuePromotion()
 	}
 	if t := s.findNextTenant(pointQueue); t != nil {
-		return t.dequeueScheduledPoint(pointQueue)
+		s.pointTime = max(s.pointTime, t.pointEntry.tag)
+		return t.dequeueWaitingPoint(OverShare)
 	}
 	if t := s.findNextTenant(chunkQueue); t != nil {
 		return t.dequeueChunk()
@@ -97,8 +89,11 @@ func (s *Scheduler) DequeueItem() *Item {
 func (s *Scheduler) dequeueArrival() *Item {
 	for len(s.arrivals) > 0 {
 		t := s.arrivals[s.arrivalIndex]
-		t.refillBuckets()
-		if !t.canPassOnArrival() {
+		if t.points.isEmpty() { // Its appends have been canceled.
+			s.popArrival()
+			continue
+		}
+		if t.refillBuckets(); !t.canPassOnArrival() {
 			s.popArrival().schedulePoints()
 			continue
 		}

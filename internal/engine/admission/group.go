@@ -151,7 +151,7 @@ func (g *Group) countOutstanding(now time.Duration) {
 // hasRoom reports whether an item from the queue of kind may be proposed.
 func (g *Group) hasRoom(kind queueKind) bool {
 	switch kind {
-	case establishedQueue, promotionQueue:
+	case promotionQueue:
 		return g.hasInShareRoom(1)
 	case pointQueue, chunkQueue:
 		return g.hasSpareRoom(queueBands[kind])

@@ -24,8 +24,12 @@ type windowCut struct {
 	initialDelay time.Duration
 }
 
+func (w *inShareWindow) getBaseline(t timing) time.Duration {
+	return max(min(w.baseline, t.getTime(maxProbedBaseline)), w.testedBaseline)
+}
+
 func (w *inShareWindow) getDelayLimit(t timing) time.Duration {
-	return t.getDelayLimit(max(min(w.baseline, t.getTime(maxProbedBaseline)), w.testedBaseline), queueAllowances[InShare])
+	return t.getDelayLimit(w.getBaseline(t), queueAllowances[InShare])
 }
 
 // recordCommit resizes the window once per round trip. It undoes a cut that has halved the load and left the delay,
@@ -39,17 +43,21 @@ func (w *inShareWindow) recordCommit(t timing, now, proposedAt time.Duration) {
 		w.testedBaseline = min(w.testedBaseline, slices.Max(w.probeDelays[:]))
 	}
 	delayLimit, standingDelay := w.getDelayLimit(t), w.GetStandingDelay()
-	isHalved := w.peakBytes <= cut.initial.peakBytes/2 || w.sizeBytes == minWindowBytes
+	isHalved := w.peakBytes <= cut.initial.peakBytes/2 || w.sizeBytes <= idleWindowBytes
 	switch {
 	case standingDelay <= delayLimit:
 		cut.isActive = false
-	case cut.isActive && isHalved && standingDelay > cut.initialDelay*3/4:
-		w.testedBaseline, cut.isActive = min(standingDelay, cut.initialDelay), false
+		w.resize(min(w.roundDelays[0], delayLimit), delayLimit)
+		return
+	case cut.isActive && isHalved && standingDelay > time.Duration(cutFactor*float64(cut.initialDelay)):
+		// A delay just above the limit can be another leader's queue, so the margin is at most the excess.
+		margin := t.getDelayLimit(standingDelay, queueAllowances[InShare]) - standingDelay
+		w.testedBaseline, cut.isActive = standingDelay-max(0, margin-2*(standingDelay-delayLimit)), false
 		w.sizeBytes = min(cut.initial.sizeBytes*float64(w.getDelayLimit(t))/float64(delayLimit), maxWindowBytes)
 		return
 	case !cut.isActive || isHalved:
 		*cut = windowCut{isActive: true, startedAt: now, initial: w.bandWindow, initialDelay: standingDelay}
 	}
-	// A delay above the limit counts only as far as it has lasted.
-	w.resize(max(min(w.roundDelays[0], delayLimit), standingDelay), delayLimit)
+	// A gradual cut would let the other leaders fill the queue as fast as it drains.
+	w.sizeBytes, w.peakBytes = max(w.sizeBytes*cutFactor, idleWindowBytes), 0
 }

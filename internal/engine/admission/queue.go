@@ -81,11 +81,9 @@ func (f *flow) pop() *Item {
 type queueKind uint8
 
 const (
-	// establishedQueue has the tenants whose buckets cover all their queued appends. The fullest bucket is first.
-	establishedQueue queueKind = iota
-	// promotionQueue has the backlogged tenants, by the time at which their share covers their next append.
-	promotionQueue
-	// pointQueue has the tenants of both, in start-time fair order.
+	// promotionQueue has the tenants whose point appends wait, by the time at which their share covers the next one.
+	promotionQueue queueKind = iota
+	// pointQueue has the same tenants in start-time fair order.
 	pointQueue
 	// chunkQueue has the tenants with bulk work, in start-time fair order.
 	chunkQueue

@@ -48,7 +48,7 @@ const (
 )
 
 // queueBands is the band that each queue's items use.
-var queueBands = [queueKindCount]Band{establishedQueue: InShare, promotionQueue: InShare, pointQueue: OverShare, chunkQueue: Bulk}
+var queueBands = [queueKindCount]Band{promotionQueue: InShare, pointQueue: OverShare, chunkQueue: Bulk}
 
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
@@ -61,8 +61,6 @@ type Scheduler struct {
 	// have room, they are served in this order and never enter a tenantQueue.
 	arrivals     []*Tenant
 	arrivalIndex int
-	// maxOvertakingRate is the highest rate per unit of weight with which an arrival overtakes the established queues.
-	maxOvertakingRate float64
 	// candidates has the groups that may have an item to dequeue in this round.
 	candidates [queueKindCount][]*Group
 
@@ -170,8 +168,10 @@ func (s *Scheduler) getLowestFairRate() float64 {
 // getYieldFactor scales the over-share allowance of a leader whose backlog is served faster than a neighbor's.
 // That neighbor's window then grows at the expense of this one's, until the rates are equal.
 func (s *Scheduler) getYieldFactor() float64 {
-	if s.neighborFairRate == 0 || s.fairRate.latest <= s.neighborFairRate {
+	// The latest rate is noisy, and the average alone would yield for too long.
+	fairRate := min(s.fairRate.latest, s.fairRate.average)
+	if s.neighborFairRate == 0 || fairRate <= s.neighborFairRate {
 		return 1
 	}
-	return (1 + s.neighborFairRate/s.fairRate.latest) / 2
+	return (1 + s.neighborFairRate/fairRate) / 2
 }

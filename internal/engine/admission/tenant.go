@@ -18,13 +18,11 @@ type Tenant struct {
 	weight, guaranteedRate, limitRate float64
 
 	points      flow
-	queuedSince time.Duration // When points was last empty.
 	isArrival   bool          // It is in Scheduler.arrivals.
-	// isBacklogged is set from when points exceeds shareBucket until points is empty. The share then goes to
-	// promotions instead of the bucket.
-	isBacklogged bool
-	shareBucket  Bucket
-	shareRate    float64 // As of shareBucket's last refill.
+	activeSince time.Duration // When establishedRate was last 0.
+	waitedAt    time.Duration // When an append last left a tenantQueue.
+	shareBucket Bucket
+	shareRate   float64 // As of the last refillBuckets.
 	// establishedRate counts the point appends that were admitted promptly, so it decays during a backlog.
 	establishedRate Rate
 	// shareEntry is in the conforming queue, the promotion queue or Group.limitedTenants.
@@ -52,9 +50,6 @@ func (t *Tenant) SetShare(share Share) {
 	t.limitRate = float64(share.LimitRate)
 }
 
-// IsBacklogged reports whether the tenant's point appends wait because they exceed its share or its limit_rate.
-func (t *Tenant) IsBacklogged() bool { return t.isBacklogged }
-
 // GetShareRate returns the cost per second up to which the tenant's point appends are in-share at now.
 func (t *Tenant) GetShareRate(now time.Duration) float64 {
 	rate := establishedRateFactor * t.establishedRate.Get(now)
@@ -69,25 +64,23 @@ func (t *Tenant) GetShareRate(now time.Duration) float64 {
 
 // EnqueuePoint queues a point append behind the tenant's earlier ones.
 func (t *Tenant) EnqueuePoint(item *Item) {
-	if t.points.isEmpty() {
-		t.queuedSince = item.ArrivedAt
-	}
-	if t.points.isEmpty() && !t.isArrival {
-		s := t.group.scheduler
+	if s := t.group.scheduler; t.points.isEmpty() && !t.isArrival {
 		s.arrivals, t.isArrival = append(s.arrivals, t), true
 	}
 	t.points.push(item)
 }
 
+// refillBuckets brings the share and the buckets up to date.
 func (t *Tenant) refillBuckets() {
 	now := t.group.scheduler.now
-	t.establishedRate.Add(now, 0)
-	t.shareRate = t.GetShareRate(now)
-	if t.isBacklogged {
-		t.shareBucket.updatedAt = now
-	} else {
-		t.shareBucket.refill(now, t.shareRate)
+	if t.establishedRate.Add(now, 0); t.establishedRate.perSecond == 0 {
+		t.activeSince = now
 	}
+	t.shareRate = t.GetShareRate(now)
+	if t.shareEntry.queue != nil { // The share of a waiting tenant goes to its promotions.
+		t.shareBucket.updatedAt = now
+	}
+	t.shareBucket.refill(now, t.shareRate)
 	if t.limitRate > 0 {
 		t.pointLimit.refill(now, t.limitRate)
 	}
@@ -95,76 +88,84 @@ func (t *Tenant) refillBuckets() {
 
 // getBurstBytes returns the size of a token bucket with rate.
 func (t *Tenant) getBurstBytes(rate float64) float64 {
-	return rate * float64(t.group.scheduler.latencyTarget) * (burstTime / float64(time.Second))
+	return rate * t.group.scheduler.getSeconds(burstTime)
 }
 
-// isEstablished reports whether the part of the share that the tenant has been using covers every queued point append.
-func (t *Tenant) isEstablished() bool {
-	rate := min(t.shareRate, establishedRateFactor*t.establishedRate.perSecond)
-	if rate > 0 && t.shareBucket.spent == 0 { // The rate of a tenant that seldom writes is mostly underestimated.
-		rate = t.shareRate
-	}
-	s := t.group.scheduler
-	hasStandingQueue := s.now-t.queuedSince > s.getTime(standingQueueTime)
-	return !t.isBacklogged && !hasStandingQueue && t.shareBucket.spent+float64(t.points.queuedBytes) <= t.getBurstBytes(rate)
+// getLeadBytes returns how far the tenant is ahead of its share, without its last queued append, which may go into debt.
+func (t *Tenant) getLeadBytes() float64 {
+	return t.shareBucket.spent + float64(t.points.queuedBytes-t.points.last.Cost)
 }
 
-// isWithinShare reports whether the share covers every queued point append. The last one may go into debt.
-func (t *Tenant) isWithinShare() bool {
-	return t.shareBucket.spent+float64(t.points.queuedBytes-t.points.last.Cost) < t.getBurstBytes(t.shareRate)
+// IsBacklogged reports whether the tenant's queued point appends exceed its share or its limit_rate.
+func (t *Tenant) IsBacklogged() bool {
+	return !t.points.isEmpty() && (t.getLeadBytes() >= t.getBurstBytes(t.shareRate) || t.isOverLimit())
 }
-
-// canPassOnArrival reports whether the oldest point append need not wait. The bursts of tenants that start together
-// can add up to any size, so they leave a part of the window to the established tenants.
-func (t *Tenant) canPassOnArrival() bool {
-	switch {
-	case t.points.isEmpty() || t.isOverLimit() || t.getRatePerWeight() > t.group.scheduler.maxOvertakingRate:
-		return false
-	case t.isEstablished() || t.group.scheduler.policy == None:
-		return t.group.hasInShareRoom(establishedWindowFactor)
-	default:
-		return t.isWithinShare() && t.group.hasInShareRoom(burstWindowFactor)
-	}
-}
-
-func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
 
 func (t *Tenant) isOverLimit() bool {
 	return t.limitRate > 0 && t.pointLimit.spent > t.getBurstBytes(t.limitRate)
 }
 
+// isNew reports whether the tenant has just begun to send. The first bursts of floods that start together add up to
+// any size, so they get no precedence over other appends.
+func (t *Tenant) isNew() bool {
+	s := t.group.scheduler
+	return s.now-t.activeSince < s.getTime(burstTime)
+}
+
+// canPassOnArrival reports whether the oldest point append need not wait in any queue.
+func (t *Tenant) canPassOnArrival() bool {
+	s := t.group.scheduler
+	if s.policy == None {
+		return !t.isOverLimit() && !t.group.isBlocked
+	}
+	return !t.IsBacklogged() && (t.group.hasInShareRoom(1) || t.isSteady() && t.group.hasInShareRoom(steadyWindowFactor))
+}
+
+// isSteady reports whether the tenant may exceed the in-share window: it is not bursting, and is not one of the busiest
+// tenants while those keep that window full.
+func (t *Tenant) isSteady() bool {
+	s := t.group.scheduler
+	isBursting := t.isNew() || t.getLeadBytes() > t.shareRate*s.getSeconds(1)
+	fillsWindow := s.now-t.waitedAt < s.getTime(burstTime) && t.getRatePerWeight() > s.fairRate.highestRate/2
+	return !isBursting && !fillsWindow
+}
+
+func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
+
 // dequeuePoint removes and charges the oldest point append. The buckets must have been refilled in this round.
 func (t *Tenant) dequeuePoint(band Band) *Item {
+	isOverShare := t.IsBacklogged()
 	s, item := t.group.scheduler, t.points.pop()
-	item.band, item.isOverShare = band, t.isBacklogged
+	item.band, item.isOverShare = band, isOverShare
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes(t.shareRate)) + float64(item.Cost)
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	if !t.isBacklogged || s.now-item.ArrivedAt <= s.getTime(promptTime) {
+	if s.now-item.ArrivedAt <= s.getTime(promptTime) {
 		t.establishedRate.Add(s.now, item.Cost)
 		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
 	}
 	return item
 }
 
-// dequeueScheduledPoint is dequeuePoint for the first tenant in the queue of kind.
-func (t *Tenant) dequeueScheduledPoint(kind queueKind) *Item {
-	g, s := t.group, t.group.scheduler
-	t.refillBuckets()
-	item := t.dequeuePoint(queueBands[kind])
-	if kind == pointQueue {
-		s.pointTime = max(s.pointTime, t.pointEntry.tag)
-	}
-	// A promotion counts as fair service too, so a backlog gets the larger of the two rates. The lead that a large share
-	// gains over the virtual time is bounded.
-	if kind != establishedQueue {
-		startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
-		g.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
-	}
-	if kind == promotionQueue && !t.points.isEmpty() {
+// dequeuePromotion is dequeuePoint for the first tenant of the promotion queue.
+func (t *Tenant) dequeuePromotion() *Item {
+	item := t.dequeueWaitingPoint(InShare)
+	if t.pointEntry.queue != nil {
 		t.schedulePromotion(t.shareEntry.tag)
 	}
+	return item
+}
+
+// dequeueWaitingPoint is dequeuePoint for a tenant in the queues. A promotion counts as fair service too, so a backlog
+// gets the larger of the two rates. The lead that a large share gains over the virtual time is bounded.
+func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
+	s := t.group.scheduler
+	t.refillBuckets()
+	item := t.dequeuePoint(band)
+	t.waitedAt = s.now
+	startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
+	t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
 	t.schedulePoints()
 	return item
 }
@@ -172,25 +173,19 @@ func (t *Tenant) dequeueScheduledPoint(kind queueKind) *Item {
 // schedulePoints puts the tenant in the queues that its point appends wait in.
 func (t *Tenant) schedulePoints() {
 	g, s := t.group, t.group.scheduler
-	if t.points.isEmpty() {
+	switch {
+	case t.points.isEmpty():
 		t.unscheduleEmptyFlows()
-		return
-	}
-	switch t.refillBuckets(); {
 	case t.isOverLimit():
-		t.isBacklogged = true
 		t.pointEntry.leaveQueue()
 		t.shareEntry.moveTo(&g.limitedTenants, float64(s.now+t.estimateLimitDelay(0)+time.Microsecond))
-		return
-	case t.isEstablished():
-		g.schedule(establishedQueue, &t.shareEntry, t.getRatePerWeight())
-		return
-	case t.shareEntry.queue != &g.queues[promotionQueue]:
-		t.isBacklogged = true
-		t.schedulePromotion(s.promotionTime)
-	}
-	if t.pointEntry.queue == nil {
+	case t.pointEntry.queue == nil:
 		g.schedule(pointQueue, &t.pointEntry, max(t.pointEntry.tag, s.pointTime))
+		creditSeconds := max(0, s.getSeconds(burstTime)-t.shareBucket.spent/t.shareRate)
+		if t.isNew() {
+			creditSeconds = 0
+		}
+		t.schedulePromotion(s.promotionTime - creditSeconds)
 	}
 }
 
@@ -201,7 +196,6 @@ func (t *Tenant) schedulePromotion(startTime float64) {
 
 func (t *Tenant) unscheduleEmptyFlows() {
 	if t.points.isEmpty() {
-		t.isBacklogged = false
 		t.shareEntry.leaveQueue()
 		t.pointEntry.leaveQueue()
 	}

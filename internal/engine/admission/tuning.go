@@ -10,7 +10,6 @@ const (
 	minBaseline = 0.125
 	// maxProbedBaseline bounds the baseline that the in-share band takes from the probes.
 	maxProbedBaseline = 0.25
-	minBandGap        = 0.05
 	// probePeriod is the time between two measurements of a path's baseline.
 	probePeriod = 32
 	// stallTime is the age of an unacknowledged entry at which its replica counts as unreachable.
@@ -25,7 +24,7 @@ const (
 
 // queueAllowances is the delay above the baseline that each band may cause, as a multiple of the latency target.
 // The band with the smallest allowance gives way first.
-var queueAllowances = [bandCount]float64{InShare: 0.3, OverShare: 0.2, Bulk: 0.125}
+var queueAllowances = [bandCount]float64{InShare: 0.3, OverShare: 0.25, Bulk: 0.125}
 
 const (
 	// rateTimeConstant is the time over which a Rate and the fair rate are averaged.
@@ -37,11 +36,10 @@ const (
 	// minWindowBytes is the least size of a window, and the unit of its additive increase.
 	minWindowBytes = 16 << 10
 	// standingRoundCount is the number of consecutive round trips with a high delay that shrinks a window.
-	standingRoundCount      = 3
-	establishedWindowFactor = 2
-	burstWindowFactor       = 1.25
-	standingQueueTime       = 50
-	bulkToOverShareRatio    = 1.0 / 3
+	standingRoundCount   = 3
+	steadyWindowFactor   = 2
+	bulkToOverShareRatio = 1.0 / 3
+	cutFactor            = 0.75
 	// catchUpWindowBytes limits the other bands of a group while one of its replicas catches up.
 	catchUpWindowBytes = 128 << 10
 )
@@ -51,6 +49,10 @@ type timing struct{ latencyTarget time.Duration }
 
 func (t timing) getTime(multiple float64) time.Duration {
 	return time.Duration(multiple * float64(t.latencyTarget))
+}
+
+func (t timing) getSeconds(multiple float64) float64 {
+	return multiple * float64(t.latencyTarget) * (1 / float64(time.Second))
 }
 
 // getDelayLimit returns the delay at which a band stops growing. A baseline above the latency target replaces that target.

@@ -32,7 +32,7 @@ func (w *Window) recordAcknowledgment(s *Scheduler, now, proposedAt time.Duratio
 		return
 	}
 	// These bands must give way before the in-share band does. A disk that commits do not wait for keeps its distance.
-	maxLimit := s.inShare.getDelayLimit(s.timing) - s.getTime(minBandGap) + max(0, w.baseline-s.inShare.baseline)
+	maxLimit := s.getDelayLimit(s.inShare.getBaseline(s.timing), queueAllowances[OverShare]) + max(0, w.baseline-s.inShare.baseline)
 	allowances := queueAllowances
 	allowances[OverShare] *= s.getYieldFactor() * (1 - w.Headroom) * (1 - w.Headroom)
 	for band := OverShare; band < bandCount; band++ {
