@@ -3,10 +3,13 @@ package transport
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +25,8 @@ type testNode struct {
 	id      uint32
 	address string
 	onFrame func(nodeID uint32, frame []byte) // Replaces the recording of frames. Set on the loop.
+	// isForeign makes every other test node refuse this one.
+	isForeign atomic.Bool
 
 	mutex       sync.Mutex
 	frames      [][]byte
@@ -44,6 +49,7 @@ func startNode(t testing.TB, id uint32, modifiers ...func(*Options)) *testNode {
 	t.Helper()
 	n := &testNode{id: id, loop: eventloop.NewRunner()}
 	options := Options{Loop: n.loop, NodeID: id, ClusterID: [16]byte{1}, Secret: []byte("secret"), Logger: slog.New(slog.NewTextHandler(n, nil))}
+	options.OnDuplicate = func(err error) { options.Logger.Error("OnDuplicate", "error", err) }
 	for _, modify := range modifiers {
 		modify(&options)
 	}
@@ -51,6 +57,7 @@ func startNode(t testing.TB, id uint32, modifiers ...func(*Options)) *testNode {
 		options.Listener = listenOnLoopback(t, "127.0.0.1:0")
 	}
 	n.TCP, n.address = NewTCP(options), options.Listener.Addr().String()
+	n.SetGate(n)
 	n.SetHandler(n)
 	ctx, cancel := context.WithCancel(context.Background())
 	go n.loop.Run(ctx)
@@ -73,6 +80,15 @@ func (n *testNode) Write(data []byte) (int, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.log.Write(data)
+}
+
+func (n *testNode) GetIntroduction() []byte { return strconv.AppendBool(nil, n.isForeign.Load()) }
+
+func (n *testNode) CheckPeer(nodeID uint32, introduction []byte) error {
+	if string(introduction) == "true" {
+		return fmt.Errorf("node %d is foreign", nodeID)
+	}
+	return nil
 }
 
 func (n *testNode) HandleFrame(nodeID uint32, frame []byte) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -28,6 +29,11 @@ const (
 )
 
 func (t *TCP) acceptConnections() {
+	select {
+	case <-t.hasHandler:
+	case <-t.ctx.Done():
+		return
+	}
 	for {
 		socket, err := t.options.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -57,8 +63,9 @@ func (t *TCP) acceptConnection(socket net.Conn) {
 	t.handshakes = slices.DeleteFunc(t.handshakes, func(other net.Conn) bool { return other == socket })
 	t.mutex.Unlock()
 	if err == nil {
-		t.startConnection(c, remote)
-	} else if t.ctx.Err() == nil && !errors.Is(err, errOwnNodeID) {
+		err = t.startConnection(c, remote, nil)
+	}
+	if err != nil && t.ctx.Err() == nil && !errors.Is(err, errOwnNodeID) {
 		host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 		t.failures.logFailure("rejected a peer connection", host, err)
 	}
@@ -66,27 +73,52 @@ func (t *TCP) acceptConnection(socket net.Conn) {
 
 // dialTarget describes an outgoing connection.
 type dialTarget struct {
-	address string
-	nodeID  uint32 // 0 for a seed, which may be any node.
-	class   Class
+	address  string
+	hostName string // That the peer's certificate must have.
+	nodeID   uint32 // 0 for a seed, which may be any node.
+	class    Class
+	// nodeAddress is the value from SetAddress that address stands for. It is empty for a seed and for an advertised address.
+	nodeAddress string
+	startTime   time.Time
 }
 
-// dialConnection returns a started connection, or logs the failure and returns nil.
-func (t *TCP) dialConnection(target dialTarget) *connection {
-	dialer := net.Dialer{Timeout: connectTimeout}
-	socket, err := dialer.DialContext(t.ctx, "tcp", target.address)
+func getHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+// dialConnection returns a started connection. It logs a failure.
+func (t *TCP) dialConnection(target dialTarget) (c *connection, err error) {
+	var remote hello
+	target.startTime = time.Now()
+	socket, err := t.dialSocket(target.address)
 	if err == nil {
-		var c *connection
-		var remote hello
-		if c, remote, err = t.openConnection(socket, &target); err == nil {
-			t.startConnection(c, remote)
-			return c
-		}
+		c, remote, err = t.openConnection(socket, &target)
 	}
-	if t.ctx.Err() == nil && !errors.Is(err, errOwnNodeID) {
+	if err == nil {
+		err = t.startConnection(c, remote, &target)
+	}
+	if err != nil && t.ctx.Err() == nil && !errors.Is(err, errOwnNodeID) {
+		t.recordDialError(target, err)
 		t.failures.logFailure("connecting to a peer failed", target.address, err)
 	}
-	return nil
+	return c, err
+}
+
+// dialSocket applies connectTimeout to each IP address, and leaves the lookup to the resolver's own timeouts.
+func (t *TCP) dialSocket(address string) (socket net.Conn, err error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ipAddresses, err := t.options.lookupHost(t.ctx, cmp.Or(host, "localhost"))
+	dialer := net.Dialer{Timeout: connectTimeout}
+	for _, ipAddress := range ipAddresses {
+		if socket, err = dialer.DialContext(t.ctx, "tcp", net.JoinHostPort(ipAddress, port)); err == nil {
+			break
+		}
+	}
+	return socket, err
 }
 
 // openConnection authenticates a dialed socket, or an accepted one if target is nil. It closes
@@ -96,16 +128,25 @@ func (t *TCP) openConnection(socket net.Conn, target *dialTarget) (c *connection
 	if c, err = newConnection(socket); err == nil {
 		remote, err = runHandshake(c, &t.options, target)
 	}
+	if err == nil {
+		err = t.exchangeIntroductions(c, remote, target != nil)
+	}
+	if err == nil {
+		err = socket.SetDeadline(time.Time{})
+	}
 	if err != nil {
 		_ = socket.Close()
 	}
 	return c, remote, err
 }
 
-// dialSeeds connects a node that has no metadata to a few others.
+// dialSeeds connects a node without connections to a few others. Its metadata may be missing, or have only old addresses.
 func (t *TCP) dialSeeds() {
 	seeds := slices.Clone(t.options.Seeds)
-	for len(seeds) > 0 && !t.hasAddress.Load() {
+	for len(seeds) > 0 {
+		if t.hasAddress.Load() && !t.sleepFor(connectTimeout) {
+			return
+		}
 		t.mutex.Lock()
 		isConnected := len(t.connections) > 0
 		t.mutex.Unlock()
@@ -124,7 +165,7 @@ func (t *TCP) dialSeeds() {
 }
 
 func (t *TCP) dialSeed(address string) {
-	if c := t.dialConnection(dialTarget{address: address, class: Control}); c != nil {
+	if c, err := t.dialConnection(dialTarget{address: address, hostName: getHost(address), class: Control}); err == nil {
 		t.goroutines.Go(func() {
 			if t.sleepFor(seedTimeout) && !t.hasAddress.Load() {
 				c.retire()

@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,11 @@ type connection struct {
 	tls     *tlsStream // Nil without TLS.
 	link    *link      // Set once the peer is authenticated.
 	wasUsed atomic.Bool
+
+	processID uint64 // Of the peer; 0 if it has format version 1.
+	liveness  liveness
+	// sentIntroduction is protected by TCP.mutex once the connection has started.
+	sentIntroduction []byte
 
 	isRetiring atomic.Bool
 	closeOnce  sync.Once
@@ -46,11 +50,14 @@ func newConnection(socket net.Conn) (*connection, error) {
 	return c, nil
 }
 
-func (c *connection) getReader() io.Reader {
+// Read implements io.Reader.
+func (c *connection) Read(data []byte) (int, error) {
+	c.liveness.isReading.Store(true)
+	defer c.liveness.recordRead()
 	if c.tls != nil {
-		return c.tls.session
+		return c.tls.session.Read(data)
 	}
-	return c.socket
+	return c.socket.Read(data)
 }
 
 // closeWithCause closes the socket. The first cause is kept.
@@ -66,18 +73,21 @@ func (c *connection) closeWithCause(cause error) {
 // writeBuffers blocks until the kernel has taken buffers, whose slice it consumes. It closes
 // the connection on failure.
 func (c *connection) writeBuffers(buffers [][]byte) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	var err error
-	if c.tls != nil {
-		err = c.tls.writeBuffers(buffers)
-	} else {
-		c.vector = buffers
-		_, err = c.vector.WriteTo(c.socket)
-	}
-	if err != nil {
+	if err := c.writeToSocket(buffers); err != nil {
 		c.closeWithCause(err)
 	}
+}
+
+func (c *connection) writeToSocket(buffers [][]byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.liveness.hasWritten.Store(true)
+	if c.tls != nil {
+		return c.tls.writeBuffers(buffers)
+	}
+	c.vector = buffers
+	_, err := c.vector.WriteTo(c.socket)
+	return err
 }
 
 // retire asks the peer to close the connection, so that neither end reports a disconnect.

@@ -23,11 +23,7 @@ type failureLog struct {
 }
 
 func (l *failureLog) logFailure(message, address string, err error) {
-	cause := err
-	for errors.Unwrap(cause) != nil {
-		cause = errors.Unwrap(cause)
-	}
-	key := [2]string{address, cause.Error()}
+	key := [2]string{address, getRootCause(err).Error()}
 	l.mutex.Lock()
 	if time.Since(l.intervalStart) > failureLogInterval {
 		l.intervalStart, l.logged = time.Now(), map[[2]string]bool{}
@@ -45,4 +41,12 @@ func (l *failureLog) logFailure(message, address string, err error) {
 		level = slog.LevelError
 	}
 	l.logger.Log(context.Background(), level, message, "address", address, "error", err)
+}
+
+// getRootCause drops the wrapping errors, whose texts have port numbers that differ between attempts.
+func getRootCause(err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err
 }

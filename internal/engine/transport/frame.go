@@ -13,6 +13,8 @@ const (
 	frameHeaderBytes = 12
 	// closeMarker in the size field announces that the sender closes an idle connection.
 	closeMarker = math.MaxUint32
+	// signalBit in the size field marks a signal.
+	signalBit = 1 << 31
 )
 
 var (
@@ -29,17 +31,24 @@ func appendFrameHeader(buffer []byte, size uint32, parts [][]byte) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[len(buffer)-8:], castagnoliTable))
 }
 
-func parseFrameHeader(header []byte) (size int, checksum uint32, err error) {
-	encodedSize := binary.LittleEndian.Uint32(header)
+type frameHeader struct {
+	size     int
+	checksum uint32
+	isSignal bool
+}
+
+func parseFrameHeader(encoded []byte) (header frameHeader, err error) {
+	encodedSize := binary.LittleEndian.Uint32(encoded)
+	header = frameHeader{int(encodedSize &^ signalBit), binary.LittleEndian.Uint32(encoded[4:]), encodedSize&signalBit != 0}
 	switch {
-	case crc32.Checksum(header[:8], castagnoliTable) != binary.LittleEndian.Uint32(header[8:]):
-		return 0, 0, newProtocolError("a frame header has an invalid checksum")
+	case crc32.Checksum(encoded[:8], castagnoliTable) != binary.LittleEndian.Uint32(encoded[8:]):
+		err = newProtocolError("a frame header has an invalid checksum")
 	case encodedSize == closeMarker:
-		return 0, 0, errRetired
-	case encodedSize > MaxFrameBytes:
-		return 0, 0, newProtocolError("a frame has %d bytes, expected at most %d", encodedSize, MaxFrameBytes)
+		err = errRetired
+	case header.size > MaxFrameBytes:
+		err = newProtocolError("a frame has %d bytes, expected at most %d", header.size, MaxFrameBytes)
 	}
-	return int(encodedSize), binary.LittleEndian.Uint32(header[4:]), nil
+	return header, err
 }
 
 // frameReader reads many frames with one call. It copies each frame out of its buffer, so that a
@@ -48,15 +57,21 @@ type frameReader struct {
 	stream     io.Reader
 	buffer     []byte
 	start, end int // Bounds of the unparsed bytes in buffer.
+	// handleSignal receives the signals, which readFrames does not return.
+	handleSignal func(signal []byte) error
 }
 
 // readFrames appends at least one verified frame unless it fails. Frames that precede an error are valid.
 func (r *frameReader) readFrames(frames [][]byte) ([][]byte, error) {
 	for initialCount := len(frames); ; {
-		frame, err := r.parseFrame(len(frames) == initialCount)
+		frame, isSignal, err := r.parseFrame(len(frames) == initialCount)
 		switch {
 		case err != nil:
 			return frames, err
+		case isSignal:
+			if err := r.handleSignal(frame); err != nil {
+				return frames, err
+			}
 		case frame != nil:
 			frames = append(frames, frame)
 		case len(frames) > initialCount:
@@ -75,16 +90,16 @@ func (r *frameReader) readFrames(frames [][]byte) ([][]byte, error) {
 }
 
 // parseFrame returns the next frame, or nil if it needs more input. It reads only if mayBlock is set.
-func (r *frameReader) parseFrame(mayBlock bool) (frame []byte, err error) {
+func (r *frameReader) parseFrame(mayBlock bool) (frame []byte, isSignal bool, err error) {
 	unparsed := r.buffer[r.start:r.end]
 	if len(unparsed) < frameHeaderBytes {
-		return nil, nil
+		return nil, false, nil
 	}
-	size, checksum, err := parseFrameHeader(unparsed)
+	header, err := parseFrameHeader(unparsed)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	switch payload := unparsed[frameHeaderBytes:]; {
+	switch payload, size := unparsed[frameHeaderBytes:], header.size; {
 	case size <= len(payload):
 		frame = bytes.Clone(payload[:size])
 		r.start += frameHeaderBytes + size
@@ -92,13 +107,13 @@ func (r *frameReader) parseFrame(mayBlock bool) (frame []byte, err error) {
 		frame = make([]byte, size)
 		r.start = r.end
 		if _, err := io.ReadFull(r.stream, frame[copy(frame, payload):]); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	default:
-		return nil, nil
+		return nil, false, nil
 	}
-	if crc32.Checksum(frame, castagnoliTable) != checksum {
-		return nil, newProtocolError("a frame of %d bytes has an invalid checksum", size)
+	if crc32.Checksum(frame, castagnoliTable) != header.checksum {
+		return nil, false, newProtocolError("a frame of %d bytes has an invalid checksum", header.size)
 	}
-	return frame, nil
+	return frame, header.isSignal, nil
 }

@@ -16,7 +16,7 @@ func encodeFrames(frames ...[]byte) (encoded []byte) {
 }
 
 func decodeFrames(stream io.Reader) (frames [][]byte, err error) {
-	reader := frameReader{stream: stream, buffer: make([]byte, 64)}
+	reader := frameReader{stream: stream, buffer: make([]byte, 64), handleSignal: func([]byte) error { return io.EOF }}
 	for err == nil {
 		frames, err = reader.readFrames(frames)
 	}

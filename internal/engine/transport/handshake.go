@@ -19,11 +19,14 @@ import (
 
 const (
 	helloMagic       = "FLPT"
-	formatVersion    = 1
+	formatVersion    = 1 // Of the hello, which every version starts with.
 	helloPrefixBytes = 8 // Magic and version.
 	helloFixedBytes  = helloPrefixBytes + 16 + 4 + nonceBytes + 1 + 1
 	nonceBytes       = 32
 	handshakeTimeout = 3 * time.Second
+
+	// version2NoncePrefix announces format version 2 in the one field that a peer of version 1 does not interpret.
+	version2NoncePrefix = "FLPT\x02\x00\x00\x00"
 
 	dialerRole   = "fairlog dialer"
 	acceptorRole = "fairlog acceptor"
@@ -51,6 +54,8 @@ type hello struct {
 	class     Class
 	address   string // At most 255 bytes.
 }
+
+func (h hello) hasVersion2() bool { return bytes.HasPrefix(h.nonce[:], []byte(version2NoncePrefix)) }
 
 func (h hello) encode() []byte {
 	data := binary.LittleEndian.AppendUint32([]byte(helloMagic), formatVersion)
@@ -101,6 +106,7 @@ type handshake struct {
 }
 
 // runHandshake authenticates a dialed connection, or an accepted one if target is nil.
+// It leaves a deadline on the socket.
 func runHandshake(c *connection, options *Options, target *dialTarget) (remote hello, err error) {
 	if len(options.AdvertiseAddress) > math.MaxUint8 {
 		return remote, newProtocolError("the advertised address has %d bytes, expected at most %d", len(options.AdvertiseAddress), math.MaxUint8)
@@ -112,7 +118,7 @@ func runHandshake(c *connection, options *Options, target *dialTarget) (remote h
 		stream: c.socket, secret: options.Secret,
 		local: hello{clusterID: options.ClusterID, nodeID: options.NodeID, address: options.AdvertiseAddress},
 	}
-	_, _ = rand.Read(h.local.nonce[:]) // It never fails.
+	_, _ = rand.Read(h.local.nonce[copy(h.local.nonce[:], version2NoncePrefix):]) // It never fails.
 	if c.tls = wrapInTLS(c.socket, options, target); c.tls != nil {
 		h.stream = c.tls.session
 		if h.tlsBinding, err = c.tls.runHandshake(); err != nil {
@@ -130,7 +136,7 @@ func runHandshake(c *connection, options *Options, target *dialTarget) (remote h
 	if c.tls != nil {
 		c.tls.finishHandshake()
 	}
-	return h.remote, c.socket.SetDeadline(time.Time{})
+	return h.remote, nil
 }
 
 func wrapInTLS(socket net.Conn, options *Options, target *dialTarget) *tlsStream {
@@ -141,7 +147,7 @@ func wrapInTLS(socket net.Conn, options *Options, target *dialTarget) *tlsStream
 		config := options.ClientTLS
 		if config.ServerName == "" {
 			config = config.Clone()
-			config.ServerName, _, _ = net.SplitHostPort(target.address)
+			config.ServerName = target.hostName
 		}
 		return newTLSStream(socket, tls.Client, config)
 	default:

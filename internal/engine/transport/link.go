@@ -28,7 +28,8 @@ type link struct {
 	nodeID    uint32
 	class     Class
 	wakeup    chan struct{} // Signals that there is something to write.
-	attached  chan struct{} // Signals a new connection, which ends the delay before a redial.
+	attached  chan struct{} // Signals a new connection, which ends the wait for a dial or a redial.
+	dialDone  chan struct{} // Closed when the last dial has ended. Only the writer accesses it.
 
 	mutex       sync.Mutex
 	connection  *connection // Dialed by either end; nil if there is none.
@@ -44,7 +45,7 @@ func (l *link) attachConnection(c *connection) {
 	defer l.mutex.Unlock()
 	if l.connection == nil {
 		l.connection = c
-		sendSignal(l.attached)
+		notifyChannel(l.attached)
 	}
 }
 
@@ -78,14 +79,14 @@ func (l *link) sendFrame(parts [][]byte, size int, delay time.Duration) {
 		frame.dueTime = time.Now().Add(delay)
 	}
 	if len(l.frames) == 0 {
-		sendSignal(l.wakeup)
+		notifyChannel(l.wakeup)
 	}
 	l.frames, l.parts = append(l.frames, frame), append(l.parts, parts...)
 	l.queuedBytes += frame.getCharge()
 }
 
-// sendSignal leaves a value in a channel of capacity 1.
-func sendSignal(channel chan<- struct{}) {
+// notifyChannel leaves a value in a channel of capacity 1.
+func notifyChannel(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:
@@ -143,6 +144,43 @@ func (l *link) releaseBatch(batch *writeBatch) {
 	}
 }
 
+// waitForConnection dials if the link has no connection, and returns nil if that fails. A connection
+// that the peer dials ends the wait too, because a name lookup can take many seconds.
+func (l *link) waitForConnection() *connection {
+	if c := l.getConnection(); c != nil {
+		return c
+	}
+	if t := l.transport; l.dialDone == nil || isClosed(l.dialDone) {
+		done := make(chan struct{})
+		l.dialDone = done
+		t.goroutines.Go(func() {
+			defer close(done)
+			if target := t.chooseTarget(l.nodeID, l.class); target.address != "" {
+				_, _ = t.dialConnection(target)
+			}
+		})
+	}
+	for {
+		select {
+		case <-l.dialDone:
+			return l.getConnection()
+		case <-l.attached:
+			if c := l.getConnection(); c != nil {
+				return c
+			}
+		}
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
 func (l *link) runWriter() {
 	t := l.transport
 	timer := precisetimer.New()
@@ -156,13 +194,7 @@ func (l *link) runWriter() {
 		case <-t.ctx.Done():
 			return
 		}
-		c := l.getConnection()
-		if c == nil {
-			if address := t.getAddress(l.nodeID); address != "" {
-				t.dialConnection(dialTarget{address, l.nodeID, l.class})
-			}
-			c = l.getConnection()
-		}
+		c := l.waitForConnection()
 		nextDueTime := l.takeDueFrames(&batch)
 		if !nextDueTime.IsZero() {
 			timer.Reset(time.Until(nextDueTime))

@@ -32,16 +32,11 @@ func newReceiver(c *connection) *receiver {
 // receiveFrames reads until the connection ends, and posts all of its events.
 func (r *receiver) receiveFrames() {
 	t, c := r.transport, r.connection
-	select {
-	case <-t.hasHandler:
-	case <-c.closed:
-		return
-	}
 	r.postEvent(Handler.HandleConnect)
 	c.closeWithCause(r.readUntilError())
 	switch cause := c.closeCause; {
 	case c.isRetiring.Load() || errors.Is(cause, errRetired) || t.ctx.Err() != nil:
-	case isClosedByPeer(cause):
+	case isClosedByPeer(cause) || errors.Is(cause, errReplaced):
 		r.postEvent(Handler.HandleDisconnect)
 	default:
 		t.failures.logFailure("a peer connection failed", t.getAddress(r.nodeID), cause)
@@ -63,7 +58,7 @@ func (r *receiver) postEvent(event func(Handler, uint32)) {
 
 func (r *receiver) readUntilError() error {
 	c := r.connection
-	reader := frameReader{stream: c.getReader(), buffer: make([]byte, readBufferBytes[c.link.class])}
+	reader := frameReader{stream: c, buffer: make([]byte, readBufferBytes[c.link.class]), handleSignal: r.handleSignal}
 	deliverFrames := r.deliverFrames
 	var frames [][]byte
 	for {
@@ -111,7 +106,7 @@ func (r *receiver) deliverFrames() {
 	r.mutex.Lock()
 	r.delivering, r.frames, r.queuedBytes = r.frames, r.delivering[:0], 0
 	r.mutex.Unlock()
-	sendSignal(r.delivered)
+	notifyChannel(r.delivered)
 	if r.transport.canDeliver(r.nodeID) {
 		for _, frame := range r.delivering {
 			r.transport.handler.HandleFrame(r.nodeID, frame)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -33,8 +34,13 @@ type Options struct {
 	// GetDelay returns a modelled one-way delay for the frames sent to a node. It is called on the
 	// loop, and may be nil.
 	GetDelay func(nodeID uint32) time.Duration
+	// OnDuplicate is called, on any goroutine, when a peer has found another process with NodeID at that
+	// node's address. It is required.
+	OnDuplicate func(error)
 
-	idleTimeout time.Duration // Replaces defaultIdleTimeout in tests.
+	// Tests replace these.
+	idleTimeout time.Duration
+	lookupHost  func(ctx context.Context, host string) ([]string, error)
 }
 
 // defaultIdleTimeout is the time without frames after which a connection may be closed.
@@ -47,6 +53,8 @@ type TCP struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	failures   failureLog
+	processID  uint64        // Random and nonzero.
+	gate       Gate          // Set before hasHandler is closed.
 	handler    Handler       // Accessed on the loop only.
 	hasHandler chan struct{} // Closed by SetHandler.
 	hasAddress atomic.Bool   // SetAddress has been called.
@@ -58,13 +66,6 @@ type TCP struct {
 	handshakes  []net.Conn               // Accepted and not yet authenticated, oldest first.
 }
 
-// peer is protected by TCP.mutex.
-type peer struct {
-	address           string // From SetAddress.
-	advertisedAddress string // From the last handshake.
-	links             [ClassCount]*link
-}
-
 type partition struct {
 	all     bool
 	nodeIDs []uint32
@@ -72,18 +73,22 @@ type partition struct {
 
 var _ Transport = (*TCP)(nil)
 
-// NewTCP starts to accept connections. Their frames are delivered once SetHandler is called.
+// NewTCP returns a transport that accepts connections once SetHandler is called.
 func NewTCP(options Options) *TCP {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.AdvertiseAddress = cmp.Or(options.AdvertiseAddress, options.Listener.Addr().String())
 	options.idleTimeout = cmp.Or(options.idleTimeout, defaultIdleTimeout)
+	if options.lookupHost == nil {
+		options.lookupHost = net.DefaultResolver.LookupHost
+	}
 	t := &TCP{
 		options: options, failures: failureLog{logger: options.Logger}, hasHandler: make(chan struct{}),
-		peers: map[uint32]*peer{}, connections: map[*connection]struct{}{},
+		peers: map[uint32]*peer{}, connections: map[*connection]struct{}{}, processID: rand.Uint64() | 1,
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.retireIdleConnections)
+	t.goroutines.Go(t.monitorConnections)
 	return t
 }
 
@@ -107,6 +112,9 @@ func (t *TCP) startGoroutine(function func()) (started bool) {
 	return true
 }
 
+// SetGate implements Transport.
+func (t *TCP) SetGate(gate Gate) { t.gate = gate }
+
 // SetHandler implements Transport. It may be called once.
 func (t *TCP) SetHandler(handler Handler) {
 	t.handler = handler
@@ -123,7 +131,9 @@ func (t *TCP) SetHandler(handler Handler) {
 func (t *TCP) SetAddress(nodeID uint32, address string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.getPeer(nodeID).address = address
+	if p := t.getPeer(nodeID); p.address != address {
+		p.address, p.dialError, p.process.verifiedAddress = address, nil, ""
+	}
 	t.hasAddress.Store(true)
 }
 
@@ -191,26 +201,6 @@ func (t *TCP) getAddress(nodeID uint32) string {
 	defer t.mutex.Unlock()
 	p := t.getPeer(nodeID)
 	return cmp.Or(p.address, p.advertisedAddress)
-}
-
-// startConnection starts to read an authenticated connection, and offers it to its link for sending.
-func (t *TCP) startConnection(c *connection, remote hello) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.getPeer(remote.nodeID).advertisedAddress = resolveAdvertisedAddress(remote.address, c.socket.RemoteAddr())
-	c.link = t.getLink(remote.nodeID, remote.class)
-	c.link.attachConnection(c)
-	t.connections[c] = struct{}{}
-	started := t.startGoroutine(func() {
-		defer context.AfterFunc(t.ctx, func() { c.closeWithCause(net.ErrClosed) })()
-		newReceiver(c).receiveFrames()
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		delete(t.connections, c)
-	})
-	if !started {
-		c.closeWithCause(net.ErrClosed)
-	}
 }
 
 func (t *TCP) retireIdleConnections() {

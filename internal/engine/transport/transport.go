@@ -1,17 +1,20 @@
 // Package transport carries frames between nodes.
 //
-// The wire format has version 1, and its integers are little-endian. Inside TLS, if configured:
+// The wire format's integers are little-endian. Inside TLS, if configured:
 //
 //	dialer:   hello
 //	acceptor: hello, proof
-//	dialer:   proof
+//	dialer:   proof, process ID u64, introduction
+//	acceptor: process ID u64, introduction, verdict
 //	both:     frames
 //
-//	hello: "FLPT", version u32, cluster ID [16], node ID u32, nonce [32], class u8, address size u8, address
+//	hello: "FLPT", 1 u32, cluster ID [16], node ID u32, nonce [32], class u8, address size u8, address
 //	proof: HMAC-SHA256(secret, role, dialer's hello, acceptor's hello, TLS exporter value)
 //	frame: size u32, CRC-32C of payload u32, CRC-32C of the preceding 8 bytes u32, payload
 //
-// A frame header with size 0xFFFFFFFF announces the close of an idle connection.
+// A frame header with size 0xFFFFFFFF announces the close of an idle connection. Any other size with
+// the top bit set starts a signal, which is a frame for the transport itself. A peer of format version 1
+// sends nothing after its proof but frames, and gets no signals. See docs/formats/peer-transport.md.
 package transport
 
 // Class selects one of the connections to a peer, so that large frames never delay small ones.
@@ -30,6 +33,8 @@ const MaxFrameBytes = 32 << 20
 
 // Transport sends frames. Its methods are called on the event loop and never block.
 type Transport interface {
+	// SetGate sets what decides on new connections. It precedes SetHandler.
+	SetGate(gate Gate)
 	// SetHandler sets the receiver of frames, and starts delivery.
 	SetHandler(handler Handler)
 	// SetAddress records where a node listens. A connection opens at the first Send, and closes when long unused.
@@ -37,6 +42,28 @@ type Transport interface {
 	// Send queues the concatenation of parts as one frame. The caller may reuse the outer slice, but
 	// must never modify the bytes. The frame is dropped if the peer is unreachable or its queue is full.
 	Send(nodeID uint32, class Class, parts [][]byte)
+	// GetPeerState describes the connections to a node.
+	GetPeerState(nodeID uint32) PeerState
+}
+
+// PeerState is what a transport knows about its connections to one node.
+type PeerState struct {
+	IsConnected bool
+	// IsAtAddress means that the connected process has answered at the address given to SetAddress.
+	IsAtAddress bool
+	// DialError is the cause for which the last dial of that address failed, or nil.
+	DialError error
+	// Refusal is the cause for which a process with the node's ID was refused. It is kept while no process is connected.
+	Refusal error
+}
+
+// Gate decides which holders of the cluster secret may exchange frames with this node. Any goroutine may call it.
+type Gate interface {
+	// GetIntroduction returns what peers pass to CheckPeer. It is not empty, and nobody modifies it.
+	GetIntroduction() []byte
+	// CheckPeer is called before a connection carries a frame, and again when the peer's introduction changes.
+	// For a peer of format version 1, introduction is nil and the call is repeated periodically.
+	CheckPeer(nodeID uint32, introduction []byte) error
 }
 
 // Handler receives events on the event loop. It must tolerate lost, repeated and reordered frames.
