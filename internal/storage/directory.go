@@ -21,6 +21,7 @@ const UsageDirectoryName = "usage"
 const (
 	lockName        = "fairlog.lock"
 	identityName    = "identity"
+	lineageName     = "lineage"
 	bootsName       = "boots"
 	checkpointName  = "checkpoint"
 	metadataPrefix  = "metadata-"
@@ -52,7 +53,9 @@ func isContentName(name string) bool {
 		_, err := strconv.ParseUint(digits, 10, 64)
 		return err == nil
 	}
-	return slices.Contains([]string{identityName, bootsName, checkpointName, walName, logsName, keysName, UsageDirectoryName, sentinelDirectoryName}, name)
+	return slices.Contains([]string{
+		identityName, lineageName, bootsName, checkpointName, walName, logsName, keysName, UsageDirectoryName, sentinelDirectoryName,
+	}, name)
 }
 
 func (d dataDirectory) writeFile(name, magic string, body []byte) error {
@@ -148,7 +151,7 @@ func (d dataDirectory) removeOtherMetadata(number uint64) error {
 
 // Initialize creates the data directory of a founding node, with metadata as its first checkpoint.
 // directory must be missing or empty.
-func Initialize(filesystem vfs.FS, directory string, identity Identity, metadata []byte) (err error) {
+func Initialize(filesystem vfs.FS, directory string, identity Identity, metadata, lineage []byte) (err error) {
 	target := dataDirectory{filesystem, directory}
 	lock, names, err := target.acquireLock()
 	if err != nil {
@@ -159,6 +162,9 @@ func Initialize(filesystem vfs.FS, directory string, identity Identity, metadata
 		if name != lockName && name != mountPointName {
 			return fmt.Errorf("data directory %q is not empty: it holds %q", directory, name)
 		}
+	}
+	if err := target.writeFile(lineageName, lineageMagic, lineage); err != nil {
+		return err
 	}
 	return target.createContent(identity, metadata)
 }

@@ -49,7 +49,7 @@ type fixture struct {
 func newFixture(t *testing.T, seed uint64) *fixture {
 	random := rand.New(rand.NewPCG(seed, 0))
 	f := &fixture{t: t, random: random, disk: vfs.NewMemory(random), segmentBytes: testSegmentBytes, pinnedPosition: math.MaxUint64}
-	disktest.Check(Initialize(f.disk, testDirectory, testIdentity, encodeOffset(0)))
+	disktest.Check(Initialize(f.disk, testDirectory, testIdentity, encodeOffset(0), []byte("lineage")))
 	return f
 }
 

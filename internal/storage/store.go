@@ -77,6 +77,7 @@ type Store struct {
 	isStopped bool // Closed or failed.
 
 	identity       Identity
+	lineage        lineageFile
 	history        bootHistory
 	hasQuarantined bool
 

@@ -48,7 +48,7 @@ func TestOpenNamesWrongDirectoryAndLeavesItUnchanged(t *testing.T) {
 
 func TestInitializeRefusesUsedDirectory(t *testing.T) {
 	f := newFixture(t, 1)
-	if err := Initialize(f.disk, testDirectory, testIdentity, nil); err == nil || !strings.Contains(err.Error(), "not empty") {
+	if err := Initialize(f.disk, testDirectory, testIdentity, nil, nil); err == nil || !strings.Contains(err.Error(), "not empty") {
 		t.Fatalf("error = %v, expected one that says the directory is not empty", err)
 	}
 }

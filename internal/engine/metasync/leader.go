@@ -1,6 +1,7 @@
 package metasync
 
 import (
+	"cmp"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -20,6 +21,9 @@ type Leader interface {
 	AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure))
 	ProposeEntry() bool
 	HasProposals() bool
+	// CheckNodeAddress refuses a node whose connected process does not answer at the node's address. A
+	// process with a mistaken node ID must not replace the disk of the real node.
+	CheckNodeAddress(nodeID uint32) *fairlogv1.Failure
 }
 
 // ServeVersion answers GET_METADATA_VERSION.
@@ -59,5 +63,5 @@ func (c *Cache) checkRegistration(l Leader, nodeID uint32) *fairlogv1.Failure {
 	if l.HasProposals() {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "another metadata command is in progress").WithRetryAfter(busyRetryDelay)
 	}
-	return c.state.CheckDiskRegistration(nodeID)
+	return cmp.Or(l.CheckNodeAddress(nodeID), c.state.CheckDiskRegistration(nodeID))
 }

@@ -39,9 +39,11 @@ type harness struct {
 // nullTransport is the transport of a node without peers.
 type nullTransport struct{}
 
-func (nullTransport) SetHandler(transport.Handler)           {}
-func (nullTransport) SetAddress(uint32, string)              {}
-func (nullTransport) Send(uint32, transport.Class, [][]byte) {}
+func (nullTransport) SetGate(transport.Gate)                  {}
+func (nullTransport) GetPeerState(uint32) transport.PeerState { return transport.PeerState{} }
+func (nullTransport) SetHandler(transport.Handler)            {}
+func (nullTransport) SetAddress(uint32, string)               {}
+func (nullTransport) Send(uint32, transport.Class, [][]byte)  {}
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

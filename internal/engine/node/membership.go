@@ -24,8 +24,10 @@ type membership struct {
 	reconciled      bool   // The replicas match topologyVersion.
 	registering     bool
 	isRefusalLogged bool // Of a registration.
-	cleanedUp       bool
-	isRaisingFormat bool
+	// registrationFailure is the answer to the last registration of an empty directory.
+	registrationFailure *fairlogv1.Failure
+	cleanedUp           bool
+	isRaisingFormat     bool
 }
 
 func (n *Node) isMetadataCurrent() bool {
@@ -44,7 +46,7 @@ func (n *Node) tickMembership(now time.Duration) {
 	}
 	record := n.metadata.GetNode(n.id)
 	switch {
-	case record == nil || !n.isMetadataCurrent():
+	case record == nil || n.failed || !n.isMetadataCurrent():
 	case record.DiskId == n.store.GetDiskID():
 		if !m.reconciled && n.persistence.savedMetadataVersion < m.changedVersion {
 			n.saveMetadata()
@@ -70,7 +72,7 @@ func (n *Node) registerDisk(record *metadatapb.Node) {
 	n.membership.registering = true
 	registration := &metadatapb.RegisterDisk{NodeId: n.id, DiskId: n.store.GetDiskID(), PreviousDiskId: record.DiskId}
 	n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_RegisterDisk{RegisterDisk: registration}}, func(failure *fairlogv1.Failure) {
-		n.membership.registering = false
+		n.membership.registering, n.membership.registrationFailure = false, failure
 		if failure == nil {
 			n.logger.Info("registered an empty data directory; its replicas refill as learners")
 		} else if failure.Reason == fairlogv1.Reason_FAILED_PRECONDITION && !n.membership.isRefusalLogged {
@@ -148,7 +150,8 @@ func (n *Node) findGroupPeers() {
 
 // isReady reports whether each replica that belongs here is a voter that has caught up with a leader.
 func (n *Node) isReady() bool {
-	return n.membership.reconciled && n.clearance.AreAllCleared() && !slices.ContainsFunc(n.groups, func(g *group) bool {
+	isMember := n.membership.reconciled && !n.isRemoved()
+	return isMember && n.clearance.AreAllCleared() && !slices.ContainsFunc(n.groups, func(g *group) bool {
 		r := g.replica
 		isDesired := slices.Contains(n.metadata.GetGroup(g.id).GetDesiredReplicas(), r.GetID())
 		return isDesired && (r.GetLeaderID() == 0 || !r.GetConfiguration().IsVoter(r.GetID()) || g.copies.IsReceiving() ||

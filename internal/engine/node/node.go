@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/identity"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -66,6 +67,7 @@ type Node struct {
 	loop      eventloop.Loop
 	store     *storage.Store
 	transport transport.Transport
+	gate      *identity.Gate
 	metadata  *metadata.State
 	random    *rand.Rand
 	logger    *slog.Logger
@@ -138,6 +140,7 @@ func New(config Config) (*Node, error) {
 	n.startedAt = n.loop.Now()
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
+	n.openGate()
 	n.transport.SetHandler(n.peers)
 	n.loop.Post(n.runTick)
 	return n, nil
@@ -195,6 +198,7 @@ func (n *Node) runTick() {
 	n.tickClock()
 	n.peers.ExpireCalls(now)
 	n.metadataCache.Tick(now)
+	n.tickIdentity()
 	n.tickMembership(now)
 	n.clearance.Tick(now)
 	for _, g := range n.groups {

@@ -32,6 +32,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	}
 	report.Problems = n.clearance.ListProblems()
 	n.FillReport(report)
+	report.Problems = append(report.Problems, n.listIdentityProblems()...)
 	outstandingByNode := map[uint32]uint64{}
 	for _, g := range n.groups {
 		replicaReport := g.describeReplica()

@@ -200,7 +200,7 @@ func (t *TCP) getAddress(nodeID uint32) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.getPeer(nodeID)
-	return cmp.Or(p.address, p.advertisedAddress)
+	return cmp.Or(p.address, p.process.advertisedAddress)
 }
 
 func (t *TCP) retireIdleConnections() {

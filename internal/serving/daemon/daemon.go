@@ -180,7 +180,7 @@ func (d *daemon) openTransport() error {
 	}
 	options := transport.Options{
 		Loop: d.loop, NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
-		Listener: listener, Seeds: d.config.Join, Logger: d.config.Logger,
+		Listener: listener, Seeds: d.config.Join, Logger: d.config.Logger, OnDuplicate: d.reportFatal,
 	}
 	if d.certificates != nil {
 		options.ServerTLS, options.ClientTLS = d.certificates.GetPeerServerConfig(), d.certificates.GetPeerClientConfig()

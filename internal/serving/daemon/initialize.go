@@ -8,9 +8,9 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/hollowmere/fairlog/internal/engine/identity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
-	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -46,10 +46,5 @@ func Initialize(spec metadata.Spec, nodeID uint32, dataDirectory string, key clu
 	if !slices.ContainsFunc(spec.Nodes, func(node metadata.NodeSpec) bool { return node.ID == nodeID }) {
 		return fmt.Errorf("the cluster spec has no node with id %d", nodeID)
 	}
-	encoded, err := cluster.MarshalVT()
-	if err != nil {
-		return err
-	}
-	identity := storage.Identity{ClusterID: key.GetClusterID(), NodeID: nodeID, DiskID: metadata.InitialDiskID}
-	return storage.Initialize(vfs.NewOS(), dataDirectory, identity, encoded)
+	return identity.InitializeDirectory(vfs.NewOS(), dataDirectory, key.GetClusterID(), nodeID, cluster, newRandom())
 }

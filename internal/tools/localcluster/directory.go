@@ -151,21 +151,23 @@ func (c *Cluster) create(ctx context.Context) (err error) {
 	var initializations errgroup.Group
 	initializations.SetLimit(8)
 	for _, nodeSpec := range c.spec.Nodes {
-		initializations.Go(func() error {
-			// The nodes' own binary initializes, so that another build writes its own formats.
-			output, err := exec.CommandContext(ctx, c.options.Binary, "init", "--spec", pendingSpecPath,
-				"--node-id", strconv.Itoa(int(nodeSpec.ID)), "--data-dir", c.getDataDirectory(nodeSpec.ID),
-				"--cluster-key-file", c.getPath(keyFileName)).CombinedOutput()
-			if err != nil {
-				return fmt.Errorf("initialize node %d: %w: %s", nodeSpec.ID, err, bytes.TrimSpace(output))
-			}
-			return nil
-		})
+		initializations.Go(func() error { return c.initializeNode(ctx, pendingSpecPath, nodeSpec.ID) })
 	}
 	if err := initializations.Wait(); err != nil {
 		return err
 	}
 	return os.Rename(pendingSpecPath, c.getPath(specFileName))
+}
+
+// initializeNode runs the nodes' own binary, so that another build writes its own formats.
+func (c *Cluster) initializeNode(ctx context.Context, specPath string, nodeID uint32) error {
+	output, err := exec.CommandContext(ctx, c.options.Binary, "init", "--spec", specPath,
+		"--node-id", strconv.Itoa(int(nodeID)), "--data-dir", c.getDataDirectory(nodeID),
+		"--cluster-key-file", c.getPath(keyFileName)).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("initialize node %d: %w: %s", nodeID, err, bytes.TrimSpace(output))
+	}
+	return nil
 }
 
 func makeSpec(options Options) (metadata.Spec, error) {

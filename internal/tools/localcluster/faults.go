@@ -60,6 +60,14 @@ func (c *Cluster) Wipe(nodeID uint32) error {
 	return os.Mkdir(c.getDataDirectory(nodeID), 0o700)
 }
 
+// Reinitialize wipes a node and runs 'fairlog init' for it, which an operator must not do.
+func (c *Cluster) Reinitialize(nodeID uint32) error {
+	if err := c.Wipe(nodeID); err != nil {
+		return err
+	}
+	return c.initializeNode(context.Background(), c.getPath(specFileName), nodeID)
+}
+
 // SetFaults replaces a node's injected faults; nil clears them. It requires Options.EnableFaultInjection,
 // and waits for a node that is starting until ctx ends.
 func (c *Cluster) SetFaults(ctx context.Context, nodeID uint32, faults *fairlogv1.SetFaultsRequest) error {

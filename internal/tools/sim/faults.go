@@ -64,6 +64,7 @@ func (s *simulation) listFaults() []fault {
 		{"confirmed disk", 1, s.confirmDisk},
 		{"consecutive wipes", 1, s.wipeConsecutively},
 		{"wiped disk", 2, s.wipeDisk},
+		{"init on a wiped disk", 1, s.reinitializeDisk},
 		{"corruption", 2, s.corruptDisk},
 		{"replaced machine", 1, s.replaceMachine},
 		{"added node", 1, s.addRandomNode},

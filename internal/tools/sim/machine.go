@@ -24,9 +24,11 @@ type machine struct {
 	disk       disk
 	process    *process // Nil while the node is down.
 
-	isHeldDown     bool // Nothing restarts the node until this is cleared.
-	isRetired      bool // The operator has given the machine up.
-	isStillRunning bool // It has come back nevertheless.
+	isForeign       bool // Its directory is from an earlier cluster, which the model does not describe.
+	hasWrongLineage bool // Its directory descends from a mistaken init, and has no entries.
+	isHeldDown      bool // Nothing restarts the node until this is cleared.
+	isRetired       bool // The operator has given the machine up.
+	isStillRunning  bool // It has come back nevertheless.
 
 	clockOffset time.Duration
 
@@ -83,7 +85,7 @@ func (m *machine) startProcess() {
 			AssumeNoRollback: s.settings.assumesNoRollback,
 			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
-			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: s,
+			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
 		})
 	}
 	if err != nil {
@@ -103,7 +105,7 @@ func (m *machine) checkDiskID(diskID uint64) {
 		}
 		m.simulation.recordEvent("quarantine", m.id)
 	}
-	m.diskID, m.isDamaged = diskID, false
+	m.diskID, m.isDamaged, m.hasWrongLineage = diskID, false, false
 }
 
 // handleFatalError ends the process as the daemon does. The loop runs on for a moment.
@@ -117,7 +119,7 @@ func (p *process) handleFatalError(err error) {
 	isCorrupt := errors.Is(err, vfs.ErrCorrupt)
 	isExpected := isCorrupt && m.isDamaged || !isCorrupt && p.hasInjectedError ||
 		vfs.IsNoSpace(err) && p.store == nil && p.mayLackSpace || errors.Is(err, witness.ErrSuperseded) && m.hasForked
-	if !isExpected {
+	if !isExpected && !m.isRefusalExpected(err) {
 		s.fail(checkRecovery, "node %d stopped without an injected cause: %v", m.id, err)
 	}
 	s.after(s.drawDuration(0, 20*time.Millisecond), func() {

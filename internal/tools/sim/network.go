@@ -74,7 +74,7 @@ func (p *process) dialSeeds() {
 	for _, m := range s.machines {
 		other := m.process
 		if other == p || !other.isServing() || slices.Contains(p.connections, other) ||
-			s.getLink(p.machine.id, m.id).isCut || s.getLink(m.id, p.machine.id).isCut {
+			s.getLink(p.machine.id, m.id).isCut || s.getLink(m.id, p.machine.id).isCut || !p.exchangeIntroductions(other) {
 			continue
 		}
 		p.connections, other.connections = append(p.connections, other), append(other.connections, p)
@@ -116,7 +116,7 @@ func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte) {
 func (p *process) deliverFrame(nodeID uint32, frame []byte, delay time.Duration) {
 	s := p.simulation
 	s.after(delay, func() {
-		if receiver := s.getMachine(nodeID).process; receiver != nil && receiver.handler != nil {
+		if receiver := s.getMachine(nodeID).process; receiver != nil && receiver.handler != nil && p.exchangeIntroductions(receiver) {
 			receiver.Post(func() { receiver.handler.HandleFrame(p.machine.id, frame) })
 		}
 	})

@@ -136,8 +136,11 @@ func (s *simulation) moveTenant(t *tenant, groupID uint32) {
 	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_MoveTenant{MoveTenant: move}}, nil)
 }
 
+// addGroup repeats its command, because the node that it is sent to may be down.
 func (s *simulation) addGroup() {
-	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_AddGroups{AddGroups: &fairlogv1.AddGroupsRequest{Count: 1}}}, nil)
+	groupCount := len(s.metadata.GetGroups())
+	command := &metadatapb.Command{Operation: &metadatapb.Command_AddGroups{AddGroups: &fairlogv1.AddGroupsRequest{Count: 1}}}
+	s.proposeUntil(command, func() bool { return len(s.metadata.GetGroups()) > groupCount }, nil)
 }
 
 // addNode starts a machine with an empty disk, and adds it to the cluster.

@@ -36,6 +36,8 @@ type process struct {
 	workers             []*worker
 
 	handler     transport.Handler
+	gate        transport.Gate
+	admitted    map[uint32][]byte // The last introduction of each node that the gate accepted.
 	connections []*process
 	calls       []*call // Unanswered, and some answered ones.
 	watches     []*watch
@@ -92,7 +94,7 @@ func (p *process) runBatch() {
 	clear(batch)
 	p.spareEvents = batch
 	p.batchHook()
-	if s := p.simulation; p.metadata.GetVersion() > s.metadata.GetVersion() {
+	if s := p.simulation; p.metadata.GetVersion() > s.metadata.GetVersion() && !p.machine.isForeign {
 		s.metadata = p.metadata
 	}
 }

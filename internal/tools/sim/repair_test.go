@@ -150,7 +150,9 @@ func TestScrubRepairsAppendsThatNobodyReads(t *testing.T) {
 			sizes.storage.ScrubPeriod, sizes.storage.Logs.CompactionAge = 10*time.Second, compactionAge
 			runScriptWith(t, sizes, func(s *script) {
 				first, second := s.storeColdAppends()
-				s.assertTrue(s.b.process.store.Logs.GetStats().CompactedBytes > 0 == (name == "data file"), "the appends are not in a %s", name)
+				s.waitFor("the appends to be in a "+name, func() bool {
+					return s.b.process.store.Logs.GetStats().CompactedBytes > 0 == (name == "data file")
+				})
 				s.damageAppend(s.b, first)
 				s.damageAppend(s.c, second)
 				startBytes := s.a.getDiskReport().ScrubbedBytes

@@ -16,7 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
 // epochNanoseconds is the true wall clock at the start of a run: 2026-01-01T00:00:00Z.
@@ -92,6 +92,8 @@ type simulation struct {
 	model    model
 	workload workload
 	injector injector
+
+	firstMetadata *metadatapb.Cluster
 }
 
 func newSimulation(random *rand.Rand, settings settings, trace io.Writer) *simulation {
@@ -128,11 +130,9 @@ func (s *simulation) startCluster() {
 	cluster, err := metadata.NewCluster(spec)
 	mustSucceed(err)
 	s.metadata.Restore(cluster)
-	encoded, err := cluster.MarshalVT()
-	mustSucceed(err)
+	s.firstMetadata = cluster
 	for _, m := range s.machines {
-		m.diskID = metadata.InitialDiskID
-		mustSucceed(storage.Initialize(m.disk.memory, dataDirectory, storage.Identity{NodeID: m.id, DiskID: m.diskID}, encoded))
+		m.initializeDirectory()
 		s.after(s.drawDuration(0, 100*time.Millisecond), m.startProcess)
 	}
 	s.repeat(auditPeriod, s.checkBounds)

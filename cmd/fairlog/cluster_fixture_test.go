@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+// processCluster is a local cluster of real processes, with a runner and an SDK client that are connected to it.
+type processCluster struct {
+	*commandRunner
+	*localcluster.Cluster
+	sdk *client.Client
+}
+
+func startProcessCluster(t *testing.T, options localcluster.Options) *processCluster {
+	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	c := &processCluster{commandRunner: newCommandRunner(t)}
+	var err error
+	c.Cluster, err = localcluster.Start(c.newContext(), options)
+	c.requireNoError(err)
+	t.Cleanup(func() { c.requireNoError(c.Stop()) })
+	c.environment = append(c.environment, "FAIRLOG_CLUSTER_FILE="+c.GetDirectory())
+	c.connectSDK()
+	return c
+}
+
+func (c *processCluster) connectSDK() {
+	sdk, err := client.New(c.newContext(), client.Config{Endpoints: c.GetEndpoints(), Token: c.GetAdminToken()})
+	c.requireNoError(err)
+	c.t.Cleanup(func() { _ = sdk.Close() })
+	c.sdk = sdk
+}
+
+func (c *processCluster) describeNode(nodeID uint32) localcluster.NodeDescription {
+	return c.GetDescription().Nodes[nodeID-1]
+}
+
+func (c *processCluster) applyToNodes(action func(nodeID uint32) error, nodeIDs ...uint32) {
+	c.t.Helper()
+	for _, nodeID := range nodeIDs {
+		c.requireNoError(action(nodeID))
+	}
+}
+
+func (c *processCluster) readNodeLog(nodeID uint32) string {
+	content, err := os.ReadFile(c.describeNode(nodeID).LogFile)
+	c.requireNoError(err)
+	return string(content)
+}
+
+func (c *processCluster) waitForLog(nodeID uint32, text string) {
+	c.t.Helper()
+	c.waitUntil(c.newContext(), fmt.Sprintf("%q in the log of node %d", text, nodeID), func() bool {
+		return strings.Contains(c.readNodeLog(nodeID), text)
+	})
+}
+
+// waitForOutput repeats commandLine until it prints text.
+func (c *processCluster) waitForOutput(commandLine, text string) {
+	c.t.Helper()
+	var output []byte
+	defer func() { c.t.Logf("fairlog %s:\n%s", commandLine, output) }()
+	c.waitUntil(c.newContext(), fmt.Sprintf("%q from fairlog %s", text, commandLine), func() bool {
+		output, _ = c.newProcess(commandLine).CombinedOutput()
+		return strings.Contains(string(output), text)
+	})
+}
+
+// startAppends appends to tenant in a loop. stop ends the loop, and checks that the log ends with exactly those records.
+func (c *processCluster) startAppends(tenant string) (stop func()) {
+	running, cancel := context.WithCancel(c.t.Context())
+	var appender sync.WaitGroup
+	c.t.Cleanup(appender.Wait)
+	var expected strings.Builder
+	var err error
+	appender.Go(func() {
+		for index := 0; err == nil && (running.Err() == nil || index == 0); index++ {
+			record := fmt.Appendf(nil, "payment %d", index)
+			_, err = c.sdk.AppendRecord(c.t.Context(), tenant, record)
+			fmt.Fprintf(&expected, "%s\n", record)
+		}
+	})
+	return func() {
+		c.t.Helper()
+		cancel()
+		appender.Wait()
+		c.requireNoError(err)
+		if actual := c.checkCommand("read "+tenant, "", 0, ""); !strings.HasSuffix(actual, expected.String()) {
+			c.t.Errorf("the log has %d bytes, and does not end with the %d that were acknowledged", len(actual), expected.Len())
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package identity
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+// Gate admits the peers that support the cluster's format version and share this node's lineage. An
+// introduction is the sender's highest format version, followed by its lineage. Any goroutine may use a Gate.
+type Gate struct {
+	nodeID uint32
+	state  *metadata.State
+
+	mutex        sync.Mutex
+	lineage      lineage
+	introduction []byte
+	foreignIDs   map[uint32]bool // The nodes whose last introduction conflicted.
+}
+
+var _ transport.Gate = (*Gate)(nil)
+
+// NewGate returns the gate of a node. encodedLineage is nil for an empty directory.
+func NewGate(nodeID uint32, state *metadata.State, encodedLineage []byte) *Gate {
+	g := &Gate{nodeID: nodeID, state: state, lineage: lineage{}, foreignIDs: map[uint32]bool{}}
+	reader := codec.NewReader(encodedLineage)
+	g.mergeLineage(decodeLineage(&reader))
+	return g
+}
+
+func (g *Gate) mergeLineage(other lineage) {
+	previousCount := len(g.lineage)
+	if maps.Copy(g.lineage, other); len(g.lineage) > previousCount || g.introduction == nil {
+		g.introduction = append([]byte{byte(metadata.MaxFormatVersion)}, g.lineage.encode()...)
+	}
+}
+
+// GetIntroduction implements transport.Gate.
+func (g *Gate) GetIntroduction() []byte {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.introduction
+}
+
+// GetLineage returns the encoded lineage, which the node stores.
+func (g *Gate) GetLineage() []byte { return g.GetIntroduction()[1:] }
+
+// CheckPeer implements transport.Gate. It adds an admitted peer's lineage to this node's.
+func (g *Gate) CheckPeer(nodeID uint32, introduction []byte) error {
+	formatVersion, other := metadata.FormatVersion1, lineage{specKey: version1Spec}
+	if introduction != nil {
+		reader := codec.NewReader(introduction)
+		if formatVersion, other = uint32(reader.ReadUvarint()), decodeLineage(&reader); reader.Err() != nil {
+			return fmt.Errorf("decode the introduction of node %d: %w", nodeID, reader.Err())
+		}
+	}
+	if required := g.state.GetFormatVersion(); formatVersion < required {
+		return fmt.Errorf("node %d supports only format version %d, and the cluster has version %d: upgrade its program",
+			nodeID, formatVersion, required)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if conflict := g.lineage.findConflict(other); conflict != "" {
+		g.foreignIDs[nodeID] = true
+		return fmt.Errorf("the data directory of node %d belongs to another cluster than that of node %d: %s",
+			nodeID, g.nodeID, conflict)
+	}
+	delete(g.foreignIDs, nodeID)
+	g.mergeLineage(other)
+	return nil
+}
+
+// TakeForeignNodes returns the sorted IDs of the nodes that have shown another lineage since the last call.
+func (g *Gate) TakeForeignNodes() []uint32 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	defer clear(g.foreignIDs)
+	return slices.Sorted(maps.Keys(g.foreignIDs))
+}
