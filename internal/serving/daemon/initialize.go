@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -26,7 +28,9 @@ func DecodeYAMLFile(path string, value any) error {
 	limited := &io.LimitedReader{R: file, N: maxYAMLBytes + 1}
 	decoder := yaml.NewDecoder(limited)
 	decoder.KnownFields(true)
-	err = decoder.Decode(value)
+	if err = decoder.Decode(value); err == nil {
+		err = cmp.Or(decoder.Decode(new(yaml.Node)), errors.New("the file has more than one YAML document"))
+	}
 	switch {
 	case limited.N == 0:
 		return fmt.Errorf("%s is larger than %d bytes", path, maxYAMLBytes)
