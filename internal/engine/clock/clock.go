@@ -43,6 +43,8 @@ type Clock struct {
 
 	agreedOffset time.Duration // Of the median wall clock.
 	agreedSince  time.Duration // The last jump of agreedOffset.
+
+	lastCommitTime int64
 }
 
 type peerReading struct {
@@ -85,6 +87,11 @@ func (c *Clock) ObservePeer(nodeID uint32, wallTime, clusterTime int64) {
 	if !c.isTrusted {
 		c.Update(false)
 	}
+}
+
+// ObserveCommitTime records a commit time that this node has applied.
+func (c *Clock) ObserveCommitTime(commitTime int64) {
+	c.lastCommitTime = max(c.lastCommitTime, commitTime)
 }
 
 // Update compares the clocks. isOnlyNode states that the cluster has no other node.
@@ -147,7 +154,10 @@ func (c *Clock) followAgreement(now, agreedOffset time.Duration) {
 	}
 	c.agreedOffset = agreedOffset
 	hasLasted := now-c.agreedSince >= SettleTime
-	if hasLasted || isClose(agreedOffset, c.trustedOffset) {
+	// A cluster that started long before its own last commit had wrong clocks, and need not wait to correct that.
+	commitOffset := time.Duration(c.lastCommitTime) - now
+	isCorrection := !c.isSettled && c.trustedOffset+SettleTime < commitOffset && commitOffset <= agreedOffset+Tolerance
+	if hasLasted || isCorrection || isClose(agreedOffset, c.trustedOffset) {
 		c.trustedOffset = agreedOffset
 	}
 	c.isSettled = c.isSettled || hasLasted

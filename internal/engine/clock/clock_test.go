@@ -130,3 +130,13 @@ func TestIsolatedNodeDoesNotTrustItsOwnClock(t *testing.T) {
 		t.Errorf("time = %v, expected %v", actual, expected)
 	}
 }
+
+func TestCorrectionOfAClusterThatStartedBeforeItsLastCommitAppliesAtOnce(t *testing.T) {
+	c := startCluster(t, -year, -year, -year)
+	for _, node := range c.nodes {
+		node.clock.ObserveCommitTime(int64(startTime))
+	}
+	c.checkError(time.Minute, -year)
+	c.setSkews(0, 0, 0)
+	c.checkError(time.Minute, 0)
+}

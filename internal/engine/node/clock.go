@@ -12,6 +12,9 @@ func (n *Node) tickClock() {
 	hasOtherNode := slices.ContainsFunc(n.metadata.GetNodes(), func(record *metadatapb.Node) bool {
 		return record.Id != n.id && metadata.IsRegistered(record)
 	})
+	for _, g := range n.groups {
+		n.clock.ObserveCommitTime(g.state.LastTime)
+	}
 	n.clock.Update(n.metadata.GetNode(n.id) != nil && !hasOtherNode)
 }
 

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/clock"
 )
 
 const clockTestRetention = time.Hour
@@ -118,17 +117,11 @@ func TestWrongClocksExpireNoEarlierRecordAndReviveNoKey(t *testing.T) {
 func TestWrongCommitTimesDoNotSpreadToOtherLogs(t *testing.T) {
 	runWithEachClockFault(t, func(s *script, injectFault func()) {
 		neighbors := []*tenant{s.model.tenants[0], s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})}
-		previousProcess := s.a.process
 		injectFault()
-		hasStartedBehind := s.a.process != previousProcess && s.a.clockOffset < 0
 		s.appendRecords(1)
 		s.setAllClocks(0)
 		s.moveTenantTo(scriptGroupID)
 		s.appendRecords(1)
-		if hasStartedBehind { // The correction is a forward jump, which the cluster's time follows only once it has lasted.
-			s.skipIdleTime(clock.SettleTime)
-			s.advance(time.Second)
-		}
 		for _, s.tenant = range neighbors {
 			s.expectRightCommitTime()
 		}
