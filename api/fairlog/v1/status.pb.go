@@ -1091,7 +1091,7 @@ type TenantUsage struct {
 	// Arrival to commit of point appends, over the last 10 to 20 s.
 	P99Ms       float64 `protobuf:"fixed64,7,opt,name=p99_ms,json=p99Ms,proto3" json:"p99_ms,omitempty"`
 	QueuedBytes uint64  `protobuf:"varint,8,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
-	// The tenant was over its share or refused as THROTTLED in the last 10 s.
+	// The tenant was delayed while over its share, or refused as THROTTLED, in the last 10 to 20 s.
 	Throttled bool `protobuf:"varint,9,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	// By Reason name.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,10,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

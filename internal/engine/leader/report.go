@@ -5,7 +5,6 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
 // reportedTenantCount is the length of each ranking of tenants in a report.
@@ -27,10 +26,6 @@ func (s *Set) countQueuedBytes() int {
 		sizeBytes += int(op.upload.receivedBytes - op.upload.stagedBytes)
 	}
 	return sizeBytes
-}
-
-func (t *tenant) isThrottled(now time.Duration) bool {
-	return t.usage.throttledAt > 0 && now-t.usage.throttledAt < usage.PeriodDuration
 }
 
 // ranking counts tenants, and keeps the reportedTenantCount with the highest scores.
@@ -65,13 +60,14 @@ func (s *Set) rankTenants(now time.Duration) ([]*fairlogv1.TenantUsage, *fairlog
 			if rate >= 1 {
 				busy.addTenant(t, rate)
 			}
-			if t.isThrottled(now) {
+			conditions := t.usage.meter.FindConditions()
+			if conditions.Throttled {
 				throttled.addTenant(t, rate)
 			}
-			if t.isOverQuota() {
+			if conditions.OverQuota {
 				overQuota.addTenant(t, rate)
 			}
-			if isMissed := t.usage.meter.CheckTarget(); isMissed {
+			if conditions.MissedTarget {
 				missingTarget.addTenant(t, t.usage.meter.FindRecentP99().Seconds())
 			}
 		}
@@ -90,18 +86,14 @@ func (s *Set) rankTenants(now time.Duration) ([]*fairlogv1.TenantUsage, *fairlog
 	}
 }
 
-func (t *tenant) isOverQuota() bool {
-	return t.usage.meter.HasRecentRefusal(fairlogv1.Reason_QUOTA_EXCEEDED)
-}
-
 func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
-	log := t.getApplied()
+	log, conditions := t.getApplied(), t.usage.meter.FindConditions()
 	return &fairlogv1.TenantUsage{
 		Tenant: t.record.Name, StartOffset: log.Start.Offset, EndOffset: log.EndOffset, StoredBytes: log.EndByte - log.Start.Byte,
 		PointRate: uint64(t.usage.pointRate.Get(now)), BulkRate: uint64(t.usage.bulkRate.Get(now)),
 		P99Ms: float64(t.usage.meter.FindRecentP99().Microseconds()) / 1000, QueuedBytes: uint64(t.pendingBytes),
-		Throttled: t.isThrottled(now), RefusalCounts: t.usage.meter.GetRefusals().GetByName(),
-		MissedTarget: t.usage.meter.CheckTarget(), OverQuota: t.isOverQuota(),
+		Throttled: conditions.Throttled, RefusalCounts: t.usage.meter.GetRefusals().GetByName(),
+		MissedTarget: conditions.MissedTarget, OverQuota: conditions.OverQuota,
 		ShareRate: uint64(t.share.GetShareRate(now)),
 	}
 }

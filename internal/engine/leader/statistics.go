@@ -8,9 +8,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
-// throttledLatency is the latency above which an over-share append marks its tenant as throttled.
-const throttledLatency = 100 * time.Millisecond
-
 // statistics holds a node's measurements.
 type statistics struct {
 	recorder      usage.Recorder
@@ -21,7 +18,6 @@ type statistics struct {
 type tenantUsage struct {
 	pointRate, bulkRate admission.Rate
 	meter               usage.Meter
-	throttledAt         time.Duration // 0 if never.
 }
 
 // SetUsageSink implements nodeapi.Engine.
@@ -59,7 +55,5 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 	t.usage.pointRate.Add(now, cost)
 	if isInShare {
 		t.term.pointRate.Add(now, cost)
-	} else if latency > throttledLatency {
-		t.usage.throttledAt = now
 	}
 }

@@ -120,7 +120,6 @@ func (t *tenant) refuseAsMoving() *fairlogv1.Failure {
 
 // refuseAsThrottled returns a refusal whose hint is about delay.
 func (t *tenant) refuseAsThrottled(delay time.Duration, message string) *fairlogv1.Failure {
-	t.usage.throttledAt = max(t.set.loop.Now(), 1)
 	failure := &fairlogv1.Failure{Outcome: fairlogv1.Outcome_NOT_STORED, Reason: fairlogv1.Reason_THROTTLED, Message: message}
 	return failure.WithRetryAfter(t.set.addJitter(max(delay, 2*time.Millisecond)))
 }

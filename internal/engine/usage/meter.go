@@ -80,26 +80,23 @@ func (m *Meter) CountRefusal(reason fairlogv1.Reason) {
 // GetRefusals returns the refusals since the Meter was created.
 func (m *Meter) GetRefusals() RefusalCounts { return m.refusals }
 
-// HasRecentRefusal reports whether an append has recently failed for reason.
-func (m *Meter) HasRecentRefusal(reason fairlogv1.Reason) bool {
-	for _, counts := range m.listRecent() {
-		if counts != nil && counts.refusals[reason] > 0 {
-			return true
-		}
-	}
-	return false
-}
+// Conditions are the flags of a fairlogv1.TenantUsage.
+type Conditions struct{ MissedTarget, OverQuota, Throttled bool }
 
-// CheckTarget returns the missed_target of fairlogv1.TenantUsage.
-func (m *Meter) CheckTarget() (isMissed bool) {
+// FindConditions judges the recent appends.
+func (m *Meter) FindConditions() (conditions Conditions) {
 	m.recorder.applySamples()
 	var sum verdictCounts
 	for _, counts := range m.listRecent() {
 		if counts != nil {
 			sum.add(&counts.verdictCounts)
+			conditions.OverQuota = conditions.OverQuota || counts.refusals[fairlogv1.Reason_QUOTA_EXCEEDED] > 0
 		}
 	}
-	return sum.lateCount >= minRecentLateCount && sum.hasMissedTarget()
+	isDelayed := sum.lateCount >= minRecentLateCount
+	conditions.MissedTarget = isDelayed && sum.hasMissedTarget()
+	conditions.Throttled = sum.throttledCount > 0 || isDelayed && !sum.isWithinShare()
+	return conditions
 }
 
 // FindRecentP99 returns the p99 latency of the recent point appends, or 0 without any.

@@ -71,6 +71,9 @@ func TestVerdictsFollowShareAndLatency(t *testing.T) {
 			meter.CountRefusal(fairlogv1.Reason_THROTTLED)
 		}
 		recorder.EndPeriod()
+		if actual := meter.FindConditions(); actual != (Conditions{MissedTarget: test.expectedMissed, Throttled: !test.expectedWithinShare}) {
+			t.Errorf("%s: conditions = %+v, expected those of %+v", name, actual, test)
+		}
 		row := meter.latest.BuildRow(time.Minute)
 		if row.WithinShare != test.expectedWithinShare || row.MissedTarget != test.expectedMissed {
 			t.Errorf("%s: within_share = %t and missed_target = %t, expected %t and %t",
@@ -98,13 +101,15 @@ func TestBusyTenantDoesNotHideQuietTenantsMiss(t *testing.T) {
 	countPoints(&busy, 100_000, time.Millisecond, true)
 	countPoints(&quiet, 10, 89*time.Millisecond, true)
 	var report fairlogv1.NodeReport
-	if recorder.FillReport(&report); report.InShareP99Ms != 1 || busy.CheckTarget() {
-		t.Errorf("node p99 = %v ms, busy tenant missing = %t, expected 1 ms and false", report.InShareP99Ms, busy.CheckTarget())
+	if recorder.FillReport(&report); report.InShareP99Ms != 1 || busy.FindConditions().MissedTarget {
+		t.Errorf("node p99 = %v ms, busy tenant missing = %t, expected 1 ms and false",
+			report.InShareP99Ms, busy.FindConditions().MissedTarget)
 	}
 	for periodCount, expected := range []time.Duration{89 * time.Millisecond, 89 * time.Millisecond, 0} {
 		recorder.Tick(int64(time.Hour)+int64(periodCount)*int64(PeriodDuration), testTarget)
-		if actual := quiet.FindRecentP99(); actual != expected || quiet.CheckTarget() != (expected > 0) {
-			t.Errorf("after %d periods: p99 = %v, missing = %t, expected %v", periodCount, actual, quiet.CheckTarget(), expected)
+		if actual := quiet.FindRecentP99(); actual != expected || quiet.FindConditions().MissedTarget != (expected > 0) {
+			t.Errorf("after %d periods: p99 = %v, missing = %t, expected %v",
+				periodCount, actual, quiet.FindConditions().MissedTarget, expected)
 		}
 	}
 	if recorder.FillReport(&report); report.InShareP99Ms != 0 {

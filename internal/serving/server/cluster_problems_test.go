@@ -88,7 +88,7 @@ func TestIntermittentProblemIsLoggedOnce(t *testing.T) {
 	}
 	lines := strings.Split(strings.TrimSpace(output.String()), "\n")
 	if len(lines) != 2 || !strings.Contains(lines[0], `WARN msg="problem began" kind=slow_disk detail="Node 2`) ||
-		!strings.Contains(lines[1], `msg="problem ended" kind=slow_disk duration=29s`) {
+		!strings.Contains(lines[1], `msg="problem ended" kind=slow_disk duration=30s`) {
 		t.Errorf("log = %q, expected the beginning and the end of one slow_disk problem", lines)
 	}
 }

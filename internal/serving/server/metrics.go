@@ -77,7 +77,7 @@ func (c reportCollector) Collect(output chan<- prometheus.Metric) {
 		metrics.addGauge("tenant_rate_bytes", rateHelp, float64(usage.PointRate), "tenant", usage.Tenant, "class", "point")
 		metrics.addGauge("tenant_rate_bytes", rateHelp, float64(usage.BulkRate), "tenant", usage.Tenant, "class", "bulk")
 		metrics.addGauge("tenant_p99_seconds", "p99 commit latency of those tenants' point appends.", usage.P99Ms*secondsPerMillisecond, "tenant", usage.Tenant)
-		metrics.addGauge("tenant_throttled", "1 if the tenant was over its share in the last 10 s.", convertBool(usage.Throttled), "tenant", usage.Tenant)
+		metrics.addGauge("tenant_throttled", "1 if the tenant was throttled in the last 10 to 20 s.", convertBool(usage.Throttled), "tenant", usage.Tenant)
 	}
 }
 

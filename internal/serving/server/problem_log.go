@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	problemCheckInterval = time.Second
+	// problemCheckInterval spaces the reports, each of which visits every tenant on the event loop.
+	problemCheckInterval = 2 * time.Second
 	// problemEndDelay keeps a problem that comes and goes from filling the log.
 	problemEndDelay = 10 * time.Second
 )
