@@ -1,0 +1,62 @@
+# Usage history
+
+## Problem
+
+"Tenant X was slow at 14:02. Was it within its share, and what was its p99?" had no answer. A leader kept 10 to 20 s of latencies and
+dropped them with its term, and `/metrics` had quantile gauges for a few tenants. The limits: 7 days for 30,000 tenants, under 2% of the
+CPU per write, and nothing on the commit path that waits.
+
+## Where the history lives
+
+Only the last option was built. The figures of the others are arithmetic.
+
+| Option | Why not |
+|---|---|
+| A Prometheus histogram per tenant | 30,000 tenants with 15 buckets are 450,000 series, which move between nodes with each leader. A tenant's token cannot query them |
+| Records in the tenant's Raft group | Exactly as durable as the log, but it cannot record the minutes in which the group cannot commit, which are the ones that are asked about. It also needs a new command, and a part in snapshots and moves |
+| A system tenant | The same flaw, and reading one tenant's week means reading all: 23 GB |
+| **Local files of additive records, with one copy** | Leader changes and moves need no code: a query adds up all nodes |
+
+The first design had no copy, and named the nodes that did not answer. But a node that dies is the likeliest reason for the question, and a
+replaced disk would have removed its minutes silently. A block now has one fixed second node, so the copies of one source are disjoint,
+and a query asks for them only if that source's disk ID is not among the answers.
+
+Files expire by count and not by age, so a clock that is ahead deletes nothing. They are not synced, because all nodes end a period at the
+same instant, and their syncs would hit every replica of a group together. That effect was not measured.
+
+## Cost on the event loop
+
+The end of a period hands over a slice of pointers, so it costs the same for any number of tenants. The price is one allocation of about 1 KB
+per active tenant and period.
+
+A wrong guess: `BenchmarkCountPoint` said 18 ns per append, and that was taken for the cost. A profile of real nodes said 545 ns, 85% of it
+at the first access to the tenant's counts, which had left the cache. Appends now go to a buffer of 128, which is prefetched and applied at once.
+That made the benchmark slower, 24 ns, and the nodes faster.
+
+3 nodes on tmpfs, 3,000 tenants at Zipf 0.6, on a busy 32-core host, one run each, from `fairlog bench --profile-dir`. "All" also has storing, copying,
+and the ranking of tenants for about two reports per second and node. Garbage collection is not attributed.
+
+| Build | Appends/s | CPU per write | Counting, per append | Counting | Storing and copying | All |
+|---|---|---|---|---|---|---|
+| Direct | 60,000 | 105 µs | 545 ns | 0.60% | 0.04% | 0.72% |
+| Direct | 145,000 | 31 µs | 283 ns | 0.99% | 0.02% | 1.38% |
+| Batched | 60,000 | 76 µs | 155 ns | 0.23% | 0.06% | 0.61% |
+| Batched | 149,000 | 38 µs | 142 ns | 0.44% | 0.03% | 0.85% |
+
+The last three runs refused 0.5 to 4.6% of their appends. What remains is the cache misses of the batch. Passing the buffer to another goroutine
+would take them off the loop, but the recent figures of a report would then need a lock.
+
+A report walks every tenant that the node leads: about 0.6 ms for 1,000, and 2.7 ms while most of them miss the target and need a p99.
+
+## Verdicts
+
+- Buckets of powers of two have an edge at 20.48 ms, which reports 19.9 ms as a miss. The edges are now decimal, and the verdict uses an exact count of late appends.
+- The band alone would call a tenant below its guaranteed rate "over its share" whenever admission queued it, and excuse the cluster's own mistake.
+  The rate alone would do so for every tenant that uses idle capacity. Either one now suffices for `within`.
+- The first verdict looked only at stored appends, so a minute of stalled disks could read as `met`. Failures of the cluster now count as late.
+- A check on modelled disks of 25 MB/s, with 6 floods and 300 payers whose clients saw a p99 of 19.1 ms: all floods were `over`, all payers `within`, and 35 payers `missed`.
+
+## Holds
+
+A manual trim used to need only its own group. It now syncs the metadata first, so that a node with stale metadata cannot trim a held log.
+The price is that trims stop without a metadata quorum, as retention already did.
