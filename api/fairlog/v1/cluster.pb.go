@@ -1299,6 +1299,131 @@ func (x *ConfirmDiskRequest) GetAcceptDataLoss() bool {
 	return false
 }
 
+type RecoverNodeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Without it nothing changes, and the response says what the recovery would do.
+	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecoverNodeRequest) Reset() {
+	*x = RecoverNodeRequest{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverNodeRequest) ProtoMessage() {}
+
+func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
+func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RecoverNodeRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RecoverNodeRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+type RecoverNodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups that are rebuilt.
+	Groups []*RecoverNodeResponse_Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The nodes whose data directories are given up.
+	LostNodeIds []uint32 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The tenants that may have lost writes.
+	Tenants []*RecoverNodeResponse_Tenant `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// The groups without a quorum that must be recovered from another node.
+	RemainingGroups []*RecoverNodeResponse_Group `protobuf:"bytes,4,rep,name=remaining_groups,json=remainingGroups,proto3" json:"remaining_groups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoverNodeResponse) Reset() {
+	*x = RecoverNodeResponse{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverNodeResponse) ProtoMessage() {}
+
+func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
+func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecoverNodeResponse) GetGroups() []*RecoverNodeResponse_Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *RecoverNodeResponse) GetLostNodeIds() []uint32 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *RecoverNodeResponse) GetTenants() []*RecoverNodeResponse_Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *RecoverNodeResponse) GetRemainingGroups() []*RecoverNodeResponse_Group {
+	if x != nil {
+		return x.RemainingGroups
+	}
+	return nil
+}
+
 type CheckSafeToStopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Safe  bool                   `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
@@ -1310,7 +1435,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1447,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1460,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1361,7 +1486,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1498,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1511,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1407,7 +1532,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1544,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1557,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1463,7 +1588,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1600,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1613,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1523,7 +1648,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1660,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1673,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1583,7 +1708,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1720,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1733,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -1646,7 +1771,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1783,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1796,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -1747,7 +1872,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1884,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1926,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1938,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1986,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1998,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,6 +2031,120 @@ func (x *GetRoutesResponse_Route) GetTenantId() uint64 {
 func (x *GetRoutesResponse_Route) GetGroupId() uint32 {
 	if x != nil {
 		return x.GroupId
+	}
+	return 0
+}
+
+type RecoverNodeResponse_Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The node with the newest surviving replica. 0 if there is none, so that all records of the group are lost.
+	SourceNodeId  uint32 `protobuf:"varint,2,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverNodeResponse_Group) Reset() {
+	*x = RecoverNodeResponse_Group{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverNodeResponse_Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverNodeResponse_Group) ProtoMessage() {}
+
+func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverNodeResponse_Group.ProtoReflect.Descriptor instead.
+func (*RecoverNodeResponse_Group) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20, 0}
+}
+
+func (x *RecoverNodeResponse_Group) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecoverNodeResponse_Group) GetSourceNodeId() uint32 {
+	if x != nil {
+		return x.SourceNodeId
+	}
+	return 0
+}
+
+type RecoverNodeResponse_Tenant struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	GroupId uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Set once the group is rebuilt. Acknowledged records from this offset on are lost.
+	EndOffset     *uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3,oneof" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverNodeResponse_Tenant) Reset() {
+	*x = RecoverNodeResponse_Tenant{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverNodeResponse_Tenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverNodeResponse_Tenant) ProtoMessage() {}
+
+func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverNodeResponse_Tenant.ProtoReflect.Descriptor instead.
+func (*RecoverNodeResponse_Tenant) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20, 1}
+}
+
+func (x *RecoverNodeResponse_Tenant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecoverNodeResponse_Tenant) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RecoverNodeResponse_Tenant) GetEndOffset() uint64 {
+	if x != nil && x.EndOffset != nil {
+		return *x.EndOffset
 	}
 	return 0
 }
@@ -2030,7 +2269,24 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"W\n" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"G\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"W\n" +
+	"\x12RecoverNodeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xb7\x03\n" +
+	"\x13RecoverNodeResponse\x12=\n" +
+	"\x06groups\x18\x01 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x06groups\x12\"\n" +
+	"\rlost_node_ids\x18\x02 \x03(\rR\vlostNodeIds\x12@\n" +
+	"\atenants\x18\x03 \x03(\v2&.fairlog.v1.RecoverNodeResponse.TenantR\atenants\x12P\n" +
+	"\x10remaining_groups\x18\x04 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x0fremainingGroups\x1a=\n" +
+	"\x05Group\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
+	"\x0esource_node_id\x18\x02 \x01(\rR\fsourceNodeId\x1aj\n" +
+	"\x06Tenant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\"\n" +
+	"\n" +
+	"end_offset\x18\x03 \x01(\x04H\x00R\tendOffset\x88\x01\x01B\r\n" +
+	"\v_end_offset\"G\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x18\n" +
 	"\areasons\x18\x02 \x03(\tR\areasons\"(\n" +
@@ -2064,7 +2320,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\vfsync_error\x18\a \x01(\bR\n" +
 	"fsyncError\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
-	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\xba\r\n" +
+	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\x90\x0f\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2086,7 +2342,11 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x17.fairlog.v1.NodeRequest\x1a\x11.fairlog.v1.Empty\x12O\n" +
 	"\x0fCheckSafeToStop\x12\x17.fairlog.v1.NodeRequest\x1a#.fairlog.v1.CheckSafeToStopResponse\x12@\n" +
-	"\vConfirmDisk\x12\x1e.fairlog.v1.ConfirmDiskRequest\x1a\x11.fairlog.v1.Empty\x12<\n" +
+	"\vConfirmDisk\x12\x1e.fairlog.v1.ConfirmDiskRequest\x1a\x11.fairlog.v1.Empty\x12N\n" +
+	"\vRecoverNode\x12\x1e.fairlog.v1.RecoverNodeRequest\x1a\x1f.fairlog.v1.RecoverNodeResponse\x12>\n" +
+	"\n" +
+	"UpdateNode\x12\x1d.fairlog.v1.UpdateNodeRequest\x1a\x11.fairlog.v1.Empty\x12D\n" +
+	"\rUpdateCluster\x12 .fairlog.v1.UpdateClusterRequest\x1a\x11.fairlog.v1.Empty\x12<\n" +
 	"\tAddGroups\x12\x1c.fairlog.v1.AddGroupsRequest\x1a\x11.fairlog.v1.Empty\x12F\n" +
 	"\x0eTransferLeader\x12!.fairlog.v1.TransferLeaderRequest\x1a\x11.fairlog.v1.Empty\x12N\n" +
 	"\vCreateToken\x12\x1e.fairlog.v1.CreateTokenRequest\x1a\x1f.fairlog.v1.CreateTokenResponse\x12@\n" +
@@ -2105,125 +2365,138 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
-	(*Empty)(nil),                   // 0: fairlog.v1.Empty
-	(*GetRoutesRequest)(nil),        // 1: fairlog.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),       // 2: fairlog.v1.GetRoutesResponse
-	(*Tenant)(nil),                  // 3: fairlog.v1.Tenant
-	(*CreateTenantRequest)(nil),     // 4: fairlog.v1.CreateTenantRequest
-	(*CreateTenantsRequest)(nil),    // 5: fairlog.v1.CreateTenantsRequest
-	(*GetTenantRequest)(nil),        // 6: fairlog.v1.GetTenantRequest
-	(*ListTenantsRequest)(nil),      // 7: fairlog.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),     // 8: fairlog.v1.ListTenantsResponse
-	(*UpdateTenantRequest)(nil),     // 9: fairlog.v1.UpdateTenantRequest
-	(*MoveTenantRequest)(nil),       // 10: fairlog.v1.MoveTenantRequest
-	(*DeleteTenantRequest)(nil),     // 11: fairlog.v1.DeleteTenantRequest
-	(*CheckDeletionRequest)(nil),    // 12: fairlog.v1.CheckDeletionRequest
-	(*CheckDeletionResponse)(nil),   // 13: fairlog.v1.CheckDeletionResponse
-	(*AddNodeRequest)(nil),          // 14: fairlog.v1.AddNodeRequest
-	(*UpdateNodeRequest)(nil),       // 15: fairlog.v1.UpdateNodeRequest
-	(*UpdateClusterRequest)(nil),    // 16: fairlog.v1.UpdateClusterRequest
-	(*NodeRequest)(nil),             // 17: fairlog.v1.NodeRequest
-	(*ConfirmDiskRequest)(nil),      // 18: fairlog.v1.ConfirmDiskRequest
-	(*CheckSafeToStopResponse)(nil), // 19: fairlog.v1.CheckSafeToStopResponse
-	(*AddGroupsRequest)(nil),        // 20: fairlog.v1.AddGroupsRequest
-	(*TransferLeaderRequest)(nil),   // 21: fairlog.v1.TransferLeaderRequest
-	(*CreateTokenRequest)(nil),      // 22: fairlog.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 23: fairlog.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),      // 24: fairlog.v1.RevokeTokenRequest
-	(*SetFaultsRequest)(nil),        // 25: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),  // 26: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil), // 27: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil), // 28: fairlog.v1.GetRoutesResponse.Route
-	(*durationpb.Duration)(nil),     // 29: google.protobuf.Duration
-	(*TenantUsage)(nil),             // 30: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),   // 31: google.protobuf.Timestamp
-	(*GetUsageHistoryRequest)(nil),  // 32: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),     // 33: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),              // 34: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),        // 35: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),    // 36: fairlog.v1.GetNodeReportRequest
-	(*GetUsageHistoryResponse)(nil), // 37: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),    // 38: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),       // 39: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),              // 40: fairlog.v1.NodeReport
+	(*Empty)(nil),                      // 0: fairlog.v1.Empty
+	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),          // 2: fairlog.v1.GetRoutesResponse
+	(*Tenant)(nil),                     // 3: fairlog.v1.Tenant
+	(*CreateTenantRequest)(nil),        // 4: fairlog.v1.CreateTenantRequest
+	(*CreateTenantsRequest)(nil),       // 5: fairlog.v1.CreateTenantsRequest
+	(*GetTenantRequest)(nil),           // 6: fairlog.v1.GetTenantRequest
+	(*ListTenantsRequest)(nil),         // 7: fairlog.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),        // 8: fairlog.v1.ListTenantsResponse
+	(*UpdateTenantRequest)(nil),        // 9: fairlog.v1.UpdateTenantRequest
+	(*MoveTenantRequest)(nil),          // 10: fairlog.v1.MoveTenantRequest
+	(*DeleteTenantRequest)(nil),        // 11: fairlog.v1.DeleteTenantRequest
+	(*CheckDeletionRequest)(nil),       // 12: fairlog.v1.CheckDeletionRequest
+	(*CheckDeletionResponse)(nil),      // 13: fairlog.v1.CheckDeletionResponse
+	(*AddNodeRequest)(nil),             // 14: fairlog.v1.AddNodeRequest
+	(*UpdateNodeRequest)(nil),          // 15: fairlog.v1.UpdateNodeRequest
+	(*UpdateClusterRequest)(nil),       // 16: fairlog.v1.UpdateClusterRequest
+	(*NodeRequest)(nil),                // 17: fairlog.v1.NodeRequest
+	(*ConfirmDiskRequest)(nil),         // 18: fairlog.v1.ConfirmDiskRequest
+	(*RecoverNodeRequest)(nil),         // 19: fairlog.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),        // 20: fairlog.v1.RecoverNodeResponse
+	(*CheckSafeToStopResponse)(nil),    // 21: fairlog.v1.CheckSafeToStopResponse
+	(*AddGroupsRequest)(nil),           // 22: fairlog.v1.AddGroupsRequest
+	(*TransferLeaderRequest)(nil),      // 23: fairlog.v1.TransferLeaderRequest
+	(*CreateTokenRequest)(nil),         // 24: fairlog.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 25: fairlog.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),         // 26: fairlog.v1.RevokeTokenRequest
+	(*SetFaultsRequest)(nil),           // 27: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),     // 28: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil),    // 29: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil),    // 30: fairlog.v1.GetRoutesResponse.Route
+	(*RecoverNodeResponse_Group)(nil),  // 31: fairlog.v1.RecoverNodeResponse.Group
+	(*RecoverNodeResponse_Tenant)(nil), // 32: fairlog.v1.RecoverNodeResponse.Tenant
+	(*durationpb.Duration)(nil),        // 33: google.protobuf.Duration
+	(*TenantUsage)(nil),                // 34: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),      // 35: google.protobuf.Timestamp
+	(*GetUsageHistoryRequest)(nil),     // 36: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 37: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 38: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 39: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 40: fairlog.v1.GetNodeReportRequest
+	(*GetUsageHistoryResponse)(nil),    // 41: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 42: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 43: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 44: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	26, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	27, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	28, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	29, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	29, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	30, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	29, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
-	29, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	29, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	29, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	28, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	29, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	30, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	33, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	33, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	34, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	33, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	33, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	33, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	33, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	29, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	29, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	29, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
-	29, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	29, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
-	29, // 17: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	31, // 18: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	29, // 19: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	29, // 20: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	1,  // 21: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 22: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 23: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 24: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 25: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 26: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 27: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 28: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	12, // 29: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	32, // 30: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	33, // 31: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	34, // 32: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	35, // 33: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	36, // 34: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	14, // 35: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	17, // 36: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	17, // 37: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	17, // 38: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	18, // 39: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	20, // 40: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	21, // 41: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	22, // 42: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	24, // 43: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	25, // 44: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 45: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 46: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 47: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 48: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 49: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 50: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 51: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 52: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	13, // 53: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	37, // 54: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	38, // 55: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 56: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	39, // 57: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	40, // 58: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 59: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 60: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 61: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	19, // 62: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 63: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
-	0,  // 64: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 65: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	23, // 66: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 67: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 68: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	45, // [45:69] is the sub-list for method output_type
-	21, // [21:45] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	33, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	33, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	33, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	33, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	33, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	31, // 17: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	32, // 18: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	31, // 19: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	33, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	35, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	33, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	33, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	1,  // 24: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 25: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 26: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 27: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 28: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 29: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 30: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 31: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	12, // 32: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	36, // 33: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	37, // 34: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	38, // 35: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	39, // 36: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	40, // 37: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	14, // 38: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	17, // 39: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	17, // 40: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	17, // 41: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	18, // 42: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	19, // 43: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	15, // 44: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	16, // 45: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	22, // 46: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	23, // 47: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	24, // 48: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	26, // 49: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	27, // 50: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 51: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 52: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 53: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 54: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 55: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 56: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 57: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 58: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	13, // 59: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	41, // 60: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	42, // 61: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 62: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	43, // 63: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	44, // 64: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 65: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 66: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 67: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	21, // 68: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 69: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
+	20, // 70: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 71: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 72: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 73: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 74: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	25, // 75: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 76: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 77: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	51, // [51:78] is the sub-list for method output_type
+	24, // [24:51] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }
@@ -2235,13 +2508,14 @@ func file_api_fairlog_v1_cluster_proto_init() {
 	file_api_fairlog_v1_usage_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_fairlog_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

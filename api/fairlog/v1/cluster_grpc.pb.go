@@ -38,6 +38,9 @@ const (
 	ClusterService_RemoveNode_FullMethodName      = "/fairlog.v1.ClusterService/RemoveNode"
 	ClusterService_CheckSafeToStop_FullMethodName = "/fairlog.v1.ClusterService/CheckSafeToStop"
 	ClusterService_ConfirmDisk_FullMethodName     = "/fairlog.v1.ClusterService/ConfirmDisk"
+	ClusterService_RecoverNode_FullMethodName     = "/fairlog.v1.ClusterService/RecoverNode"
+	ClusterService_UpdateNode_FullMethodName      = "/fairlog.v1.ClusterService/UpdateNode"
+	ClusterService_UpdateCluster_FullMethodName   = "/fairlog.v1.ClusterService/UpdateCluster"
 	ClusterService_AddGroups_FullMethodName       = "/fairlog.v1.ClusterService/AddGroups"
 	ClusterService_TransferLeader_FullMethodName  = "/fairlog.v1.ClusterService/TransferLeader"
 	ClusterService_CreateToken_FullMethodName     = "/fairlog.v1.ClusterService/CreateToken"
@@ -82,6 +85,10 @@ type ClusterServiceClient interface {
 	CheckSafeToStop(ctx context.Context, in *NodeRequest, opts ...grpc.CallOption) (*CheckSafeToStopResponse, error)
 	// ConfirmDisk states that the disk of a node's running process is not an old copy. It needs no quorum.
 	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*Empty, error)
+	// RecoverNode rebuilds the groups that have lost their quorum for good from one node's replicas. It needs no quorum.
+	RecoverNode(ctx context.Context, in *RecoverNodeRequest, opts ...grpc.CallOption) (*RecoverNodeResponse, error)
+	UpdateNode(ctx context.Context, in *UpdateNodeRequest, opts ...grpc.CallOption) (*Empty, error)
+	UpdateCluster(ctx context.Context, in *UpdateClusterRequest, opts ...grpc.CallOption) (*Empty, error)
 	AddGroups(ctx context.Context, in *AddGroupsRequest, opts ...grpc.CallOption) (*Empty, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*Empty, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
@@ -289,6 +296,36 @@ func (c *clusterServiceClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskR
 	return out, nil
 }
 
+func (c *clusterServiceClient) RecoverNode(ctx context.Context, in *RecoverNodeRequest, opts ...grpc.CallOption) (*RecoverNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverNodeResponse)
+	err := c.cc.Invoke(ctx, ClusterService_RecoverNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) UpdateNode(ctx context.Context, in *UpdateNodeRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ClusterService_UpdateNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) UpdateCluster(ctx context.Context, in *UpdateClusterRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ClusterService_UpdateCluster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) AddGroups(ctx context.Context, in *AddGroupsRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -376,6 +413,10 @@ type ClusterServiceServer interface {
 	CheckSafeToStop(context.Context, *NodeRequest) (*CheckSafeToStopResponse, error)
 	// ConfirmDisk states that the disk of a node's running process is not an old copy. It needs no quorum.
 	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*Empty, error)
+	// RecoverNode rebuilds the groups that have lost their quorum for good from one node's replicas. It needs no quorum.
+	RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error)
+	UpdateNode(context.Context, *UpdateNodeRequest) (*Empty, error)
+	UpdateCluster(context.Context, *UpdateClusterRequest) (*Empty, error)
 	AddGroups(context.Context, *AddGroupsRequest) (*Empty, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*Empty, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
@@ -449,6 +490,15 @@ func (UnimplementedClusterServiceServer) CheckSafeToStop(context.Context, *NodeR
 }
 func (UnimplementedClusterServiceServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
+}
+func (UnimplementedClusterServiceServer) RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverNode not implemented")
+}
+func (UnimplementedClusterServiceServer) UpdateNode(context.Context, *UpdateNodeRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateNode not implemented")
+}
+func (UnimplementedClusterServiceServer) UpdateCluster(context.Context, *UpdateClusterRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateCluster not implemented")
 }
 func (UnimplementedClusterServiceServer) AddGroups(context.Context, *AddGroupsRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddGroups not implemented")
@@ -828,6 +878,60 @@ func _ClusterService_ConfirmDisk_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_RecoverNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RecoverNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RecoverNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RecoverNode(ctx, req.(*RecoverNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_UpdateNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).UpdateNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_UpdateNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).UpdateNode(ctx, req.(*UpdateNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_UpdateCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateClusterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).UpdateCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_UpdateCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).UpdateCluster(ctx, req.(*UpdateClusterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_AddGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddGroupsRequest)
 	if err := dec(in); err != nil {
@@ -1000,6 +1104,18 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmDisk",
 			Handler:    _ClusterService_ConfirmDisk_Handler,
+		},
+		{
+			MethodName: "RecoverNode",
+			Handler:    _ClusterService_RecoverNode_Handler,
+		},
+		{
+			MethodName: "UpdateNode",
+			Handler:    _ClusterService_UpdateNode_Handler,
+		},
+		{
+			MethodName: "UpdateCluster",
+			Handler:    _ClusterService_UpdateCluster_Handler,
 		},
 		{
 			MethodName: "AddGroups",

@@ -53,8 +53,10 @@ type NodeReport struct {
 	// The version of the node's program.
 	Build string `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	// The highest format version that the program supports. 0 means 1.
-	MaxFormatVersion uint32        `protobuf:"varint,31,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	TenantCounts     *TenantCounts `protobuf:"bytes,32,opt,name=tenant_counts,json=tenantCounts,proto3" json:"tenant_counts,omitempty"`
+	MaxFormatVersion uint32 `protobuf:"varint,31,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	// The ID of the data directory that the node runs on. 0 in format version 1.
+	DiskId       uint64        `protobuf:"varint,70,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	TenantCounts *TenantCounts `protobuf:"bytes,32,opt,name=tenant_counts,json=tenantCounts,proto3" json:"tenant_counts,omitempty"`
 	// Arrival to commit of point appends.
 	InShareLatency   *LatencyHistogram `protobuf:"bytes,33,opt,name=in_share_latency,json=inShareLatency,proto3" json:"in_share_latency,omitempty"`
 	OverShareLatency *LatencyHistogram `protobuf:"bytes,34,opt,name=over_share_latency,json=overShareLatency,proto3" json:"over_share_latency,omitempty"`
@@ -234,6 +236,13 @@ func (x *NodeReport) GetBuild() string {
 func (x *NodeReport) GetMaxFormatVersion() uint32 {
 	if x != nil {
 		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
 	}
 	return 0
 }
@@ -827,8 +836,13 @@ type ReplicaReport struct {
 	Progress []*ProgressReport `protobuf:"bytes,7,rep,name=progress,proto3" json:"progress,omitempty"`
 	// Leader only: cost proposed and not yet durable, summed over the reachable replicas.
 	OutstandingBytes uint64 `protobuf:"varint,8,opt,name=outstanding_bytes,json=outstandingBytes,proto3" json:"outstanding_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while the replica knows no leader: its last entry, and the replica IDs of its applied configuration.
+	LastTerm       uint64   `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex      uint64   `protobuf:"varint,21,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Voters         []uint64 `protobuf:"varint,22,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	OutgoingVoters []uint64 `protobuf:"varint,23,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -915,6 +929,34 @@ func (x *ReplicaReport) GetOutstandingBytes() uint64 {
 		return x.OutstandingBytes
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetOutgoingVoters() []uint64 {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return nil
 }
 
 type ProgressReport struct {
@@ -1236,6 +1278,7 @@ type NodeStatus struct {
 	HttpAddress string `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// Unset if the node is down.
 	Report        *NodeReport `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	PeerAddress   string      `protobuf:"bytes,20,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1353,13 @@ func (x *NodeStatus) GetReport() *NodeReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
 }
 
 type GroupStatus struct {
@@ -1443,8 +1493,12 @@ type GetStatusResponse struct {
 	Problems []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Problems of nodes and groups come before those of tenants and tokens.
 	ProblemDetails []*Problem `protobuf:"bytes,5,rep,name=problem_details,json=problemDetails,proto3" json:"problem_details,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The format version that every node supports.
+	FormatVersion   uint32  `protobuf:"varint,20,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	PointCapacity   uint64  `protobuf:"varint,21,opt,name=point_capacity,json=pointCapacity,proto3" json:"point_capacity,omitempty"`
+	LatencyTargetMs float64 `protobuf:"fixed64,22,opt,name=latency_target_ms,json=latencyTargetMs,proto3" json:"latency_target_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1510,6 +1564,27 @@ func (x *GetStatusResponse) GetProblemDetails() []*Problem {
 		return x.ProblemDetails
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPointCapacity() uint64 {
+	if x != nil {
+		return x.PointCapacity
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetLatencyTargetMs() float64 {
+	if x != nil {
+		return x.LatencyTargetMs
+	}
+	return 0
 }
 
 type Problem struct {
@@ -1615,7 +1690,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbd\n" +
+	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd6\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
@@ -1641,7 +1716,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x05pools\x18Z \x03(\v2\x16.fairlog.v1.PoolReportR\x05pools\x12/\n" +
 	"\bproblems\x18< \x03(\v2\x13.fairlog.v1.ProblemR\bproblems\x12\x14\n" +
 	"\x05build\x18\x1e \x01(\tR\x05build\x12,\n" +
-	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x12=\n" +
+	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x12\x17\n" +
+	"\adisk_id\x18F \x01(\x04R\x06diskId\x12=\n" +
 	"\rtenant_counts\x18  \x01(\v2\x18.fairlog.v1.TenantCountsR\ftenantCounts\x12F\n" +
 	"\x10in_share_latency\x18! \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x0einShareLatency\x12J\n" +
 	"\x12over_share_latency\x18\" \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x10overShareLatency\x12R\n" +
@@ -1707,7 +1783,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fdisk_read_bytes\x18\x05 \x01(\x04R\rdiskReadBytes\x129\n" +
 	"\x19disk_read_operation_count\x18\x06 \x01(\x04R\x16diskReadOperationCount\x12;\n" +
 	"\x1adisk_write_operation_count\x18\a \x01(\x04R\x17diskWriteOperationCount\x12(\n" +
-	"\x10disk_flush_count\x18\b \x01(\x04R\x0ediskFlushCount\"\xa1\x02\n" +
+	"\x10disk_flush_count\x18\b \x01(\x04R\x0ediskFlushCount\"\x9e\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1717,7 +1793,12 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12#\n" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x126\n" +
 	"\bprogress\x18\a \x03(\v2\x1a.fairlog.v1.ProgressReportR\bprogress\x12+\n" +
-	"\x11outstanding_bytes\x18\b \x01(\x04R\x10outstandingBytes\"\x94\x01\n" +
+	"\x11outstanding_bytes\x18\b \x01(\x04R\x10outstandingBytes\x12\x1b\n" +
+	"\tlast_term\x18\x14 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x15 \x01(\x04R\tlastIndex\x12\x16\n" +
+	"\x06voters\x18\x16 \x03(\x04R\x06voters\x12'\n" +
+	"\x0foutgoing_voters\x18\x17 \x03(\x04R\x0eoutgoingVoters\"\x94\x01\n" +
 	"\x0eProgressReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1c\n" +
@@ -1753,7 +1834,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"share_rate\x18\x14 \x01(\x04R\tshareRate\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1761,7 +1842,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12!\n" +
 	"\fgrpc_address\x18\x04 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12.\n" +
-	"\x06report\x18\x06 \x01(\v2\x16.fairlog.v1.NodeReportR\x06report\"\xea\x01\n" +
+	"\x06report\x18\x06 \x01(\v2\x16.fairlog.v1.NodeReportR\x06report\x12!\n" +
+	"\fpeer_address\x18\x14 \x01(\tR\vpeerAddress\"\xea\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12(\n" +
@@ -1769,13 +1851,16 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x11outstanding_bytes\x18\x04 \x01(\x04R\x10outstandingBytes\x12(\n" +
 	"\x10lagging_node_ids\x18\x05 \x03(\rR\x0elaggingNodeIds\x12$\n" +
 	"\rreconfiguring\x18\x06 \x01(\bR\rreconfiguring\"\x12\n" +
-	"\x10GetStatusRequest\"\x8c\x02\n" +
+	"\x10GetStatusRequest\"\x86\x03\n" +
 	"\x11GetStatusResponse\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.fairlog.v1.NodeStatusR\x05nodes\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.fairlog.v1.GroupStatusR\x06groups\x12>\n" +
 	"\x0emetadata_group\x18\x03 \x01(\v2\x17.fairlog.v1.GroupStatusR\rmetadataGroup\x12\x1a\n" +
 	"\bproblems\x18\x04 \x03(\tR\bproblems\x12<\n" +
-	"\x0fproblem_details\x18\x05 \x03(\v2\x13.fairlog.v1.ProblemR\x0eproblemDetails\"S\n" +
+	"\x0fproblem_details\x18\x05 \x03(\v2\x13.fairlog.v1.ProblemR\x0eproblemDetails\x12%\n" +
+	"\x0eformat_version\x18\x14 \x01(\rR\rformatVersion\x12%\n" +
+	"\x0epoint_capacity\x18\x15 \x01(\x04R\rpointCapacity\x12*\n" +
+	"\x11latency_target_ms\x18\x16 \x01(\x01R\x0flatencyTargetMs\"S\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +

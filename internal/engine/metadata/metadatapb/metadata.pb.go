@@ -210,7 +210,8 @@ type Node struct {
 	GrpcAddress string                 `protobuf:"bytes,4,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Lifecycle   Node_Lifecycle         `protobuf:"varint,6,opt,name=lifecycle,proto3,enum=fairlog.metadata.Node_Lifecycle" json:"lifecycle,omitempty"`
-	// The registered data directory: InitialDiskID for a founding node, 0 for an added node until it registers.
+	// The registered data directory: InitialDiskID for a founding node, 0 for an added node until it
+	// registers, and LostDiskID after RecoverGroups has given it up.
 	DiskId uint64 `protobuf:"varint,7,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Replica IDs of this node below this value belong to earlier disks.
 	FirstReplicaId uint64 `protobuf:"varint,8,opt,name=first_replica_id,json=firstReplicaId,proto3" json:"first_replica_id,omitempty"`
@@ -315,8 +316,10 @@ type Group struct {
 	DesiredReplicas []uint64 `protobuf:"varint,3,rep,packed,name=desired_replicas,json=desiredReplicas,proto3" json:"desired_replicas,omitempty"`
 	// Every replica that was desired since the last SettleGroup. Nodes keep these, and delete the others.
 	MemberReplicas []uint64 `protobuf:"varint,4,rep,packed,name=member_replicas,json=memberReplicas,proto3" json:"member_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set from RecoverGroups until FinishRecovery. A data group serves nothing meanwhile.
+	Recovery      *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -377,6 +380,67 @@ func (x *Group) GetMemberReplicas() []uint64 {
 	return nil
 }
 
+func (x *Group) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery turns what is left of a group on one node into the group's only voter.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The surviving replica; 0 if there is none.
+	SourceReplicaId uint64 `protobuf:"varint,1,opt,name=source_replica_id,json=sourceReplicaId,proto3" json:"source_replica_id,omitempty"`
+	ReplicaId       uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Recovery) GetSourceReplicaId() uint64 {
+	if x != nil {
+		return x.SourceReplicaId
+	}
+	return 0
+}
+
+func (x *Recovery) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 type Tenant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -405,7 +469,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +481,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +494,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tenant) GetId() uint64 {
@@ -557,7 +621,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +633,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +646,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstone) GetTenantId() uint64 {
@@ -617,7 +681,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +693,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +706,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -679,6 +743,8 @@ type Command struct {
 	//	*Command_RaiseFormatVersion
 	//	*Command_UpdateCluster
 	//	*Command_UpdateNode
+	//	*Command_RecoverGroups
+	//	*Command_FinishRecovery
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -686,7 +752,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +764,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +777,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -865,6 +931,24 @@ func (x *Command) GetUpdateNode() *v1.UpdateNodeRequest {
 	return nil
 }
 
+func (x *Command) GetRecoverGroups() *RecoverGroups {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecoverGroups); ok {
+			return x.RecoverGroups
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishRecovery() *FinishRecovery {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinishRecovery); ok {
+			return x.FinishRecovery
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -933,6 +1017,14 @@ type Command_UpdateNode struct {
 	UpdateNode *v1.UpdateNodeRequest `protobuf:"bytes,22,opt,name=update_node,json=updateNode,proto3,oneof"`
 }
 
+type Command_RecoverGroups struct {
+	RecoverGroups *RecoverGroups `protobuf:"bytes,23,opt,name=recover_groups,json=recoverGroups,proto3,oneof"`
+}
+
+type Command_FinishRecovery struct {
+	FinishRecovery *FinishRecovery `protobuf:"bytes,24,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
+}
+
 func (*Command_CreateTenants) isCommand_Operation() {}
 
 func (*Command_UpdateTenant) isCommand_Operation() {}
@@ -965,6 +1057,10 @@ func (*Command_UpdateCluster) isCommand_Operation() {}
 
 func (*Command_UpdateNode) isCommand_Operation() {}
 
+func (*Command_RecoverGroups) isCommand_Operation() {}
+
+func (*Command_FinishRecovery) isCommand_Operation() {}
+
 // CompleteMove makes the target of a move the tenant's group, if target_log_id still matches.
 type CompleteMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +1072,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1084,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1097,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -1028,7 +1124,7 @@ type CompleteDeletions struct {
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1136,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1149,7 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
@@ -1076,7 +1172,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1184,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1197,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -1136,7 +1232,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1244,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1257,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1190,7 +1286,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1298,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1311,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -1228,6 +1324,252 @@ func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
 func (x *RaiseFormatVersion) GetNodeIds() []uint32 {
 	if x != nil {
 		return x.NodeIds
+	}
+	return nil
+}
+
+// RecoverGroups gives up the disks of lost_nodes, and rebuilds groups on node_id.
+type RecoverGroups struct {
+	state     protoimpl.MessageState    `protogen:"open.v1"`
+	NodeId    uint32                    `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	LostNodes []*RecoverGroups_LostNode `protobuf:"bytes,2,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// Sorted by ID.
+	Groups        []*RecoverGroups_LostGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverGroups) Reset() {
+	*x = RecoverGroups{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverGroups) ProtoMessage() {}
+
+func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
+func (*RecoverGroups) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecoverGroups) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RecoverGroups) GetLostNodes() []*RecoverGroups_LostNode {
+	if x != nil {
+		return x.LostNodes
+	}
+	return nil
+}
+
+func (x *RecoverGroups) GetGroups() []*RecoverGroups_LostGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// FinishRecovery starts a new epoch for each tenant of the group, if replica_id is still that of its Recovery.
+type FinishRecovery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GroupId   uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The logs that the replica has, and the end offset of each.
+	LogIds        []uint64 `protobuf:"varint,3,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
+	EndOffsets    []uint64 `protobuf:"varint,4,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRecovery) Reset() {
+	*x = FinishRecovery{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRecovery) ProtoMessage() {}
+
+func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
+func (*FinishRecovery) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FinishRecovery) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FinishRecovery) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *FinishRecovery) GetLogIds() []uint64 {
+	if x != nil {
+		return x.LogIds
+	}
+	return nil
+}
+
+func (x *FinishRecovery) GetEndOffsets() []uint64 {
+	if x != nil {
+		return x.EndOffsets
+	}
+	return nil
+}
+
+type RecoverGroups_LostNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The command is refused if this is no longer the node's disk.
+	DiskId        uint64 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverGroups_LostNode) Reset() {
+	*x = RecoverGroups_LostNode{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverGroups_LostNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverGroups_LostNode) ProtoMessage() {}
+
+func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
+func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *RecoverGroups_LostNode) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecoverGroups_LostNode) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+type RecoverGroups_LostGroup struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	SourceReplicaId uint64                 `protobuf:"varint,2,opt,name=source_replica_id,json=sourceReplicaId,proto3" json:"source_replica_id,omitempty"`
+	// The command is refused if these are no longer the group's members.
+	MemberReplicas []uint64 `protobuf:"varint,3,rep,packed,name=member_replicas,json=memberReplicas,proto3" json:"member_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecoverGroups_LostGroup) Reset() {
+	*x = RecoverGroups_LostGroup{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverGroups_LostGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverGroups_LostGroup) ProtoMessage() {}
+
+func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
+func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13, 1}
+}
+
+func (x *RecoverGroups_LostGroup) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecoverGroups_LostGroup) GetSourceReplicaId() uint64 {
+	if x != nil {
+		return x.SourceReplicaId
+	}
+	return 0
+}
+
+func (x *RecoverGroups_LostGroup) GetMemberReplicas() []uint64 {
+	if x != nil {
+		return x.MemberReplicas
 	}
 	return nil
 }
@@ -1264,12 +1606,17 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02\"\x96\x01\n" +
+	"\aREMOVED\x10\x02\"\xce\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x10initial_replicas\x18\x02 \x03(\x04R\x0finitialReplicas\x12)\n" +
 	"\x10desired_replicas\x18\x03 \x03(\x04R\x0fdesiredReplicas\x12'\n" +
-	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\"\x95\x04\n" +
+	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\x126\n" +
+	"\brecovery\x18\x05 \x01(\v2\x1a.fairlog.metadata.RecoveryR\brecovery\"U\n" +
+	"\bRecovery\x12*\n" +
+	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\x95\x04\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -1295,7 +1642,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"=\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\xf5\b\n" +
+	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\x8c\n" +
+	"\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -1318,7 +1666,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14raise_format_version\x18\x14 \x01(\v2$.fairlog.metadata.RaiseFormatVersionH\x00R\x12raiseFormatVersion\x12I\n" +
 	"\x0eupdate_cluster\x18\x15 \x01(\v2 .fairlog.v1.UpdateClusterRequestH\x00R\rupdateCluster\x12@\n" +
 	"\vupdate_node\x18\x16 \x01(\v2\x1d.fairlog.v1.UpdateNodeRequestH\x00R\n" +
-	"updateNodeB\v\n" +
+	"updateNode\x12H\n" +
+	"\x0erecover_groups\x18\x17 \x01(\v2\x1f.fairlog.metadata.RecoverGroupsH\x00R\rrecoverGroups\x12K\n" +
+	"\x0ffinish_recovery\x18\x18 \x01(\v2 .fairlog.metadata.FinishRecoveryH\x00R\x0efinishRecoveryB\v\n" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
@@ -1335,7 +1685,26 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIdsBCZAgithub.com/hollowmere/fairlog/internal/engine/metadata/metadatapbb\x06proto3"
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xdb\x02\n" +
+	"\rRecoverGroups\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
+	"\n" +
+	"lost_nodes\x18\x02 \x03(\v2(.fairlog.metadata.RecoverGroups.LostNodeR\tlostNodes\x12A\n" +
+	"\x06groups\x18\x03 \x03(\v2).fairlog.metadata.RecoverGroups.LostGroupR\x06groups\x1a3\n" +
+	"\bLostNode\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1ap\n" +
+	"\tLostGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12*\n" +
+	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12'\n" +
+	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\"\x84\x01\n" +
+	"\x0eFinishRecovery\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x17\n" +
+	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
+	"\vend_offsets\x18\x04 \x03(\x04R\n" +
+	"endOffsetsBCZAgithub.com/hollowmere/fairlog/internal/engine/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_engine_metadata_metadatapb_metadata_proto_rawDescOnce sync.Once
@@ -1350,60 +1719,70 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
 	(*Node)(nil),                    // 2: fairlog.metadata.Node
 	(*Group)(nil),                   // 3: fairlog.metadata.Group
-	(*Tenant)(nil),                  // 4: fairlog.metadata.Tenant
-	(*Tombstone)(nil),               // 5: fairlog.metadata.Tombstone
-	(*LogEpoch)(nil),                // 6: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 7: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 8: fairlog.metadata.CompleteMove
-	(*CompleteDeletions)(nil),       // 9: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 10: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 11: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 12: fairlog.metadata.RaiseFormatVersion
-	(*v1.CreateTenantsRequest)(nil), // 13: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 14: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 15: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 16: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 17: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 18: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 19: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 20: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 21: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 22: fairlog.v1.UpdateNodeRequest
+	(*Recovery)(nil),                // 4: fairlog.metadata.Recovery
+	(*Tenant)(nil),                  // 5: fairlog.metadata.Tenant
+	(*Tombstone)(nil),               // 6: fairlog.metadata.Tombstone
+	(*LogEpoch)(nil),                // 7: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 8: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 9: fairlog.metadata.CompleteMove
+	(*CompleteDeletions)(nil),       // 10: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 11: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 12: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 13: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 14: fairlog.metadata.RecoverGroups
+	(*FinishRecovery)(nil),          // 15: fairlog.metadata.FinishRecovery
+	(*RecoverGroups_LostNode)(nil),  // 16: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 17: fairlog.metadata.RecoverGroups.LostGroup
+	(*v1.CreateTenantsRequest)(nil), // 18: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 19: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 20: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 21: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 22: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 23: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 24: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 25: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 26: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 27: fairlog.v1.UpdateNodeRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
-	4,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
-	5,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
+	5,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
+	6,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	0,  // 4: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	6,  // 5: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	13, // 6: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	14, // 7: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	15, // 8: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	16, // 9: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	8,  // 10: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	17, // 11: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	18, // 12: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	18, // 13: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	10, // 14: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	11, // 15: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	19, // 16: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	20, // 17: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	9,  // 18: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	12, // 19: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	21, // 20: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	22, // 21: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 5: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	7,  // 6: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	18, // 7: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	19, // 8: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	20, // 9: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	21, // 10: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	9,  // 11: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	22, // 12: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	23, // 13: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	23, // 14: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	11, // 15: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	12, // 16: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	24, // 17: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	25, // 18: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	10, // 19: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	13, // 20: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	26, // 21: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	27, // 22: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	14, // 23: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	15, // 24: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	16, // 25: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	17, // 26: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -1411,7 +1790,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -1428,6 +1807,8 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_RaiseFormatVersion)(nil),
 		(*Command_UpdateCluster)(nil),
 		(*Command_UpdateNode)(nil),
+		(*Command_RecoverGroups)(nil),
+		(*Command_FinishRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1435,7 +1816,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
