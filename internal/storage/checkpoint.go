@@ -198,7 +198,11 @@ func (s *Store) commitCheckpoint(task *checkpointTask) {
 func (s *Store) reclaimSegments() {
 	retainPosition := s.durable.retainPosition
 	if s.space.Level == SpaceAvailable {
-		retainPosition = min(retainPosition, s.checkpoints.source.GetPinnedPosition())
+		pinnedPosition := s.checkpoints.source.GetPinnedPosition()
+		if s.isErasureOverdue() {
+			pinnedPosition = max(pinnedPosition, s.erasure.walPosition)
+		}
+		retainPosition = min(retainPosition, pinnedPosition)
 	}
 	s.WAL.Reclaim(retainPosition, s.Logs.IsRangeLive)
 }

@@ -104,8 +104,11 @@ func (f *fixture) GetPinnedPosition() uint64 { return f.pinnedPosition }
 func (f *fixture) applyAppend(payload []byte, location wal.Location) error {
 	decoded, _, err := record.Decode(payload)
 	if err == nil {
-		f.Logs.Add(testLogID, &decoded, []wal.Location{location})
-		f.Keys.Put(testLogID, testHasher.MakeKey(1, decoded.Key), keyindex.Value{CommitTime: decoded.CommitTime, FirstOffset: decoded.FirstOffset, RecordCount: 1})
+		logID := testLogID + uint64(len(decoded.Headers)) // An append with a header is in the next log.
+		f.Logs.Add(logID, &decoded, []wal.Location{location})
+		f.Keys.Put(logID, testHasher.MakeKey(1, decoded.Key), keyindex.Value{
+			CommitTime: decoded.CommitTime, FirstOffset: decoded.FirstOffset, Digest: decoded.Digest, RecordCount: 1,
+		})
 	}
 	return err
 }

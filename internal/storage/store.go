@@ -85,6 +85,7 @@ type Store struct {
 	metadata    []byte   // Of that checkpoint.
 	checkpoints checkpointState
 	space       spaceState
+	erasure     erasureState
 
 	scrubbedBytes uint64
 }
@@ -114,7 +115,12 @@ func (s *Store) GetCheckpoint() (engineState, metadata []byte) {
 // payload. Replay blocks, and is called once, between Open and Start. After an error that wraps
 // vfs.ErrCorrupt, the caller closes the store, calls Quarantine and opens it again.
 func (s *Store) Replay(visit func(payload []byte, location wal.Location) error) error {
-	return s.WAL.Replay(s.durable.replayPosition, visit)
+	return s.WAL.Replay(s.durable.replayPosition, func(payload []byte, location wal.Location) error {
+		if len(payload) == 0 { // Written by wal.WAL.LeaveRetiredSegment.
+			return nil
+		}
+		return visit(payload, location)
+	})
 }
 
 // Start begins checkpoints, reclamation and the other background work.
@@ -136,6 +142,7 @@ func (s *Store) runTick() {
 		return
 	}
 	s.refreshSpace()
+	s.advanceErasure()
 	s.startCheckpointIfDue()
 	s.loop.After(min(maxTickInterval, s.options.CheckpointInterval/4), s.runTick)
 }

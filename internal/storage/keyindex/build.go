@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
-	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // build is a flush or merge that is writing a run.
@@ -98,10 +97,10 @@ func (x *Index) releaseRun(r *run) {
 		return
 	}
 	x.openRuns = slices.DeleteFunc(x.openRuns, func(other *run) bool { return other == r })
+	x.removalCount++
 	x.loop.Go(func() { _ = r.file.Close() }, func() { // The content is no longer needed.
 		x.pacer.RemoveFile(x.filesystem, r.path, func(err error) {
-			// After ENOSPC the file stays until the next Open.
-			if err != nil && !vfs.IsNoSpace(err) && !x.closed {
+			if x.removalCount--; err != nil && !x.closed {
 				x.options.OnFatal(fmt.Errorf("remove key index run: %w", err))
 			}
 		})

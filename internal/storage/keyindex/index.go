@@ -112,6 +112,7 @@ type Index struct {
 
 	checkpointState
 	mergeState
+	erasureState
 	lookupState
 	filterState
 }

@@ -59,6 +59,7 @@ func (x *Index) planMerges() {
 			x.startMerge(slices.Clone(x.runs[start : start+inputCount]))
 		}
 	}
+	x.planErasure()
 }
 
 // chooseMergeInputCount returns how many of the first runs to merge, or 0.
@@ -102,7 +103,7 @@ func (x *Index) startMerge(inputs []*run) {
 		if b.priority = pacer.Maintenance; len(x.runs) > overdueRunCount {
 			b.priority = pacer.OverdueMerge
 		}
-		if float64(b.writer.readKeyCount) <= allowedKeyCount || x.closed {
+		if float64(b.writer.readKeyCount) <= allowedKeyCount || x.closed || x.delaysErasure(inputs) {
 			step()
 		} else {
 			x.loop.After(mergePollInterval, func() { b.scheduleStep(step) })

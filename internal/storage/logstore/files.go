@@ -14,9 +14,10 @@ import (
 
 const (
 	// Each header is a magic string and the format version as a little-endian uint32.
-	indexFileHeader = "FLIX\x01\x00\x00\x00"
-	dataFileHeader  = "FLDA\x01\x00\x00\x00"
-	manifestHeader  = "FLLM\x01\x00\x00\x00"
+	indexFileHeader        = "FLIX\x01\x00\x00\x00"
+	dataFileHeader         = "FLDA\x01\x00\x00\x00"
+	manifestHeader         = "FLLM\x02\x00\x00\x00"
+	version1ManifestHeader = "FLLM\x01\x00\x00\x00"
 
 	// stepBytes is the size of one background read or write.
 	stepBytes = pacer.OperationBytes

@@ -41,6 +41,7 @@ type flushTask struct {
 	counters  counters
 	logs      []logState
 	tables    []*table
+	dropped   []DroppedLog
 	groups    []flushGroup
 	doneCount int // Of groups.
 	costBytes int
@@ -67,7 +68,7 @@ func (s *Store) Flush(done func(manifest []byte, err error)) {
 	}
 	s.sealMemtable()
 	s.isFlushing, s.flushingBytes = true, s.sealedBytes
-	task := &flushTask{logs: s.snapshotLogs(), tables: s.acquireTables(s.tables.current)}
+	task := &flushTask{logs: s.snapshotLogs(), dropped: s.dropped, tables: s.acquireTables(s.tables.current)}
 	task.groups = s.groupMemtables(task.tables)
 	task.counters, task.costBytes = s.counters, min(stepBytes, vfs.BlockBytes+s.flushingBytes)
 	changeCount := s.changeCount
@@ -116,7 +117,7 @@ func (t *flushTask) runStep() (bool, error) {
 	}
 	t.deadTables = findDeadTables(t.tables, t.logs)
 	t.listed = t.applyChanges(t.tables, true)
-	content := manifestContent{counters: t.counters}
+	content := manifestContent{counters: t.counters, dropped: t.dropped}
 	for index := range t.logs {
 		if t.logs[index].end.Offset > 0 {
 			content.logs = append(content.logs, t.logs[index].logBounds)

@@ -20,8 +20,9 @@ type tableSet struct {
 	dataFileBytes      uint64
 	liveRanges         []positionRange // The union of the walRanges of referenced, or nil if it is stale.
 
-	obsoleteFiles []string
-	isRemoving    bool
+	obsoleteFiles    []string
+	isRemoving       bool
+	hasFailedRemoval bool
 }
 
 // acquireTables adds a reference to each table, and returns tables.
@@ -120,6 +121,7 @@ func (s *Store) startRemoval() {
 	set.obsoleteFiles, set.isRemoving = set.obsoleteFiles[1:], true
 	s.pacer.RemoveFile(s.directory.fs, path, func(err error) {
 		if err != nil {
+			set.hasFailedRemoval = true
 			s.options.Logger.Warn("cannot remove an obsolete file", "path", path, "error", err)
 		}
 		set.isRemoving = false

@@ -82,12 +82,15 @@ func (s *Store) planMaintenance() {
 	if state.unsortedReadCount >= roundOperationCount {
 		rules.readPosition = state.readPosition
 	}
+	if s.erasure != nil && s.erasure.isOverdue {
+		rules.retiredPosition = s.erasure.walPosition
+	}
 	state.timerNumber, state.unsortedReadCount = 0, 0
 	s.closeOldRun(&rules)
 	tables := s.tables.current
 	if len(tables) == 0 {
 		s.maintenance.unsortedBytes = 0
-		s.scheduleMaintenance()
+		s.eraseOrWait()
 		return
 	}
 	logs := s.snapshotLogs()
@@ -105,8 +108,9 @@ func (s *Store) planMaintenance() {
 	}, func() {
 		s.maintenance.unsortedBytes = unsortedBytes
 		switch {
-		case len(inputs) == 0 || s.isClosed:
-			s.scheduleMaintenance()
+		case s.isClosed:
+		case len(inputs) == 0:
+			s.eraseOrWait()
 		case plan.isCompaction:
 			s.startCompaction(s.acquireTables(tables[plan.first:plan.end]), inputs, plan)
 		default:
@@ -114,6 +118,12 @@ func (s *Store) planMaintenance() {
 		}
 		s.releaseTables(tables)
 	})
+}
+
+func (s *Store) eraseOrWait() {
+	if !s.startZeroing() {
+		s.scheduleMaintenance()
+	}
 }
 
 func (s *Store) startMerge(sources []*table, inputs []tableInput) {
@@ -151,13 +161,16 @@ func (s *Store) installOutput(sources, replaced []*table, output *table, err err
 			s.discardFile(file)
 		}
 	}
-	switch {
-	case errors.Is(err, errClosed) || errors.Is(err, vfs.ErrCorrupt):
-		s.reportDamage(err)
-	case err != nil:
-		s.options.Logger.Warn("compaction failed and will be retried", "error", err)
-	case isInserted:
+	if s.reportTaskError(err); err == nil && isInserted {
 		s.replaceTables(&s.tables.current, tables)
 		s.recordFreeingChange()
+	}
+}
+
+func (s *Store) reportTaskError(err error) {
+	if errors.Is(err, errClosed) || errors.Is(err, vfs.ErrCorrupt) {
+		s.reportDamage(err)
+	} else if err != nil {
+		s.options.Logger.Warn("compaction failed and will be retried", "error", err)
 	}
 }

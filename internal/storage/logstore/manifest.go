@@ -22,9 +22,11 @@ type logBounds struct {
 
 // manifestContent is the state that a checkpoint stores.
 type manifestContent struct {
-	counters counters
-	logs     []logBounds // Sorted by incarnation.
-	tables   []tableHandle
+	counters   counters
+	logs       []logBounds // Sorted by incarnation.
+	tables     []tableHandle
+	dropped    []DroppedLog
+	isVersion1 bool // Set by decodeManifest. That version does not list dropped logs.
 }
 
 func (m *manifestContent) encode() []byte {
@@ -38,6 +40,10 @@ func (m *manifestContent) encode() []byte {
 		buffer = codec.AppendUvarints(buffer, handle.number, handle.directoryPosition, handle.directoryBytes)
 		buffer = binary.LittleEndian.AppendUint32(buffer, handle.directoryChecksum)
 	}
+	buffer = codec.AppendUvarints(buffer, uint64(len(m.dropped)))
+	for _, log := range m.dropped {
+		buffer = codec.AppendUvarints(buffer, log.ID, uint64(log.DropTime))
+	}
 	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer))
 }
 
@@ -46,7 +52,8 @@ func decodeManifest(data []byte) (manifestContent, error) {
 	if bodyBytes < len(manifestHeader) || computeChecksum(data[:bodyBytes]) != binary.LittleEndian.Uint32(data[bodyBytes:]) {
 		return manifestContent{}, fmt.Errorf("%w: offset index manifest of %d bytes fails its checksum", vfs.ErrCorrupt, len(data))
 	}
-	if !bytes.HasPrefix(data, []byte(manifestHeader)) {
+	isVersion1 := bytes.HasPrefix(data, []byte(version1ManifestHeader))
+	if !isVersion1 && !bytes.HasPrefix(data, []byte(manifestHeader)) {
 		return manifestContent{}, fmt.Errorf("offset index manifest has the unsupported header %q, expected %q", data[:len(manifestHeader)], manifestHeader)
 	}
 	reader := codec.NewReader(data[len(manifestHeader):bodyBytes])
@@ -57,6 +64,9 @@ func decodeManifest(data []byte) (manifestContent, error) {
 	decoded.tables = decodeList(&reader, func() tableHandle {
 		return tableHandle{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUint32()}
 	})
+	if decoded.isVersion1 = isVersion1; !isVersion1 {
+		decoded.dropped = decodeList(&reader, func() DroppedLog { return DroppedLog{reader.ReadUvarint(), int64(reader.ReadUvarint())} })
+	}
 	if reader.Err() != nil || reader.Len() > 0 {
 		return manifestContent{}, fmt.Errorf("%w: offset index manifest of %d bytes is malformed", vfs.ErrCorrupt, len(data))
 	}

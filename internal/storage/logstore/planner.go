@@ -27,13 +27,14 @@ const (
 
 // policy holds the inputs of maintenance decisions other than the tables and logs.
 type policy struct {
-	now           int64
-	compactionAge time.Duration
-	segmentBytes  uint64
-	walEnd        uint64
-	readPosition  uint64 // If not 0, where readers are in unsorted appends.
-	isDiskBusy    bool
-	isSpaceLow    bool
+	now             int64
+	compactionAge   time.Duration
+	segmentBytes    uint64
+	walEnd          uint64
+	readPosition    uint64 // If not 0, where readers are in unsorted appends.
+	retiredPosition uint64 // All appends must leave the WAL below it.
+	isDiskBusy      bool
+	isSpaceLow      bool
 }
 
 // getSettleAge returns the age below which a table is left to retention: 15 s by default.
@@ -175,7 +176,7 @@ func (p *planner) markSparseTables() {
 func (p *planner) choosePlan() (maintenancePlan, bool) {
 	for _, choose := range []func() (maintenancePlan, bool){
 		p.chooseForcedMerge, p.chooseCompactionForReaders, p.choosePrune, p.chooseMerge,
-		p.chooseSparseCompaction, p.chooseClusteringCompaction,
+		p.chooseRetiredCompaction, p.chooseSparseCompaction, p.chooseClusteringCompaction,
 	} {
 		if plan, found := choose(); found {
 			return plan, true
@@ -278,6 +279,14 @@ func (p *planner) chooseCompactionForReaders() (maintenancePlan, bool) {
 	})
 	found := p.readPosition != 0 && !p.isSpaceLow && index >= 0
 	return maintenancePlan{first: index, end: index + 1, isCompaction: true, isForReaders: true}, found
+}
+
+// chooseRetiredCompaction frees the WAL segments that an overdue erasure waits for.
+func (p *planner) chooseRetiredCompaction() (maintenancePlan, bool) {
+	index := slices.IndexFunc(p.usages, func(usage tableUsage) bool {
+		return usage.isInWAL() && usage.walRanges[0].start < p.retiredPosition && !isMemtable(usage) && usage.liveBytes > 0
+	})
+	return maintenancePlan{first: index, end: index + 1, isCompaction: true}, index >= 0
 }
 
 // chooseClusteringCompaction sorts the appends that a restart or a busy disk has left in the WAL.

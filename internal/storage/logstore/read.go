@@ -211,6 +211,9 @@ func (r *readRequest) verifyData(directory storeDirectory) {
 
 func (s *Store) answerRead(request *readRequest) {
 	s.recordDamages(request.damages, request.hasUnreadable)
+	if errors.Is(request.err, ErrDamaged) && (request.log.isDropped || request.offset < request.log.startOffset) {
+		request.err = ErrTrimmed // An erasure may have overwritten it during the read.
+	}
 	if request.err != nil {
 		request.data, request.err = nil, fmt.Errorf("read log %d at offset %d: %w", request.log.id, request.offset, request.err)
 		s.reportDamage(request.err)

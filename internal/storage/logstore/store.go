@@ -97,6 +97,8 @@ type Store struct {
 	maintenance maintenanceState
 	repairs     repairState
 	scrub       scrubCursor
+	dropped     []DroppedLog // Its elements are immutable.
+	erasure     *erasure     // Nil unless one runs.
 }
 
 // Open loads the store that manifest describes, or an empty one if manifest is nil. It deletes the
@@ -139,7 +141,10 @@ func (s *Store) loadManifest(manifest []byte) error {
 	if err != nil {
 		return err
 	}
-	s.counters = content.counters
+	s.counters, s.dropped = content.counters, content.dropped
+	if content.isVersion1 {
+		s.dropped = []DroppedLog{{UnknownLogID, s.loop.UnixNano()}}
+	}
 	for _, bounds := range content.logs {
 		s.insertLog(bounds)
 	}
@@ -213,8 +218,10 @@ func (s *Store) Trim(logID, offset uint64) {
 	s.recordFreeingChange()
 }
 
-// Drop forgets the log and its retention. The same ID can be filled again.
+// Drop forgets the log and its retention. It adds the log to ListDroppedLogs. The same ID can be filled again.
 func (s *Store) Drop(logID uint64) {
+	s.dropped = append(s.dropped, DroppedLog{logID, s.loop.UnixNano()})
+	s.recordFreeingChange()
 	log := s.logsByID[logID]
 	if log == nil {
 		return
@@ -223,7 +230,6 @@ func (s *Store) Drop(logID uint64) {
 	delete(s.logsByID, logID)
 	index := slices.Index(s.logs, log)
 	s.logs = slices.Delete(s.logs, index, index+1)
-	s.recordFreeingChange()
 }
 
 // SetRetention tells compaction when the caller will trim the log, so that it does not rewrite data

@@ -161,6 +161,7 @@ func (w *WAL) recycleFreedSegments() {
 			w.spares.paths = append(w.spares.paths, w.layout.getPath(number, segmentSuffix))
 		}
 		segments.generations = segments.generations[1:]
+		w.removeRetiredSpares()
 		w.prepareSegments()
 		w.removeExcessSpares()
 	}

@@ -145,6 +145,7 @@ func (w *WAL) renameSpares(paths []string, firstNumber uint64) {
 		}
 		spares.renamingCount, spares.unsyncedCount = 0, namedCount-len(prepared)
 		spares.paths = append(spares.paths, paths...)
+		w.removeRetiredSpares()
 		w.segments.writable = append(w.segments.writable, prepared...)
 		w.finishPreparation(cmp.Or(err, renameErr))
 		w.startJobs()

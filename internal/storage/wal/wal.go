@@ -127,8 +127,9 @@ type WAL struct {
 	health         healthState
 	waiters        []durableWaiter // Ascending by position.
 
-	segments segmentSet
-	spares   sparePool
+	segments   segmentSet
+	spares     sparePool
+	retirement retirement
 }
 
 // GetSegmentBytes returns the size of a segment.
@@ -175,13 +176,19 @@ func (w *WAL) Append(parts ...[]byte) Location {
 // startFrame opens a frame with room for a record of recordBytes. No frame includes the last byte
 // of a segment, so an end position always lies in the segment of its record.
 func (w *WAL) startFrame(recordBytes uint64) {
+	position := vfs.AlignUp(w.endPosition)
+	if nextSegment := w.layout.getNextStart(w.endPosition); position+frameHeaderBytes+recordBytes >= nextSegment {
+		position = nextSegment
+		w.spares.recordRollover(w.loop.Now())
+	}
+	w.startFrameAt(position, recordBytes)
+}
+
+func (w *WAL) startFrameAt(position, recordBytes uint64) {
 	w.sealFrame()
 	frameBytes := frameHeaderBytes + recordBytes
-	position := vfs.AlignUp(w.endPosition)
-	if nextSegment := w.layout.getNextStart(w.endPosition); position+frameBytes >= nextSegment {
-		position = nextSegment
-		w.segments.numbers = append(w.segments.numbers, w.layout.getNumber(position))
-		w.spares.recordRollover(w.loop.Now())
+	if number := w.layout.getNumber(position); number != w.layout.getNumber(w.endPosition) {
+		w.segments.numbers = append(w.segments.numbers, number)
 	}
 	w.openFrame = frame{
 		buffer:      w.cache.getBuffer(position, frameBytes, w.layout.getNextStart(position)-1),

@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+const (
+	// ErasureDeadline is the time within which a dropped log should have left every file of the directory.
+	ErasureDeadline = 24 * time.Hour
+	// The pause after an erasure is erasurePauseFactor times its duration, and at most half of what that leaves of the deadline.
+	erasurePauseFactor = 10
+	// After erasureGraceCheckpoints checkpoint intervals, an erasure no longer waits for retention or for lagging followers.
+	erasureGraceCheckpoints = 200
+)
+
+type erasureStage int
+
+const (
+	erasureIdle     erasureStage = iota
+	leavingSegments              // The WAL's end is still in a retired segment.
+	erasingRecords
+	erasingKeys
+	removingSegments
+	syncingRemovals
+)
+
+// erasureState describes the one erasure that can run. It covers the logs that were dropped before its
+// start. The list of those is in the checkpoint, so a restart begins the erasure again.
+type erasureState struct {
+	stage       erasureStage
+	logCount    int    // The covered prefix of logstore.Store.ListDroppedLogs.
+	walPosition uint64 // End of the retired segments.
+	startTime   time.Duration
+	nextTime    time.Duration // No erasure starts earlier.
+}
+
+func (s *Store) isErasureOverdue() bool {
+	return s.erasure.stage > leavingSegments && s.loop.Now()-s.erasure.startTime > erasureGraceCheckpoints*s.options.CheckpointInterval
+}
+
+// advanceErasure runs in each tick.
+func (s *Store) advanceErasure() {
+	state := &s.erasure
+	if s.space.Level == SpaceFull { // The WAL must recycle its segments, and nothing can be rewritten.
+		if state.stage != erasureIdle && state.stage != syncingRemovals {
+			s.endErasure(0)
+		}
+		return
+	}
+	if s.isErasureOverdue() {
+		s.Logs.ForceErasure()
+	}
+	switch state.stage {
+	case erasureIdle:
+		if len(s.Logs.ListDroppedLogs()) > 0 && s.loop.Now() >= state.nextTime {
+			s.startErasure()
+		}
+	case leavingSegments:
+		if s.WAL.LeaveRetiredSegment() {
+			s.Logs.StartErasure(state.walPosition)
+			state.stage = erasingRecords
+		}
+	case erasingRecords:
+		if s.Logs.IsErased() {
+			state.stage = erasingKeys
+		}
+	case erasingKeys:
+		if !s.Keys.HasErasedKeys() {
+			state.stage = removingSegments
+		}
+	case removingSegments:
+		if !s.WAL.HasRetiredFiles() {
+			s.syncRemovals()
+		}
+	case syncingRemovals:
+	}
+}
+
+func (s *Store) startErasure() {
+	dropped, isDropped := s.Logs.ListDroppedLogs(), map[uint64]bool{}
+	for _, log := range dropped {
+		isDropped[log.ID] = true
+	}
+	s.erasure = erasureState{stage: leavingSegments, logCount: len(dropped), walPosition: s.WAL.RetireSegments(), startTime: s.loop.Now()}
+	s.Keys.SetErasedLogs(func(logID uint64) bool { return isDropped[logID] || isDropped[logstore.UnknownLogID] })
+}
+
+func (s *Store) syncRemovals() {
+	s.erasure.stage = syncingRemovals
+	var err error
+	s.loop.Go(func() {
+		for _, name := range []string{walName, logsName, keysName} {
+			err = errors.Join(err, s.directory.fs.SyncDirectory(s.directory.getPath(name)))
+		}
+	}, func() {
+		switch {
+		case err == nil:
+			s.options.Logger.Info("erased dropped logs", "log_count", s.erasure.logCount, "duration", s.loop.Now()-s.erasure.startTime)
+			s.endErasure(s.erasure.logCount)
+		case vfs.IsNoSpace(err):
+			s.erasure.stage = removingSegments
+		default:
+			s.stopWithError(fmt.Errorf("sync the removals of an erasure: %w", err))
+		}
+	})
+}
+
+func (s *Store) endErasure(erasedCount int) {
+	s.WAL.CancelRetirement()
+	s.Keys.SetErasedLogs(nil)
+	s.Logs.EndErasure(erasedCount)
+	now := s.loop.Now()
+	duration := now - s.erasure.startTime
+	s.erasure = erasureState{nextTime: now + min(erasurePauseFactor*duration, (ErasureDeadline-2*duration)/2)}
+}
