@@ -39,6 +39,19 @@ type erasureState struct {
 	nextTime    time.Duration // No erasure starts earlier.
 }
 
+// DescribeErasure returns the number of dropped logs that may remain in files, and the time since the first
+// was dropped. Quarantined content, which can hold any log, counts as one.
+func (s *Store) DescribeErasure() (logCount int, oldestAge time.Duration) {
+	dropped := s.Logs.ListDroppedLogs()
+	if logCount = len(dropped); logCount > 0 {
+		oldestAge = max(time.Duration(s.loop.UnixNano()-dropped[0].DropTime), 0)
+	}
+	if s.hasQuarantined {
+		logCount++
+	}
+	return logCount, oldestAge
+}
+
 func (s *Store) isErasureOverdue() bool {
 	return s.erasure.stage > leavingSegments && s.loop.Now()-s.erasure.startTime > erasureGraceCheckpoints*s.options.CheckpointInterval
 }

@@ -588,8 +588,14 @@ type DiskReport struct {
 	RepairedAppendCount uint64 `protobuf:"varint,13,opt,name=repaired_append_count,json=repairedAppendCount,proto3" json:"repaired_append_count,omitempty"`
 	// What the background scrub has verified since the start.
 	ScrubbedBytes uint64 `protobuf:"varint,14,opt,name=scrubbed_bytes,json=scrubbedBytes,proto3" json:"scrubbed_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Retained appends that a restart or a busy disk has left in the WAL, and that wait for compaction.
+	UnsortedBytes uint64 `protobuf:"varint,30,opt,name=unsorted_bytes,json=unsortedBytes,proto3" json:"unsorted_bytes,omitempty"`
+	// Logs of deleted or moved tenants whose records or keys may remain in the node's files.
+	UnerasedLogCount uint64 `protobuf:"varint,31,opt,name=unerased_log_count,json=unerasedLogCount,proto3" json:"unerased_log_count,omitempty"`
+	// Time since the oldest of those logs was dropped.
+	OldestUnerasedAgeSeconds float64 `protobuf:"fixed64,32,opt,name=oldest_unerased_age_seconds,json=oldestUnerasedAgeSeconds,proto3" json:"oldest_unerased_age_seconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -716,6 +722,27 @@ func (x *DiskReport) GetRepairedAppendCount() uint64 {
 func (x *DiskReport) GetScrubbedBytes() uint64 {
 	if x != nil {
 		return x.ScrubbedBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetUnsortedBytes() uint64 {
+	if x != nil {
+		return x.UnsortedBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetUnerasedLogCount() uint64 {
+	if x != nil {
+		return x.UnerasedLogCount
+	}
+	return 0
+}
+
+func (x *DiskReport) GetOldestUnerasedAgeSeconds() float64 {
+	if x != nil {
+		return x.OldestUnerasedAgeSeconds
 	}
 	return 0
 }
@@ -1750,7 +1777,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12;\n" +
 	"\vexpire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"\x8e\x04\n" +
+	"expireTime\"\xa2\x05\n" +
 	"\n" +
 	"DiskReport\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12 \n" +
@@ -1773,7 +1800,10 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x10key_memory_bytes\x18\v \x01(\x04R\x0ekeyMemoryBytes\x120\n" +
 	"\x14damaged_append_count\x18\f \x01(\x04R\x12damagedAppendCount\x122\n" +
 	"\x15repaired_append_count\x18\r \x01(\x04R\x13repairedAppendCount\x12%\n" +
-	"\x0escrubbed_bytes\x18\x0e \x01(\x04R\rscrubbedBytes\"\x81\x03\n" +
+	"\x0escrubbed_bytes\x18\x0e \x01(\x04R\rscrubbedBytes\x12%\n" +
+	"\x0eunsorted_bytes\x18\x1e \x01(\x04R\runsortedBytes\x12,\n" +
+	"\x12unerased_log_count\x18\x1f \x01(\x04R\x10unerasedLogCount\x12=\n" +
+	"\x1boldest_unerased_age_seconds\x18  \x01(\x01R\x18oldestUnerasedAgeSeconds\"\x81\x03\n" +
 	"\rProcessReport\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +

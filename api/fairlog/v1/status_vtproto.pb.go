@@ -216,6 +216,9 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.DamagedAppendCount = m.DamagedAppendCount
 	r.RepairedAppendCount = m.RepairedAppendCount
 	r.ScrubbedBytes = m.ScrubbedBytes
+	r.UnsortedBytes = m.UnsortedBytes
+	r.UnerasedLogCount = m.UnerasedLogCount
+	r.OldestUnerasedAgeSeconds = m.OldestUnerasedAgeSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1081,6 +1084,28 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestUnerasedAgeSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.OldestUnerasedAgeSeconds))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x81
+	}
+	if m.UnerasedLogCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnerasedLogCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.UnsortedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsortedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ScrubbedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedBytes))
@@ -2328,6 +2353,15 @@ func (m *DiskReport) SizeVT() (n int) {
 	}
 	if m.ScrubbedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedBytes))
+	}
+	if m.UnsortedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsortedBytes))
+	}
+	if m.UnerasedLogCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnerasedLogCount))
+	}
+	if m.OldestUnerasedAgeSeconds != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4447,6 +4481,55 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsortedBytes", wireType)
+			}
+			m.UnsortedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsortedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnerasedLogCount", wireType)
+			}
+			m.UnerasedLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnerasedLogCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestUnerasedAgeSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OldestUnerasedAgeSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8613,6 +8696,55 @@ func (m *DiskReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsortedBytes", wireType)
+			}
+			m.UnsortedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsortedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnerasedLogCount", wireType)
+			}
+			m.UnerasedLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnerasedLogCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestUnerasedAgeSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OldestUnerasedAgeSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,8 +28,11 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			UsedBytes: space.UsedBytes, FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes,
 			KeyCount: keys.KeyCount, KeyMemoryBytes: keys.MemoryBytes,
 			DamagedAppendCount: logs.DamagedAppendCount, RepairedAppendCount: logs.RepairedAppendCount, ScrubbedBytes: n.store.GetScrubbedBytes(),
+			UnsortedBytes: logs.UnsortedBytes,
 		},
 	}
+	unerasedCount, unerasedAge := n.store.DescribeErasure()
+	report.Disk.UnerasedLogCount, report.Disk.OldestUnerasedAgeSeconds = uint64(unerasedCount), unerasedAge.Seconds()
 	report.Problems = n.clearance.ListProblems()
 	n.FillReport(report)
 	report.Problems = append(report.Problems, n.listIdentityProblems()...)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,9 +20,13 @@ const (
 	tailPollInterval = 250 * time.Millisecond
 	// emptyReadDelay prevents a busy loop while a watch ends at once and its read finds nothing.
 	emptyReadDelay = 5 * time.Millisecond
+	// A Tail has one worker for each positionsPerWorker positions, up to maxTailWorkerCount, so that its
+	// reads share the waits for the event loop and the disk.
+	positionsPerWorker = 32
+	maxTailWorkerCount = 8
 )
 
-// tailStream is one Tail call. It has at most one response in memory, and serves its tenants in
+// tailStream is one Tail call. Its workers each have at most one response in memory, and serve its tenants in
 // turn. Each position is either in the ready queue, being served, or waiting to be queued again.
 type tailStream struct {
 	server       *Server
@@ -30,7 +35,7 @@ type tailStream struct {
 	caller       *caller
 	maxBytes     uint32
 	wakeup       chan struct{}
-	activeCount  int
+	activeCount  atomic.Int64
 	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
 
 	mutex sync.Mutex
@@ -83,12 +88,38 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 		return err
 	}
 	stream := &tailStream{
-		server: s, call: call, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
+		server: s, call: &lockedStream{ServerStream: call}, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
 		wakeup: make(chan struct{}, 1), cancelByName: map[string]func(){},
 	}
 	context.AfterFunc(ctx, func() { c.account.Post(stream.cancelWatches) })
 	stream.addPositions(request.Positions)
-	return stream.servePositions()
+	// The first worker that ends decides the result, and stops the others.
+	var workers sync.WaitGroup
+	var once sync.Once
+	var result error
+	runWorker := func() {
+		err := stream.servePositions()
+		once.Do(func() { result = err })
+		cancel()
+	}
+	for range min(positionCount/positionsPerWorker, maxTailWorkerCount) - 1 {
+		workers.Go(runWorker)
+	}
+	runWorker()
+	workers.Wait()
+	return result
+}
+
+// lockedStream lets several goroutines send on one stream.
+type lockedStream struct {
+	grpc.ServerStream
+	mutex sync.Mutex
+}
+
+func (s *lockedStream) SendMsg(message any) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.ServerStream.SendMsg(message)
 }
 
 func (t *tailStream) cancelWatches() {
@@ -114,7 +145,7 @@ func validatePositions(positions []*fairlogv1.TailPosition) *fairlogv1.Failure {
 // addPositions starts to follow the positions. Those whose tenant this node does not know wait for
 // its metadata, and delay no others.
 func (t *tailStream) addPositions(positions []*fairlogv1.TailPosition) {
-	t.activeCount = len(positions)
+	t.activeCount.Store(int64(len(positions)))
 	var unknownPositions []*fairlogv1.TailPosition
 	for _, position := range positions {
 		if tenant, failure := t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId); isTenantMissing(failure) {
@@ -156,7 +187,7 @@ func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID u
 func (t *tailStream) servePositions() error {
 	ticker := time.NewTicker(tokenCheckInterval)
 	defer ticker.Stop()
-	for t.activeCount > 0 {
+	for t.activeCount.Load() > 0 {
 		select {
 		case <-t.wakeup:
 		case <-ticker.C:
@@ -203,7 +234,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	if t.caller.watchOnly {
 		// The watch also ends on a node that does not lead the tenant, which the usage query tells apart.
-		t.activeCount--
+		t.activeCount.Add(-1)
 		_, failure := t.server.getLocalUsage(t.ctx, position.tenantID)
 		return newStatusError(failure)
 	}
@@ -249,7 +280,7 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 }
 
 func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Failure) error {
-	t.activeCount--
+	t.activeCount.Add(-1)
 	return t.call.SendMsg(position.newResponse(nil, failure))
 }
 

@@ -23,7 +23,9 @@ const (
 // budget is the allowed rate of one resource, per second.
 type budget struct {
 	rate, requiredRate, step float64
+	lastDecrease             time.Duration
 	intervalUsage            int
+	intervalRate             float64 // In the last interval.
 	usedRate                 float64 // Over about a second.
 }
 
@@ -32,15 +34,16 @@ func updateMean(mean, sample float64, elapsed time.Duration) float64 {
 }
 
 // adjustRate ends an interval of length elapsed, whose delay was delayRatio times the target.
-func (b *budget) adjustRate(elapsed, undelayedTime time.Duration, delayRatio float64) {
-	intervalRate := float64(b.intervalUsage) / elapsed.Seconds()
-	b.usedRate, b.intervalUsage = updateMean(b.usedRate, intervalRate, elapsed), 0
-	usedRate := max(b.usedRate, intervalRate, b.requiredRate)
+func (b *budget) adjustRate(now, elapsed time.Duration, delayRatio float64) {
+	b.intervalRate = float64(b.intervalUsage) / elapsed.Seconds()
+	b.usedRate, b.intervalUsage = updateMean(b.usedRate, b.intervalRate, elapsed), 0
+	usedRate := max(b.usedRate, b.intervalRate, b.requiredRate)
 	if delayRatio > 1 {
+		b.lastDecrease = now
 		b.rate = max(min(b.rate, 2*usedRate)*rateDecrease/min(delayRatio, 2), b.requiredRate/maxUnusedFactor)
 		return
 	}
-	grownRate := b.step + b.rate*(1+min(undelayedTime.Seconds()/growthTime.Seconds(), 1-rateDecrease))
+	grownRate := b.step + b.rate*(1+min((now-b.lastDecrease).Seconds()/growthTime.Seconds(), 1-rateDecrease))
 	b.rate = min(grownRate, maxUnusedFactor*usedRate)
 }
 
@@ -49,10 +52,10 @@ type budgets struct {
 	bytes, operations budget
 	writeRate         float64       // Of the WAL, in bytes per second over about a second.
 	busyUntil         time.Duration // The WAL is idle from this time on.
-	lastDecrease      time.Duration
 
 	intervalStart      time.Duration
 	intervalDelay      time.Duration
+	intervalMaxDelay   time.Duration
 	intervalFlushCount int
 	intervalWriteBytes uint64
 }
@@ -109,18 +112,20 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	p.busyUntil = now + 2*(adjustInterval+flushTime)
 	p.stalls.recordFlush(now, flushTime, baseline, p.writeRate)
-	p.intervalDelay += flushTime - baseline
+	delay, target := flushTime-baseline, max(delayTarget, baseline)
+	p.flushLimit.recordFlush(now, delay, delay > target)
+	p.intervalDelay += delay
+	p.intervalMaxDelay = max(p.intervalMaxDelay, delay)
 	p.intervalFlushCount++
 	elapsed := now - p.intervalStart
 	if elapsed < adjustInterval {
 		return
 	}
-	delayRatio := float64(p.intervalDelay) / float64(p.intervalFlushCount) / float64(max(delayTarget, baseline))
-	if delayRatio > 1 {
-		p.lastDecrease = now
-	}
-	p.bytes.adjustRate(elapsed, now-p.lastDecrease, delayRatio)
-	p.operations.adjustRate(elapsed, now-p.lastDecrease, delayRatio)
+	meanDelay := float64(p.intervalDelay) / float64(p.intervalFlushCount)
+	// An empty token bucket of operations delays one flush of many, but every record that arrives during it.
+	stallDelay := float64(p.intervalMaxDelay) * min(float64(p.intervalMaxDelay)/float64(elapsed), 1) / 2
+	p.bytes.adjustRate(now, elapsed, meanDelay/float64(target))
+	p.operations.adjustRate(now, elapsed, max(meanDelay, stallDelay)/float64(target))
 	p.writeRate = updateMean(p.writeRate, float64(p.intervalWriteBytes)/elapsed.Seconds(), elapsed)
-	p.intervalStart, p.intervalDelay, p.intervalFlushCount, p.intervalWriteBytes = now, 0, 0, 0
+	p.intervalStart, p.intervalDelay, p.intervalMaxDelay, p.intervalFlushCount, p.intervalWriteBytes = now, 0, 0, 0, 0
 }

@@ -67,7 +67,8 @@ type Pacer struct {
 	loop    eventloop.Loop
 	classes [priorityCount]class
 	budgets
-	stalls stallTracker
+	flushLimit flushLimit
+	stalls     stallTracker
 
 	virtualTime time.Duration // Of the job that started last.
 	nextStart   time.Duration // When the budgets have paid for the jobs that have started.
@@ -108,6 +109,7 @@ func (p *Pacer) Charge(priority Priority, cost Cost) {
 	class.virtualTime = max(class.virtualTime, p.virtualTime) + costTime
 	p.bytes.intervalUsage += cost.Bytes
 	p.operations.intervalUsage += cost.OperationCount
+	p.flushLimit.operationCount += cost.OperationCount
 }
 
 // selectPriority returns the priority whose job is next, and when that job may start.

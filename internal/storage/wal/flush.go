@@ -56,6 +56,8 @@ func (w *WAL) notifyWaiters() {
 func (w *WAL) startJobs() {
 	switch {
 	case w.isStopped || w.isWritingAhead || w.rewrite.isNeeded || w.requestedPosition <= w.durablePosition:
+	case w.isFlushTooEarly():
+		w.scheduleSpacedFlush()
 	case len(w.flushes) == 0:
 		w.startFlush()
 	case len(w.flushes) < maxFlushCount:
@@ -78,7 +80,8 @@ type flush struct {
 	writeBytes  uint64
 	queuedBytes uint64 // writeBytes of this flush and of those that were running at its start.
 	start       time.Duration
-	jobCount    int // One for each segment that it syncs.
+	deviceTime  time.Duration // Of its longest job, without the waits for the event loop.
+	jobCount    int           // One for each segment that it syncs.
 }
 
 // takeFrames removes and returns the oldest unsubmitted frames that can be written: at least one,
@@ -122,6 +125,7 @@ func (w *WAL) startFlush() {
 		return
 	}
 	started := w.addFlush(w.submittedPosition, totalBytes, false)
+	w.spacing.nextStart = started.start + w.options.Pacer.GetFlushInterval()
 	for _, segment := range w.segments.writable {
 		if segment.isDirty {
 			segment.isDirty = false
@@ -150,15 +154,19 @@ func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
 	owner.jobCount++
 	syncedPosition, targetPosition := w.durablePosition, owner.position
 	var err error
+	var deviceTime time.Duration
 	w.loop.Go(func() {
+		start := w.loop.Now()
 		if err = w.writeFrames(segment, frames, syncedPosition); err != nil {
 			return
 		}
 		if err = segment.file.Sync(); err != nil {
 			err = fmt.Errorf("fsync WAL segment %d up to position %d: %w", segment.number, targetPosition, err)
 		}
+		deviceTime = w.loop.Now() - start
 	}, func() {
 		owner.jobCount--
+		owner.deviceTime = max(owner.deviceTime, deviceTime)
 		w.recordJobResult(err)
 		w.finishEndedFlushes()
 	})
@@ -172,11 +180,11 @@ func (w *WAL) finishEndedFlushes() {
 
 // finishFlush ends the oldest flush.
 func (w *WAL) finishFlush() {
-	position := w.flushes[0].position
+	position, deviceTime := w.flushes[0].position, w.flushes[0].deviceTime
 	w.options.Pacer.RecordWrite(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.rewrite.discardFrames(position)
-	w.recordFlushEnd()
+	w.recordFlushEnd(deviceTime)
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)
 	}

@@ -95,7 +95,7 @@ func (w *WAL) recordFlushStart(start time.Duration, writeBytes uint64, isProbe b
 	w.scheduleHealthCheck()
 }
 
-func (w *WAL) recordFlushEnd() {
+func (w *WAL) recordFlushEnd(deviceTime time.Duration) {
 	health, now := &w.health, w.loop.Now()
 	flushTime := now - health.waitStart
 	w.IsSlow()
@@ -120,7 +120,7 @@ func (w *WAL) recordFlushEnd() {
 	default:
 		health.baseline += min(flushTime-health.baseline, health.baseline) / 256
 	}
-	w.options.Pacer.RecordFlush(flushTime, health.baseline)
+	w.options.Pacer.RecordFlush(deviceTime, health.baseline)
 }
 
 // scheduleHealthCheck wakes the loop when the running flush becomes slow, and probes a slow disk

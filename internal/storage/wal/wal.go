@@ -124,6 +124,7 @@ type WAL struct {
 	flushes        []*flush // Running, oldest first.
 	isWritingAhead bool
 	rewrite        rewriteState
+	spacing        spacingState
 	health         healthState
 	waiters        []durableWaiter // Ascending by position.
 

@@ -1,0 +1,61 @@
+package pacer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+// runFlushes flushes as often as the pacer allows, and returns the shares of 5 minutes that were spent in
+// stalls and with spaced flushes. getStall returns the added time of a flush that starts at now.
+func runFlushes(getStall func(now time.Duration) time.Duration) (stalledShare, spacedShare float64) {
+	const flushTime, warmup, duration = 250 * time.Microsecond, 10 * time.Second, 5 * time.Minute
+	loop := eventloop.NewManual()
+	for pacer := New(loop); loop.Now() < warmup+duration; {
+		stall, interval := getStall(loop.Now()), pacer.GetFlushInterval()
+		loop.Advance(flushTime + stall)
+		pacer.RecordFlush(flushTime+stall, flushTime)
+		loop.Advance(max(interval-flushTime-stall, 0))
+		if loop.Now() > warmup {
+			stalledShare += float64(stall) / float64(duration)
+			spacedShare += float64(interval) / float64(duration)
+		}
+	}
+	return stalledShare, spacedShare
+}
+
+func TestFlushesStayWithinATokenBucketOfOperations(t *testing.T) {
+	const refillPeriod = 100 * time.Millisecond
+	for _, operationRate := range []int{1200, 3000, 6000} {
+		var refillTime time.Duration
+		tokenCount := 0
+		stalledShare, _ := runFlushes(func(now time.Duration) (stall time.Duration) {
+			if tokenCount <= 0 || now >= refillTime {
+				stall = max(refillTime-now, 0)
+				refillTime, tokenCount = now+stall+refillPeriod, operationRate/int(time.Second/refillPeriod)
+			}
+			tokenCount -= operationsPerFlush
+			return stall
+		})
+		if stalledShare > maxStalledShare/2 {
+			t.Errorf("stalled share at %d operations/s = %.4f, expected at most %v", operationRate, stalledShare, maxStalledShare/2)
+		}
+	}
+}
+
+func TestStallsOfAnotherCauseRarelySpaceFlushes(t *testing.T) {
+	for _, period := range []time.Duration{100 * time.Millisecond, 1100 * time.Millisecond} {
+		var nextStall time.Duration
+		_, spacedShare := runFlushes(func(now time.Duration) time.Duration {
+			if now < nextStall {
+				return 0
+			}
+			nextStall = now + period
+			return 20 * time.Millisecond
+		})
+		if spacedShare > 0.2 {
+			t.Errorf("spaced share with a stall every %v = %.2f, expected at most 0.2", period, spacedShare)
+		}
+	}
+}
