@@ -179,6 +179,7 @@ func TestSearchLeadsToATenantsMinutesInBrowser(t *testing.T) {
 	submitToken(page, validToken)
 	page.MustElementR("#history tr:nth-child(2)", `bold.*within.*89.0 ms.*missed`)
 	page.MustElementR("#history .warning", "node 6 led may be missing")
+	page.MustElementR("#zones", "slow disk") // This line of the second status moves the links below it.
 	page.MustElement("#search").MustInput("shop-299")
 	page.MustElementR("#matches", "11 of 3000 tenants match")
 	page.MustElementR("#matches a", "Shop-2991").MustClick()
