@@ -57,11 +57,6 @@ func (s *simulation) listFaults() []fault {
 		{"slow disk", 3, alwaysPossible(s.slowDisk)},
 		{"stalled disk", 3, alwaysPossible(s.stallDisk)},
 		{"full disk", 2, alwaysPossible(s.fillDisk)},
-		{"backup and later restore", 6, s.scheduleRollback},
-		{"restore of any backup", 3, s.restoreAnyBackup},
-		{"membership change with a restore", 3, s.rollBackDuringMembershipChange},
-		{"repeated restarts", 2, alwaysPossible(s.restartRepeatedly)},
-		{"confirmed disk", 1, s.confirmDisk},
 		{"consecutive wipes", 1, s.wipeConsecutively},
 		{"wiped disk", 2, s.wipeDisk},
 		{"init on a wiped disk", 1, s.reinitializeDisk},
@@ -80,8 +75,12 @@ func (s *simulation) listFaults() []fault {
 // injectFaults draws the kinds of fault of this run, and injects them at random for duration.
 func (s *simulation) injectFaults(duration time.Duration) {
 	var enabled []fault
+	faults := s.listRollbackFaults()
+	if !s.drawChance(rollbackOnlyChance) {
+		faults = append(faults, s.listFaults()...)
+	}
 	for len(enabled) == 0 {
-		for _, f := range s.listFaults() {
+		for _, f := range faults {
 			for range f.weight * drawElement(s.random, 0, 0, 1, 1, 3) {
 				enabled = append(enabled, f)
 			}

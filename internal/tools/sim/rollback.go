@@ -14,7 +14,19 @@ const (
 	maxBackupCount = 4 // Of one machine.
 	// confirmationPeriod is how often the operator looks for nodes that wait for a lost disk.
 	confirmationPeriod = 3 * time.Second
+	// rollbackOnlyChance is the fraction of runs without other faults, which rarely let a losing schedule complete.
+	rollbackOnlyChance = 0.2
 )
+
+func (s *simulation) listRollbackFaults() []fault {
+	return []fault{
+		{"backup and later restore", 6, s.scheduleRollback},
+		{"restore of any backup", 3, s.restoreAnyBackup},
+		{"membership change with a restore", 3, s.rollBackDuringMembershipChange},
+		{"repeated restarts", 2, alwaysPossible(s.restartRepeatedly)},
+		{"confirmed disk", 1, s.confirmDisk},
+	}
+}
 
 // backup is an earlier content of a machine's disk. Nothing in it shows that it is a copy.
 type backup struct {
@@ -88,11 +100,17 @@ func (s *simulation) restoreBackup(m *machine, b *backup) bool {
 	if m.hasMember(s.isInChangingGroup) {
 		s.recordEvent("rollback during a membership change", m.id)
 	}
-	s.scheduleRepair(func() {
-		if m.restartNode(); s.drawChance(0.4) {
+	generation := s.injector.generation
+	restart := func() {
+		if m.restartNode(); s.injector.generation == generation && s.drawChance(0.4) {
 			s.restartRepeatedly(m)
 		}
-	})
+	}
+	if s.drawChance(0.7) {
+		s.after(s.drawDuration(0, 20*time.Millisecond), restart)
+	} else {
+		s.scheduleRepair(restart)
+	}
 	return true
 }
 
