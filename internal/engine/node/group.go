@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -243,8 +242,4 @@ func (g *group) HandleProgress(replicaID, previousIndex, durableIndex uint64) {
 		window := g.node.getPeer(metadata.GetNodeID(replicaID)).Window
 		g.leadership.GetCredits().RecordProgress(g.node.loop.Now(), window, previousIndex, durableIndex)
 	}
-}
-
-func listSortedKeys[Value any](values map[uint64]Value) []uint64 {
-	return slices.Sorted(maps.Keys(values))
 }

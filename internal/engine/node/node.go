@@ -217,8 +217,3 @@ func (n *Node) runTick() {
 func (n *Node) isTickDue(periodTicks int, phase uint32) bool {
 	return (n.tickCount+int(phase))%periodTicks == 0
 }
-
-// addJitter returns a random duration between 0.75 and 1.25 times delay.
-func (n *Node) addJitter(delay time.Duration) time.Duration {
-	return eventloop.AddJitter(n.random, delay)
-}
