@@ -185,7 +185,9 @@ type Tenant struct {
 	// Set by GetTenant if the tenant's leader answers.
 	Usage *TenantUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Trim and DeleteTenant are refused, and retention deletes nothing.
-	Hold          bool                 `protobuf:"varint,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold bool `protobuf:"varint,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	// A restore has created the tenant and has not finished.
+	Restoring     bool                 `protobuf:"varint,40,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	MaxKeyAge     *durationpb.Duration `protobuf:"bytes,30,opt,name=max_key_age,json=maxKeyAge,proto3" json:"max_key_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -315,6 +317,13 @@ func (x *Tenant) GetUsage() *TenantUsage {
 func (x *Tenant) GetHold() bool {
 	if x != nil {
 		return x.Hold
+	}
+	return false
+}
+
+func (x *Tenant) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
 	}
 	return false
 }
@@ -2172,7 +2181,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"\xcd\x04\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"\xeb\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +
@@ -2189,7 +2198,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rkey_retention\x18\v \x01(\v2\x19.google.protobuf.DurationR\fkeyRetention\x12&\n" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12-\n" +
 	"\x05usage\x18\r \x01(\v2\x17.fairlog.v1.TenantUsageR\x05usage\x12\x12\n" +
-	"\x04hold\x18\x0e \x01(\bR\x04hold\x129\n" +
+	"\x04hold\x18\x0e \x01(\bR\x04hold\x12\x1c\n" +
+	"\trestoring\x18( \x01(\bR\trestoring\x129\n" +
 	"\vmax_key_age\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\tmaxKeyAge\"\xa9\x03\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

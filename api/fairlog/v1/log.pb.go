@@ -771,9 +771,11 @@ type ReadRequest struct {
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Default 1 MiB, at most 16 MiB. A response ends on an append boundary, and exceeds
 	// max_bytes only if its first append does.
-	MaxBytes      uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	TenantId      uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	LogEpoch      uint64 `protobuf:"varint,5,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	TenantId uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch uint64 `protobuf:"varint,5,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// If set, offset must be 0, and the read starts at the first retained record with this commit time or a later one.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +843,13 @@ func (x *ReadRequest) GetLogEpoch() uint64 {
 		return x.LogEpoch
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
 }
 
 type ReadResponse struct {
@@ -1471,13 +1480,14 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\x16binary_idempotency_key\x18\b \x01(\fR\x14binaryIdempotencyKey\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1b\n" +
-	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\"\xd9\x01\n" +
+	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\x120\n" +
+	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xd9\x01\n" +
 	"\fReadResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -1595,33 +1605,34 @@ var file_api_fairlog_v1_log_proto_depIdxs = []int32{
 	4,  // 7: fairlog.v1.UploadResponse.result:type_name -> fairlog.v1.AppendResult
 	21, // 8: fairlog.v1.Record.commit_time:type_name -> google.protobuf.Timestamp
 	20, // 9: fairlog.v1.Record.headers:type_name -> fairlog.v1.Record.HeadersEntry
-	9,  // 10: fairlog.v1.ReadResponse.records:type_name -> fairlog.v1.Record
-	12, // 11: fairlog.v1.TailRequest.positions:type_name -> fairlog.v1.TailPosition
-	9,  // 12: fairlog.v1.TailResponse.records:type_name -> fairlog.v1.Record
-	22, // 13: fairlog.v1.TailResponse.failure:type_name -> fairlog.v1.Failure
-	21, // 14: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
-	0,  // 15: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
-	1,  // 16: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
-	3,  // 17: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
-	7,  // 18: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
-	10, // 19: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
-	13, // 20: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
-	15, // 21: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
-	17, // 22: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
-	17, // 23: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
-	2,  // 24: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
-	5,  // 25: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
-	8,  // 26: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
-	11, // 27: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
-	14, // 28: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
-	16, // 29: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
-	18, // 30: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
-	18, // 31: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 10: fairlog.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	9,  // 11: fairlog.v1.ReadResponse.records:type_name -> fairlog.v1.Record
+	12, // 12: fairlog.v1.TailRequest.positions:type_name -> fairlog.v1.TailPosition
+	9,  // 13: fairlog.v1.TailResponse.records:type_name -> fairlog.v1.Record
+	22, // 14: fairlog.v1.TailResponse.failure:type_name -> fairlog.v1.Failure
+	21, // 15: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
+	0,  // 16: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
+	1,  // 17: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
+	3,  // 18: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
+	7,  // 19: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
+	10, // 20: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
+	13, // 21: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
+	15, // 22: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
+	17, // 23: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
+	17, // 24: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
+	2,  // 25: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
+	5,  // 26: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
+	8,  // 27: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
+	11, // 28: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
+	14, // 29: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
+	16, // 30: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
+	18, // 31: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
+	18, // 32: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_log_proto_init() }

@@ -66,8 +66,10 @@ type NodeReport struct {
 	ExpiringTokens []*ExpiringToken `protobuf:"bytes,36,rep,name=expiring_tokens,json=expiringTokens,proto3" json:"expiring_tokens,omitempty"`
 	// The node's wall clock minus the cluster's time.
 	ClockSkewSeconds float64 `protobuf:"fixed64,50,opt,name=clock_skew_seconds,json=clockSkewSeconds,proto3" json:"clock_skew_seconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unset if neither the node nor the cluster has an archive.
+	Archive       *ArchiveReport `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -287,6 +289,13 @@ func (x *NodeReport) GetClockSkewSeconds() float64 {
 		return x.ClockSkewSeconds
 	}
 	return 0
+}
+
+func (x *NodeReport) GetArchive() *ArchiveReport {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // PoolReport describes a resource that a node's clients share.
@@ -1169,9 +1178,12 @@ type TenantUsage struct {
 	// An append was refused as QUOTA_EXCEEDED in the last 10 to 20 s.
 	OverQuota bool `protobuf:"varint,12,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
 	// The cost per second up to which point appends are within the share now. It is at least guaranteed_rate.
-	ShareRate     uint64 `protobuf:"varint,20,opt,name=share_rate,json=shareRate,proto3" json:"share_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShareRate uint64 `protobuf:"varint,20,opt,name=share_rate,json=shareRate,proto3" json:"share_rate,omitempty"`
+	// With an archive: the offset that a restore would reach, and the lowest offset on the nodes' disks.
+	ArchivedOffset   uint64 `protobuf:"varint,40,opt,name=archived_offset,json=archivedOffset,proto3" json:"archived_offset,omitempty"`
+	LocalStartOffset uint64 `protobuf:"varint,41,opt,name=local_start_offset,json=localStartOffset,proto3" json:"local_start_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TenantUsage) Reset() {
@@ -1291,6 +1303,20 @@ func (x *TenantUsage) GetOverQuota() bool {
 func (x *TenantUsage) GetShareRate() uint64 {
 	if x != nil {
 		return x.ShareRate
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetArchivedOffset() uint64 {
+	if x != nil {
+		return x.ArchivedOffset
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetLocalStartOffset() uint64 {
+	if x != nil {
+		return x.LocalStartOffset
 	}
 	return 0
 }
@@ -1717,8 +1743,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd6\n" +
-	"\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8b\v\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -1750,7 +1775,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x12over_share_latency\x18\" \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x10overShareLatency\x12R\n" +
 	"\x17certificate_expire_time\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x15certificateExpireTime\x12B\n" +
 	"\x0fexpiring_tokens\x18$ \x03(\v2\x19.fairlog.v1.ExpiringTokenR\x0eexpiringTokens\x12,\n" +
-	"\x12clock_skew_seconds\x182 \x01(\x01R\x10clockSkewSeconds\x1a@\n" +
+	"\x12clock_skew_seconds\x182 \x01(\x01R\x10clockSkewSeconds\x123\n" +
+	"\aarchive\x18( \x01(\v2\x19.fairlog.v1.ArchiveReportR\aarchive\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"u\n" +
@@ -1842,7 +1868,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x04 \x01(\x01R\adelayMs\x12\x1f\n" +
 	"\vbaseline_ms\x18\x05 \x01(\x01R\n" +
 	"baselineMs\x12\x12\n" +
-	"\x04slow\x18\x06 \x01(\bR\x04slow\"\x96\x04\n" +
+	"\x04slow\x18\x06 \x01(\bR\x04slow\"\xed\x04\n" +
 	"\vTenantUsage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x1d\n" +
@@ -1861,7 +1887,9 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18\f \x01(\bR\toverQuota\x12\x1d\n" +
 	"\n" +
-	"share_rate\x18\x14 \x01(\x04R\tshareRate\x1a@\n" +
+	"share_rate\x18\x14 \x01(\x04R\tshareRate\x12'\n" +
+	"\x0farchived_offset\x18( \x01(\x04R\x0earchivedOffset\x12,\n" +
+	"\x12local_start_offset\x18) \x01(\x04R\x10localStartOffset\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x01\n" +
@@ -1931,6 +1959,7 @@ var file_api_fairlog_v1_status_proto_goTypes = []any{
 	nil,                           // 17: fairlog.v1.NodeReport.RefusalCountsEntry
 	nil,                           // 18: fairlog.v1.TenantUsage.RefusalCountsEntry
 	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*ArchiveReport)(nil),         // 20: fairlog.v1.ArchiveReport
 }
 var file_api_fairlog_v1_status_proto_depIdxs = []int32{
 	5,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
@@ -1946,19 +1975,20 @@ var file_api_fairlog_v1_status_proto_depIdxs = []int32{
 	3,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
 	19, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
 	4,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	19, // 13: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	8,  // 14: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	18, // 15: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 16: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	11, // 17: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	12, // 18: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	12, // 19: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	15, // 20: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
+	19, // 14: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	8,  // 15: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	18, // 16: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 17: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	11, // 18: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	12, // 19: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	12, // 20: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	15, // 21: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_status_proto_init() }
@@ -1966,6 +1996,7 @@ func file_api_fairlog_v1_status_proto_init() {
 	if File_api_fairlog_v1_status_proto != nil {
 		return
 	}
+	file_api_fairlog_v1_archive_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -49,6 +49,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.OverShareLatency = m.OverShareLatency.CloneVT()
 	r.CertificateExpireTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.CertificateExpireTime).CloneVT())
 	r.ClockSkewSeconds = m.ClockSkewSeconds
+	r.Archive = m.Archive.CloneVT()
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -356,6 +357,8 @@ func (m *TenantUsage) CloneVT() *TenantUsage {
 	r.MissedTarget = m.MissedTarget
 	r.OverQuota = m.OverQuota
 	r.ShareRate = m.ShareRate
+	r.ArchivedOffset = m.ArchivedOffset
+	r.LocalStartOffset = m.LocalStartOffset
 	if rhs := m.RefusalCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -596,6 +599,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.Archive != nil {
+		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.ExpiringTokens) > 0 {
 		for iNdEx := len(m.ExpiringTokens) - 1; iNdEx >= 0; iNdEx-- {
@@ -1576,6 +1591,20 @@ func (m *TenantUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LocalStartOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LocalStartOffset))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ArchivedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedOffset))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ShareRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareRate))
 		i--
@@ -2188,6 +2217,10 @@ func (m *NodeReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Archive != nil {
+		l = m.Archive.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ClockSkewSeconds != 0 {
 		n += 10
 	}
@@ -2562,6 +2595,12 @@ func (m *TenantUsage) SizeVT() (n int) {
 	}
 	if m.ShareRate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShareRate))
+	}
+	if m.ArchivedOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedOffset))
+	}
+	if m.LocalStartOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LocalStartOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3446,6 +3485,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpiringTokens = append(m.ExpiringTokens, &ExpiringToken{})
 			if err := m.ExpiringTokens[len(m.ExpiringTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &ArchiveReport{}
+			}
+			if err := m.Archive.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5837,6 +5912,44 @@ func (m *TenantUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedOffset", wireType)
+			}
+			m.ArchivedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalStartOffset", wireType)
+			}
+			m.LocalStartOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LocalStartOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7649,6 +7762,42 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExpiringTokens = append(m.ExpiringTokens, &ExpiringToken{})
 			if err := m.ExpiringTokens[len(m.ExpiringTokens)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &ArchiveReport{}
+			}
+			if err := m.Archive.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10060,6 +10209,44 @@ func (m *TenantUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShareRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedOffset", wireType)
+			}
+			m.ArchivedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalStartOffset", wireType)
+			}
+			m.LocalStartOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LocalStartOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

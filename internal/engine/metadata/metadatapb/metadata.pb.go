@@ -91,8 +91,12 @@ type Cluster struct {
 	// The p99 commit latency that in-share appends are to meet. 0 selects the default.
 	LatencyTargetNs int64        `protobuf:"varint,9,opt,name=latency_target_ns,json=latencyTargetNs,proto3" json:"latency_target_ns,omitempty"`
 	Tombstones      []*Tombstone `protobuf:"bytes,30,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Names the cluster's objects in the bucket. Empty until the cluster has an archive.
+	ArchiveId     string         `protobuf:"bytes,40,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	IdReservation *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
+	Erasures      *Erasures      `protobuf:"bytes,42,opt,name=erasures,proto3" json:"erasures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -198,6 +202,27 @@ func (x *Cluster) GetLatencyTargetNs() int64 {
 func (x *Cluster) GetTombstones() []*Tombstone {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *Cluster) GetArchiveId() string {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return ""
+}
+
+func (x *Cluster) GetIdReservation() *IDReservation {
+	if x != nil {
+		return x.IdReservation
+	}
+	return nil
+}
+
+func (x *Cluster) GetErasures() *Erasures {
+	if x != nil {
+		return x.Erasures
 	}
 	return nil
 }
@@ -461,8 +486,10 @@ type Tenant struct {
 	// The epochs after the first, oldest first.
 	Epochs []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record may be deleted.
-	Hold          bool  `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
-	MaxKeyAgeNs   int64 `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
+	Hold        bool  `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
+	MaxKeyAgeNs int64 `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
+	// Set if a restore created the tenant.
+	Origin        *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +636,13 @@ func (x *Tenant) GetMaxKeyAgeNs() int64 {
 	return 0
 }
 
+func (x *Tenant) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 // Tombstone reserves the name of a deleted tenant until no leader of its group can serve its log.
 type Tombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +779,13 @@ type Command struct {
 	//	*Command_UpdateNode
 	//	*Command_RecoverGroups
 	//	*Command_FinishRecovery
-	Operation     isCommand_Operation `protobuf_oneof:"operation"`
+	//	*Command_StartArchive
+	//	*Command_StartRestore
+	//	*Command_FinishRestore
+	//	*Command_ConfirmErasure
+	Operation isCommand_Operation `protobuf_oneof:"operation"`
+	// The proposer's time in Unix nanoseconds, for delete_tenant and confirm_erasure. It is only reported.
+	Time          int64 `protobuf:"varint,100,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +989,49 @@ func (x *Command) GetFinishRecovery() *FinishRecovery {
 	return nil
 }
 
+func (x *Command) GetStartArchive() *StartArchive {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_StartArchive); ok {
+			return x.StartArchive
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStartRestore() *StartRestore {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_StartRestore); ok {
+			return x.StartRestore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishRestore() *FinishRestore {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinishRestore); ok {
+			return x.FinishRestore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmErasure() *ConfirmErasure {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmErasure); ok {
+			return x.ConfirmErasure
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1025,6 +1108,22 @@ type Command_FinishRecovery struct {
 	FinishRecovery *FinishRecovery `protobuf:"bytes,24,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
 }
 
+type Command_StartArchive struct {
+	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
+}
+
+type Command_StartRestore struct {
+	StartRestore *StartRestore `protobuf:"bytes,41,opt,name=start_restore,json=startRestore,proto3,oneof"`
+}
+
+type Command_FinishRestore struct {
+	FinishRestore *FinishRestore `protobuf:"bytes,42,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
+}
+
+type Command_ConfirmErasure struct {
+	ConfirmErasure *ConfirmErasure `protobuf:"bytes,43,opt,name=confirm_erasure,json=confirmErasure,proto3,oneof"`
+}
+
 func (*Command_CreateTenants) isCommand_Operation() {}
 
 func (*Command_UpdateTenant) isCommand_Operation() {}
@@ -1060,6 +1159,14 @@ func (*Command_UpdateNode) isCommand_Operation() {}
 func (*Command_RecoverGroups) isCommand_Operation() {}
 
 func (*Command_FinishRecovery) isCommand_Operation() {}
+
+func (*Command_StartArchive) isCommand_Operation() {}
+
+func (*Command_StartRestore) isCommand_Operation() {}
+
+func (*Command_FinishRestore) isCommand_Operation() {}
+
+func (*Command_ConfirmErasure) isCommand_Operation() {}
 
 // CompleteMove makes the target of a move the tenant's group, if target_log_id still matches.
 type CompleteMove struct {
@@ -1460,6 +1567,424 @@ func (x *FinishRecovery) GetEndOffsets() []uint64 {
 	return nil
 }
 
+// StartArchive sets the cluster's archive_id, unless it has one.
+type StartArchive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ArchiveId     string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartArchive) Reset() {
+	*x = StartArchive{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartArchive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartArchive) ProtoMessage() {}
+
+func (x *StartArchive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
+func (*StartArchive) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StartArchive) GetArchiveId() string {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return ""
+}
+
+// Origin is what a restored tenant keeps from the cluster that archived it.
+type Origin struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ArchiveId string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	TenantId  uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// The inputs of the hashes of its keys. Fences and the keys of trimmed records exist only as hashes.
+	HashSecret   []byte `protobuf:"bytes,3,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
+	HashTenantId uint64 `protobuf:"varint,4,opt,name=hash_tenant_id,json=hashTenantId,proto3" json:"hash_tenant_id,omitempty"`
+	// Set until FinishRestore, which also applies limit_rate.
+	Restoring     bool   `protobuf:"varint,5,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	LimitRate     uint64 `protobuf:"varint,6,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Origin) GetArchiveId() string {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return ""
+}
+
+func (x *Origin) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *Origin) GetHashSecret() []byte {
+	if x != nil {
+		return x.HashSecret
+	}
+	return nil
+}
+
+func (x *Origin) GetHashTenantId() uint64 {
+	if x != nil {
+		return x.HashTenantId
+	}
+	return 0
+}
+
+func (x *Origin) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
+}
+
+func (x *Origin) GetLimitRate() uint64 {
+	if x != nil {
+		return x.LimitRate
+	}
+	return 0
+}
+
+// IDReservation keeps the IDs from first_id to below end_id for the tenants of the first archive that was restored.
+type IDReservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ArchiveId     string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	FirstId       uint64                 `protobuf:"varint,2,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	EndId         uint64                 `protobuf:"varint,3,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IDReservation) Reset() {
+	*x = IDReservation{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDReservation) ProtoMessage() {}
+
+func (x *IDReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
+func (*IDReservation) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *IDReservation) GetArchiveId() string {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return ""
+}
+
+func (x *IDReservation) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *IDReservation) GetEndId() uint64 {
+	if x != nil {
+		return x.EndId
+	}
+	return 0
+}
+
+// StartRestore creates a tenant with the settings and epochs of an archived one.
+type StartRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has the origin that the new tenant gets.
+	Tenant *Tenant `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The ID counter of the cluster that archived it.
+	NextId        uint64 `protobuf:"varint,2,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartRestore) Reset() {
+	*x = StartRestore{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartRestore) ProtoMessage() {}
+
+func (x *StartRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
+func (*StartRestore) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StartRestore) GetTenant() *Tenant {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *StartRestore) GetNextId() uint64 {
+	if x != nil {
+		return x.NextId
+	}
+	return 0
+}
+
+// FinishRestore lets a restored tenant serve, in a new epoch that starts at end_offset.
+type FinishRestore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestore) Reset() {
+	*x = FinishRestore{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestore) ProtoMessage() {}
+
+func (x *FinishRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
+func (*FinishRestore) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FinishRestore) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *FinishRestore) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+// Erasures tracks where the data of deleted tenants may remain.
+type Erasures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are sorted by version.
+	Completed []*Erasures_Deletion `protobuf:"bytes,1,rep,name=completed,proto3" json:"completed,omitempty"`
+	Pending   []*Erasures_Deletion `protobuf:"bytes,2,rep,name=pending,proto3" json:"pending,omitempty"`
+	// The last one of each node and of the archive, sorted by node ID.
+	Confirmations []*ConfirmErasure `protobuf:"bytes,3,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasures) Reset() {
+	*x = Erasures{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasures) ProtoMessage() {}
+
+func (x *Erasures) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
+func (*Erasures) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Erasures) GetCompleted() []*Erasures_Deletion {
+	if x != nil {
+		return x.Completed
+	}
+	return nil
+}
+
+func (x *Erasures) GetPending() []*Erasures_Deletion {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *Erasures) GetConfirmations() []*ConfirmErasure {
+	if x != nil {
+		return x.Confirmations
+	}
+	return nil
+}
+
+// ConfirmErasure states that a node's files hold nothing of the tenants that were deleted up to a metadata version.
+type ConfirmErasure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the archive.
+	NodeId        uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmErasure) Reset() {
+	*x = ConfirmErasure{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmErasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmErasure) ProtoMessage() {}
+
+func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
+func (*ConfirmErasure) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ConfirmErasure) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ConfirmErasure) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type RecoverGroups_LostNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1471,7 +1996,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +2008,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +2050,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +2062,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,11 +2099,96 @@ func (x *RecoverGroups_LostGroup) GetMemberReplicas() []uint64 {
 	return nil
 }
 
+type Erasures_Deletion struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	GroupId  uint32                 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The metadata version of the deletion.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	DeleteTime    int64  `protobuf:"varint,5,opt,name=delete_time,json=deleteTime,proto3" json:"delete_time,omitempty"`
+	EraseTime     int64  `protobuf:"varint,6,opt,name=erase_time,json=eraseTime,proto3" json:"erase_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasures_Deletion) Reset() {
+	*x = Erasures_Deletion{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasures_Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasures_Deletion) ProtoMessage() {}
+
+func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
+func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20, 0}
+}
+
+func (x *Erasures_Deletion) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *Erasures_Deletion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Erasures_Deletion) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Erasures_Deletion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Erasures_Deletion) GetDeleteTime() int64 {
+	if x != nil {
+		return x.DeleteTime
+	}
+	return 0
+}
+
+func (x *Erasures_Deletion) GetEraseTime() int64 {
+	if x != nil {
+		return x.EraseTime
+	}
+	return 0
+}
+
 var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xc6\x03\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xe5\x04\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -1592,7 +2202,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x11latency_target_ns\x18\t \x01(\x03R\x0flatencyTargetNs\x12;\n" +
 	"\n" +
 	"tombstones\x18\x1e \x03(\v2\x1b.fairlog.metadata.TombstoneR\n" +
-	"tombstones\"\xca\x02\n" +
+	"tombstones\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18( \x01(\tR\tarchiveId\x12F\n" +
+	"\x0eid_reservation\x18) \x01(\v2\x1f.fairlog.metadata.IDReservationR\ridReservation\x126\n" +
+	"\berasures\x18* \x01(\v2\x1a.fairlog.metadata.ErasuresR\berasures\"\xca\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -1616,7 +2230,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bRecovery\x12*\n" +
 	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\x95\x04\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xc7\x04\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -1635,15 +2249,15 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
 	"\x04hold\x18\x15 \x01(\bR\x04hold\x12#\n" +
-	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\"W\n" +
+	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
+	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\"W\n" +
 	"\tTombstone\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"=\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\x8c\n" +
-	"\n" +
+	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\xc5\f\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -1668,7 +2282,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vupdate_node\x18\x16 \x01(\v2\x1d.fairlog.v1.UpdateNodeRequestH\x00R\n" +
 	"updateNode\x12H\n" +
 	"\x0erecover_groups\x18\x17 \x01(\v2\x1f.fairlog.metadata.RecoverGroupsH\x00R\rrecoverGroups\x12K\n" +
-	"\x0ffinish_recovery\x18\x18 \x01(\v2 .fairlog.metadata.FinishRecoveryH\x00R\x0efinishRecoveryB\v\n" +
+	"\x0ffinish_recovery\x18\x18 \x01(\v2 .fairlog.metadata.FinishRecoveryH\x00R\x0efinishRecovery\x12E\n" +
+	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
+	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
+	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
+	"\x0fconfirm_erasure\x18+ \x01(\v2 .fairlog.metadata.ConfirmErasureH\x00R\x0econfirmErasure\x12\x12\n" +
+	"\x04time\x18d \x01(\x03R\x04timeB\v\n" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
@@ -1704,7 +2323,48 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
-	"endOffsetsBCZAgithub.com/hollowmere/fairlog/internal/engine/metadata/metadatapbb\x06proto3"
+	"endOffsets\"-\n" +
+	"\fStartArchive\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x01 \x01(\tR\tarchiveId\"\xc8\x01\n" +
+	"\x06Origin\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1f\n" +
+	"\vhash_secret\x18\x03 \x01(\fR\n" +
+	"hashSecret\x12$\n" +
+	"\x0ehash_tenant_id\x18\x04 \x01(\x04R\fhashTenantId\x12\x1c\n" +
+	"\trestoring\x18\x05 \x01(\bR\trestoring\x12\x1d\n" +
+	"\n" +
+	"limit_rate\x18\x06 \x01(\x04R\tlimitRate\"`\n" +
+	"\rIDReservation\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x19\n" +
+	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x15\n" +
+	"\x06end_id\x18\x03 \x01(\x04R\x05endId\"Y\n" +
+	"\fStartRestore\x120\n" +
+	"\x06tenant\x18\x01 \x01(\v2\x18.fairlog.metadata.TenantR\x06tenant\x12\x17\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"K\n" +
+	"\rFinishRestore\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\"\x87\x03\n" +
+	"\bErasures\x12A\n" +
+	"\tcompleted\x18\x01 \x03(\v2#.fairlog.metadata.Erasures.DeletionR\tcompleted\x12=\n" +
+	"\apending\x18\x02 \x03(\v2#.fairlog.metadata.Erasures.DeletionR\apending\x12F\n" +
+	"\rconfirmations\x18\x03 \x03(\v2 .fairlog.metadata.ConfirmErasureR\rconfirmations\x1a\xb0\x01\n" +
+	"\bDeletion\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vdelete_time\x18\x05 \x01(\x03R\n" +
+	"deleteTime\x12\x1d\n" +
+	"\n" +
+	"erase_time\x18\x06 \x01(\x03R\teraseTime\"C\n" +
+	"\x0eConfirmErasure\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversionBCZAgithub.com/hollowmere/fairlog/internal/engine/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_engine_metadata_metadatapb_metadata_proto_rawDescOnce sync.Once
@@ -1719,7 +2379,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -1737,52 +2397,71 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*RaiseFormatVersion)(nil),      // 13: fairlog.metadata.RaiseFormatVersion
 	(*RecoverGroups)(nil),           // 14: fairlog.metadata.RecoverGroups
 	(*FinishRecovery)(nil),          // 15: fairlog.metadata.FinishRecovery
-	(*RecoverGroups_LostNode)(nil),  // 16: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 17: fairlog.metadata.RecoverGroups.LostGroup
-	(*v1.CreateTenantsRequest)(nil), // 18: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 19: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 20: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 21: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 22: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 23: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 24: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 25: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 26: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 27: fairlog.v1.UpdateNodeRequest
+	(*StartArchive)(nil),            // 16: fairlog.metadata.StartArchive
+	(*Origin)(nil),                  // 17: fairlog.metadata.Origin
+	(*IDReservation)(nil),           // 18: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 19: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 20: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 21: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 22: fairlog.metadata.ConfirmErasure
+	(*RecoverGroups_LostNode)(nil),  // 23: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 24: fairlog.metadata.RecoverGroups.LostGroup
+	(*Erasures_Deletion)(nil),       // 25: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 26: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 27: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 28: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 29: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 30: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 31: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 32: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 33: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 34: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 35: fairlog.v1.UpdateNodeRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	5,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	6,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	0,  // 4: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	4,  // 5: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	7,  // 6: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	18, // 7: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	19, // 8: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	20, // 9: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	21, // 10: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	9,  // 11: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	22, // 12: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	23, // 13: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	23, // 14: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	11, // 15: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	12, // 16: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	24, // 17: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	25, // 18: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	10, // 19: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	13, // 20: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	26, // 21: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	27, // 22: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	14, // 23: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	15, // 24: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	16, // 25: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	17, // 26: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	21, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	0,  // 6: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	4,  // 7: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	7,  // 8: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	17, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	26, // 10: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	27, // 11: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	28, // 12: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	29, // 13: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	9,  // 14: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	30, // 15: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	31, // 16: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	31, // 17: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	11, // 18: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	12, // 19: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	32, // 20: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	33, // 21: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	10, // 22: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	13, // 23: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	34, // 24: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	35, // 25: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	14, // 26: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	15, // 27: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	16, // 28: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	19, // 29: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	20, // 30: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	22, // 31: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	23, // 32: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	24, // 33: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	5,  // 34: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	25, // 35: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	25, // 36: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	22, // 37: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -1809,6 +2488,10 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_UpdateNode)(nil),
 		(*Command_RecoverGroups)(nil),
 		(*Command_FinishRecovery)(nil),
+		(*Command_StartArchive)(nil),
+		(*Command_StartRestore)(nil),
+		(*Command_FinishRestore)(nil),
+		(*Command_ConfirmErasure)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1816,7 +2499,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

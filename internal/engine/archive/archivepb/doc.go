@@ -1,0 +1,2 @@
+// Package archivepb has the manifests of an archive's objects.
+package archivepb
