@@ -42,13 +42,15 @@ func (m *memtable) getSlot(number uint32) *slot {
 	return &m.chunks[(number-1)/chunkSlotCount][(number-1)%chunkSlotCount]
 }
 
-func (m *memtable) addSlot(start Boundary, piece wal.Location, previous uint32) {
+func (m *memtable) addSlot(start *Boundary, piece wal.Location, previous uint32) {
 	if m.slotCount%chunkSlotCount == 0 {
 		m.chunks[m.slotCount/chunkSlotCount] = new([chunkSlotCount]slot)
 	}
 	m.slotCount++
-	*m.getSlot(m.slotCount) = slot{start, piece.Position, piece.Length, previous}
-	m.positions = positionRange{min(m.positions.start, piece.Position), max(m.positions.end, piece.End())}
+	added := m.getSlot(m.slotCount)
+	added.start, added.previous = *start, previous
+	added.position, added.length = piece.Position, piece.Length
+	m.positions.start, m.positions.end = min(m.positions.start, piece.Position), max(m.positions.end, piece.End())
 }
 
 // loadEntry sets loaded to the append whose first slot has number, and that ends at end.
@@ -82,13 +84,13 @@ func (s *Store) Add(logID uint64, a *record.Append, pieces []wal.Location) {
 	if log.lastSlot == 0 {
 		log.memtable, log.memtableStart = s.memtable, log.end
 	}
-	start, previous := log.end, log.lastSlot
+	previous := log.lastSlot
 	log.lastSlot = s.memtable.slotCount + 1
 	for _, piece := range pieces {
-		s.memtable.addSlot(start, piece, previous)
+		s.memtable.addSlot(&log.end, piece, previous)
 		log.end.Byte += uint64(piece.Length)
 	}
-	log.end.Offset, log.end.PreviousCommitTime = a.GetEndOffset(), max(a.CommitTime, start.PreviousCommitTime)
+	log.end.Offset, log.end.PreviousCommitTime = a.GetEndOffset(), max(a.CommitTime, log.end.PreviousCommitTime)
 	s.changeCount++
 }
 

@@ -20,6 +20,7 @@ import (
 const (
 	defaultCacheBytes    = 256 << 20
 	defaultCompactionAge = 5 * time.Minute
+	hotLogCount          = 1 << 14
 	noPosition           = math.MaxUint64
 )
 
@@ -70,6 +71,8 @@ type Store struct {
 	isClosed  bool
 
 	counters counters
+	// hotLogs caches logsByID by the low bits of the ID, which is several times faster than the map.
+	hotLogs  [hotLogCount]*openLog
 	logsByID map[uint64]*openLog
 	logs     []*openLog // Sorted by incarnation.
 	tables   tableSet
@@ -173,11 +176,16 @@ func (s *Store) insertLog(bounds logBounds) *openLog {
 }
 
 func (s *Store) getOrCreateLog(logID uint64) *openLog {
-	if log := s.logsByID[logID]; log != nil {
+	log := s.hotLogs[logID%hotLogCount]
+	if log != nil && log.id == logID {
 		return log
 	}
-	s.counters.incarnation++
-	return s.insertLog(logBounds{id: logID, incarnation: s.counters.incarnation})
+	if log = s.logsByID[logID]; log == nil {
+		s.counters.incarnation++
+		log = s.insertLog(logBounds{id: logID, incarnation: s.counters.incarnation})
+	}
+	s.hotLogs[logID%hotLogCount] = log
+	return log
 }
 
 func (s *Store) snapshotLogs() []logState {
@@ -228,6 +236,7 @@ func (s *Store) Drop(logID uint64) {
 	}
 	log.isDropped = true
 	delete(s.logsByID, logID)
+	s.hotLogs[logID%hotLogCount] = nil
 	index := slices.Index(s.logs, log)
 	s.logs = slices.Delete(s.logs, index, index+1)
 }
