@@ -2,7 +2,7 @@
 // free space, and the WAL, offset index and key index in it.
 //
 // Its own files (identity, boots, checkpoint, metadata-N) are replaced atomically, so any mismatch
-// in them is corruption. Format version 1, little-endian:
+// in them is corruption. Each is, little-endian:
 //
 //	magic     4 bytes
 //	version   4 bytes

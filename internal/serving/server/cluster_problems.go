@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 // The values of Problem.Severity.
@@ -140,6 +141,10 @@ func findNodeProblems(report *fairlogv1.NodeReport, now time.Time) (problems pro
 	if count := disk.GetDamagedAppendCount(); count > 0 {
 		problems.add("unrepaired_damage", severityCritical,
 			"Node %d has %s that no replica has repaired.", nodeID, english.Plural(int(count), "damaged append", ""))
+	}
+	if disk.GetOldestUnerasedAgeSeconds() > storage.ErasureDeadline.Seconds() {
+		problems.add("erasure_overdue", severityWarning, "Node %d has not erased a log that was dropped %.0f hours ago.",
+			nodeID, disk.OldestUnerasedAgeSeconds/time.Hour.Seconds())
 	}
 	if report.CertificateExpireTime == nil {
 		return problems

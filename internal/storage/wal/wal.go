@@ -1,5 +1,5 @@
 // Package wal is a node's write-ahead log: one sequence of records, shared by all groups, in
-// segment files of a fixed size that also serve as the payload store.
+// segment files of a fixed size, which are recycled.
 //
 // A position is segment number * segment size + file offset. A segment holds frames, each of which
 // starts on a block boundary, is padded with zeros to the next one, and is written once.
