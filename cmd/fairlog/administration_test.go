@@ -113,9 +113,9 @@ func TestStatusNamesProblemsAndEscapesControlCharacters(t *testing.T) {
 		},
 		Groups:   []*fairlogv1.GroupStatus{{Id: 1, LeaderNodeId: 1, ReplicaNodeIds: []uint32{1, 2}}},
 		Problems: []string{"node 2 is down"},
-	}).checkStdout("status", `NODE  ZONE       STATE  ADDRESS  LEADERS  REPLICAS  FSYNC P99        COMMIT P99  USED  FREE
-1     a          up     a:1      1        1         150.0 ms (slow)  0.0 ms      0 B   0 B
-2     "\x1b[2J"  down   b:1      0        1         -                -           -     -
+	}).checkStdout("status", `NODE  ZONE       STATE  ADDRESS  LEADERS  REPLICAS  FSYNC P99        COMMIT P99  USED  FREE  VERSION
+1     a          up     a:1      1        1         150.0 ms (slow)  0.0 ms      0 B   0 B   unknown (format 1)
+2     "\x1b[2J"  down   b:1      0        1         -                -           -     -     -
 
 1 of 1 group with a leader, 1 problem
 - node 2 is down

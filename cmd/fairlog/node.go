@@ -12,9 +12,9 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "node", Short: "Add, drain, stop and remove nodes"}
+	command := &cobra.Command{Use: "node", Short: "Add, update, drain, stop, remove and recover nodes"}
 	command.AddCommand(newNodeAddCommand(), newNodeDrainCommand(), newNodeRemoveCommand(), newNodeSafeToStopCommand())
-	command.AddCommand(newNodeConfirmDiskCommand())
+	command.AddCommand(newNodeConfirmDiskCommand(), newNodeRecoverCommand(), newNodeUpdateCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -38,14 +38,11 @@ func newNodeAddCommand() *cobra.Command {
 		Example: "  fairlog node add 4 --zone a --peer-address 10.0.0.4:7402 --grpc-address 10.0.0.4:7400 --http-address 10.0.0.4:7401",
 	}
 	request := &fairlogv1.AddNodeRequest{}
-	addRequiredFlag := func(value *string, name, usage string) {
-		command.Flags().StringVar(value, name, "", usage+" (required)")
+	command.Flags().StringVar(&request.Zone, "zone", "", "failure domain of the node")
+	for _, name := range append(addAddressFlags(command, &request.PeerAddress, &request.GrpcAddress, &request.HttpAddress), "zone") {
+		command.Flags().Lookup(name).Usage += " (required)"
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
-	addRequiredFlag(&request.Zone, "zone", "failure domain of the node")
-	addRequiredFlag(&request.PeerAddress, "peer-address", "HOST:PORT that other nodes connect to")
-	addRequiredFlag(&request.GrpcAddress, "grpc-address", "HOST:PORT that gRPC clients connect to")
-	addRequiredFlag(&request.HttpAddress, "http-address", "HOST:PORT that HTTP clients connect to")
 	return setNodeAction(command, func(connection *client.Client, nodeID uint32) error {
 		request.NodeId = nodeID
 		response, err := connection.Cluster().AddNode(command.Context(), request)

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/serving/server"
 	"github.com/spf13/cobra"
 )
 
@@ -43,9 +43,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	if information, ok := debug.ReadBuildInfo(); ok {
-		command.Version = information.Main.Version
-	}
+	command.Version = server.GetBuild()
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&globalFlags.endpoints, "endpoints", nil, "gRPC addresses of some nodes, as HOST:PORT,... ($FAIRLOG_ENDPOINTS)")
 	flags.StringVar(&globalFlags.token, "token", "", "bearer token ($FAIRLOG_TOKEN)")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -33,6 +34,10 @@ func newStatusCommand() *cobra.Command {
 				writeGroupRows(table, status)
 			}
 			ledCount := countGroups(status, func(group *fairlogv1.GroupStatus) bool { return group.LeaderNodeId != 0 })
+			if status.FormatVersion != 0 {
+				fmt.Fprintf(table, "\nformat version %d, point capacity %s/s, latency target %g ms",
+					status.FormatVersion, humanize.Bytes(status.PointCapacity), status.LatencyTargetMs)
+			}
 			fmt.Fprintf(table, "\n%d of %s with a leader, %s\n", ledCount, formatCount(len(status.Groups), "group"), formatCount(len(status.Problems), "problem"))
 			for index, problem := range status.Problems {
 				if details := status.ProblemDetails; index < len(details) {
@@ -61,21 +66,22 @@ func countGroups(status *fairlogv1.GetStatusResponse, matches func(*fairlogv1.Gr
 }
 
 func writeNodeRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
-	fmt.Fprintln(table, "NODE\tZONE\tSTATE\tADDRESS\tLEADERS\tREPLICAS\tFSYNC P99\tCOMMIT P99\tUSED\tFREE")
+	fmt.Fprintln(table, "NODE\tZONE\tSTATE\tADDRESS\tLEADERS\tREPLICAS\tFSYNC P99\tCOMMIT P99\tUSED\tFREE\tVERSION")
 	for _, node := range status.Nodes {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t", node.Id, escapeText(node.Zone), escapeText(node.State), escapeText(node.GrpcAddress),
 			countGroups(status, func(group *fairlogv1.GroupStatus) bool { return group.LeaderNodeId == node.Id }),
 			countGroups(status, func(group *fairlogv1.GroupStatus) bool { return slices.Contains(group.ReplicaNodeIds, node.Id) }))
 		disk := node.Report.GetDisk()
 		if disk == nil {
-			fmt.Fprintln(table, "-\t-\t-\t-")
+			fmt.Fprintln(table, "-\t-\t-\t-\t-")
 			continue
 		}
 		fsyncText := fmt.Sprintf("%.1f ms", max(disk.FsyncP99Ms, disk.OldestFsyncAgeMs)) // A stalled fsync is not in the percentile yet.
 		if disk.Slow {
 			fsyncText += " (slow)"
 		}
-		fmt.Fprintf(table, "%s\t%.1f ms\t%s\t%s\n", fsyncText, node.Report.InShareP99Ms, humanize.Bytes(disk.UsedBytes), humanize.Bytes(disk.FreeBytes))
+		fmt.Fprintf(table, "%s\t%.1f ms\t%s\t%s\t", fsyncText, node.Report.InShareP99Ms, humanize.Bytes(disk.UsedBytes), humanize.Bytes(disk.FreeBytes))
+		fmt.Fprintf(table, "%s (format %d)\n", escapeText(cmp.Or(node.Report.Build, "unknown")), max(node.Report.MaxFormatVersion, 1))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 )
@@ -134,8 +133,7 @@ func (s *Set) findSecondFailedNode(m *member) uint32 {
 
 // isLost reports whether the metadata has given up the disk that held a replica.
 func (s *Set) isLost(replicaID uint64) bool {
-	owner := s.Metadata.GetNode(metadata.GetNodeID(replicaID))
-	return replicaID < owner.GetFirstReplicaId() || owner.GetLifecycle() == metadatapb.Node_REMOVED
+	return metadata.IsReplicaLost(s.Metadata.GetNode(metadata.GetNodeID(replicaID)), replicaID)
 }
 
 // listOtherMembers returns the group's other replicas that are not lost.

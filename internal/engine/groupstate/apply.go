@@ -150,7 +150,8 @@ func (s *State) getLog(logID uint64) *Log {
 	return log
 }
 
-func (s *State) advanceTime(log *Log, commitTime int64) {
+// AdvanceTime records that log has an append or a fence with commitTime.
+func (s *State) AdvanceTime(log *Log, commitTime int64) {
 	if log.FirstTime == 0 {
 		log.FirstTime = commitTime
 	}
@@ -166,12 +167,17 @@ func (s *State) applyAppend(indexes *Indexes, logID uint64, key keyindex.Key, en
 		panic(fmt.Sprintf("log %d: append with firstOffset=%d, firstByte=%d does not continue %+v", logID, envelope.FirstOffset, envelope.FirstByte, *log))
 	}
 	log.EndOffset, log.EndByte = envelope.GetEndOffset(), log.EndByte+uint64(sumLengths(pieces))
-	s.advanceTime(log, envelope.CommitTime)
+	s.AdvanceTime(log, envelope.CommitTime)
 	if indexes.ObserveAppend != nil {
 		indexes.ObserveAppend(log.TenantID, *envelope)
 	}
 	indexes.Logs.Add(logID, envelope, pieces)
-	indexes.Keys.Put(logID, key, keyindex.Value{
+	indexes.PutKey(logID, key, envelope)
+}
+
+// PutKey records that key has stored the append with envelope.
+func (x *Indexes) PutKey(logID uint64, key keyindex.Key, envelope *record.Append) {
+	x.Keys.Put(logID, key, keyindex.Value{
 		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.Digest, RecordCount: envelope.RecordCount,
 	})
 }
@@ -181,7 +187,7 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 	switch kind {
 	case commandFence:
 		commitTime := int64(reader.ReadUvarint())
-		s.advanceTime(log, commitTime)
+		s.AdvanceTime(log, commitTime)
 		indexes.Keys.Put(logID, indexes.Hasher.MakeKey(log.TenantID, reader.ReadBytes()), keyindex.Value{CommitTime: commitTime})
 	case commandTrim:
 		if start := readBoundary(reader); start.Offset > log.Start.Offset {
@@ -205,7 +211,7 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 		}
 	case commandActivate:
 		log.FirstTime = int64(reader.ReadUvarint())
-		s.advanceTime(log, int64(reader.ReadUvarint()))
+		s.AdvanceTime(log, int64(reader.ReadUvarint()))
 		log.Phase, log.KeyHorizon = Active, int64(reader.ReadUvarint())
 		indexes.Keys.SetHorizon(logID, log.KeyHorizon)
 	default:

@@ -37,6 +37,10 @@ func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failu
 	update := command.GetUpdateTenant()
 	hasMaxKeyAge := func(request *fairlogv1.CreateTenantRequest) bool { return request.GetMaxKeyAge() != nil }
 	switch {
+	case command.GetAddNode() != nil:
+		return CheckAddresses(s.GetNodes(), command.GetAddNode().NodeId, command.GetAddNode())
+	case command.GetUpdateNode() != nil:
+		return CheckAddresses(s.GetNodes(), command.GetUpdateNode().NodeId, command.GetUpdateNode())
 	case update.GetHold():
 		return s.CheckFormatVersion(FormatVersion2, "a hold")
 	case update.GetMaxKeyAge() != nil || slices.ContainsFunc(command.GetCreateTenants().GetTenants(), hasMaxKeyAge):
@@ -47,7 +51,7 @@ func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failu
 
 // IsRegistered reports whether node has a data directory that belongs to the cluster.
 func IsRegistered(node *metadatapb.Node) bool {
-	return node.GetDiskId() != 0 && node.Lifecycle != metadatapb.Node_REMOVED
+	return node.GetDiskId() != 0 && node.DiskId != LostDiskID && node.Lifecycle != metadatapb.Node_REMOVED
 }
 
 func (s *State) raiseFormatVersion(request *metadatapb.RaiseFormatVersion) *fairlogv1.Failure {

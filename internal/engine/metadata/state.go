@@ -149,6 +149,10 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return s.updateCluster(operation.UpdateCluster)
 	case *metadatapb.Command_UpdateNode:
 		return s.updateNode(operation.UpdateNode)
+	case *metadatapb.Command_RecoverGroups:
+		return s.recoverGroups(operation.RecoverGroups)
+	case *metadatapb.Command_FinishRecovery:
+		return s.finishRecovery(operation.FinishRecovery)
 	default:
 		panic("metadata: ValidateCommand accepted an operation that Apply does not handle")
 	}

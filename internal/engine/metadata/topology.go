@@ -42,7 +42,7 @@ func (s *State) isOnCurrentDisk(replicaID uint64) bool {
 func (s *State) buildLayout() *placement.Layout {
 	layout := &placement.Layout{Groups: make([]placement.Group, len(s.groups))}
 	for _, node := range s.nodes {
-		isEligible := node.Lifecycle == metadatapb.Node_ACTIVE && node.DiskId != 0
+		isEligible := node.Lifecycle == metadatapb.Node_ACTIVE && IsRegistered(node)
 		layout.Nodes = append(layout.Nodes, placement.Node{ID: node.Id, Zone: node.Zone, Eligible: isEligible})
 	}
 	for groupID, group := range s.groups {
@@ -59,6 +59,10 @@ func (s *State) buildLayout() *placement.Layout {
 	return layout
 }
 
+func (s *State) allocateReplicaID(nodeID uint32) uint64 {
+	return s.allocateID()<<nodeIDBits | uint64(nodeID)
+}
+
 // buildGroups returns the groups of layout. It allocates a replica ID wherever a replica's node or
 // disk has changed.
 func (s *State) buildGroups(layout *placement.Layout) []*metadatapb.Group {
@@ -72,7 +76,7 @@ func (s *State) buildGroups(layout *placement.Layout) []*metadatapb.Group {
 				desired = append(desired, kept[index])
 				continue
 			}
-			replicaID := s.allocateID()<<nodeIDBits | uint64(nodeID)
+			replicaID := s.allocateReplicaID(nodeID)
 			desired, added = append(desired, replicaID), append(added, replicaID)
 		}
 		if len(added) == 0 {
@@ -83,7 +87,7 @@ func (s *State) buildGroups(layout *placement.Layout) []*metadatapb.Group {
 			MemberReplicas: slices.Concat(previous.GetMemberReplicas(), added),
 		}
 		if previous != nil {
-			group.InitialReplicas = previous.InitialReplicas
+			group.InitialReplicas, group.Recovery = previous.InitialReplicas, previous.Recovery
 		}
 		groups[groupID] = group
 	}
@@ -139,7 +143,7 @@ func (s *State) retireNode(nodeID uint32, lifecycle metadatapb.Node_Lifecycle) *
 	var failure *fairlogv1.Failure
 	if lifecycle == metadatapb.Node_DRAINING {
 		failure = s.checkReservationsAfterDrain(node, groups)
-	} else {
+	} else if node.DiskId != LostDiskID {
 		failure = s.checkQuorumsAfterRemoval(nodeID)
 	}
 	if failure != nil {

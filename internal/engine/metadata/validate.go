@@ -79,6 +79,10 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateUpdateCluster(operation.UpdateCluster)
 	case *metadatapb.Command_UpdateNode:
 		return validateUpdateNode(operation.UpdateNode)
+	case *metadatapb.Command_RecoverGroups:
+		return validateRecoverGroups(operation.RecoverGroups)
+	case *metadatapb.Command_FinishRecovery:
+		return validateFinishRecovery(operation.FinishRecovery)
 	default:
 		return newArgumentFailure("the metadata command has no known operation")
 	}

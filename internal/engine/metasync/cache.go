@@ -102,6 +102,9 @@ func (c *Cache) FetchIfNewer(nodeID uint32, version uint64) {
 	c.fetchMetadata(nodeID)
 }
 
+// IsFetching reports whether newer metadata has been requested from another node.
+func (c *Cache) IsFetching() bool { return c.fetching }
+
 func (c *Cache) fetchMetadata(nodeID uint32) {
 	if c.fetching {
 		return

@@ -22,7 +22,10 @@ func (h clearanceHost) GetPeerMetadataVersion(nodeID uint32) uint64 {
 	return h.getPeer(nodeID).Status.MetadataVersion
 }
 
-func (h clearanceHost) IsMetadataCurrent() bool { return h.isMetadataCurrent() }
+// IsMetadataCurrent also waits for the newer metadata of a peer, in which a recovery may have given up this disk.
+func (h clearanceHost) IsMetadataCurrent() bool {
+	return h.isMetadataCurrent() && !h.metadataCache.IsFetching() && h.metadata.GetNode(h.id).GetDiskId() == h.store.GetDiskID()
+}
 
 func (h clearanceHost) WaitUntilDurable(done func()) {
 	h.writeWitnessedMarks()

@@ -29,6 +29,8 @@ type group struct {
 	hasCaughtUp  bool   // With some leader, since the boot.
 
 	copies *logcopy.Group
+	// recoveredReplicaID is that of the last recovery that this boot has worked on.
+	recoveredReplicaID uint64
 }
 
 func (n *Node) addGroup(groupID uint32) *group {
@@ -88,10 +90,16 @@ func (g *group) observeRole() {
 	if l := g.leadership; l != nil && (!g.replica.IsLeader() || g.replica.GetTerm() != l.term) {
 		l.end()
 	}
-	if g.leadership == nil && g.replica.HasAppliedInheritedLog() && g.node.metadata.GetVersion() >= g.state.MetadataVersion {
+	if g.leadership == nil && g.replica.HasAppliedInheritedLog() && g.mayServe() {
 		g.startLeadership()
 	}
 	g.node.RetryDeferred(g.id)
+}
+
+// mayServe reports whether the node's metadata is new enough for the group's state.
+func (g *group) mayServe() bool {
+	lacksEpochs := g.id != metadata.GroupID && g.node.metadata.GetGroup(g.id).GetRecovery() != nil
+	return g.node.metadata.GetVersion() >= g.state.MetadataVersion && !lacksEpochs
 }
 
 func (g *group) isBecomingLeader() bool {

@@ -54,7 +54,7 @@ func (n *Node) tickMembership(now time.Duration) {
 			n.reconcileReplicas(record)
 		}
 	case m.requiredVersion > 0 || n.store.GetDiskID() == metadata.InitialDiskID:
-		n.stop(fmt.Errorf("%w: node %d has registered another data directory since this one was last used", vfs.ErrCorrupt, n.id))
+		n.stop(fmt.Errorf("%w: node %d has registered another data directory, or 'fairlog node recover' has given this one up", vfs.ErrCorrupt, n.id))
 	case !n.clearance.Mark.CoversNewReplicas(): // The replicas of this registration would need every voter's answer.
 	case !m.registering && record.Lifecycle != metadatapb.Node_REMOVED && n.isTickDue(4, 0):
 		n.registerDisk(record)
@@ -96,14 +96,16 @@ func (n *Node) reconcileReplicas(record *metadatapb.Node) {
 	n.membership.reconciled = true
 	version := n.membership.changedVersion
 	for _, g := range slices.Clone(n.groups) {
-		if findOwnReplica(record, n.metadata.GetGroup(g.id)) != g.replica.GetID() {
+		if group := n.metadata.GetGroup(g.id); findOwnReplica(record, group) != g.replica.GetID() && !isRecoveredHere(record, group) {
 			n.logger.Info("deleting a replica that has left its group", "group", g.id)
 			n.appendRecord(nil, nil, recordDeleteReplica, uint64(g.id), version)
 			n.applyDeleteReplica(g.id, version)
 		}
 	}
 	for _, group := range n.metadata.GetGroups() {
-		if replicaID := findOwnReplica(record, group); replicaID != 0 && n.groupsByID[group.Id] == nil {
+		if isRecoveredHere(record, group) {
+			n.startRecovery(group, version)
+		} else if replicaID := findOwnReplica(record, group); replicaID != 0 && n.groupsByID[group.Id] == nil {
 			var voters []uint64
 			if slices.Contains(group.InitialReplicas, replicaID) {
 				voters = slices.Sorted(slices.Values(group.InitialReplicas))

@@ -22,6 +22,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	health, space, keys, logs := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats(), n.store.Logs.GetStats()
 	report := &fairlogv1.NodeReport{
 		NodeId: n.id, Ready: n.isReady() && !n.failed && !n.self.Status.Stopping, MetadataVersion: n.metadata.GetVersion(),
+		DiskId: n.store.GetDiskID(), MaxFormatVersion: metadata.MaxFormatVersion,
 		Disk: &fairlogv1.DiskReport{
 			Slow: health.Slow, FsyncP50Ms: convertToMilliseconds(health.FlushP50), FsyncP99Ms: convertToMilliseconds(health.FlushP99),
 			OldestFsyncAgeMs: convertToMilliseconds(health.OldestFlushAge), FsyncCount: health.FlushCount, UnsyncedBytes: health.UnsyncedBytes,
@@ -48,6 +49,9 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 		}
 	}
 	for _, p := range n.peers.ListPeers() {
+		if p.SharesGroup && p != n.self && p.IsHeard(n.loop.Now(), maxStatusAge) {
+			report.RunningPeerIds = append(report.RunningPeerIds, p.ID)
+		}
 		if outstandingBytes, isFed := outstandingByNode[p.ID]; isFed {
 			delay, baseline := p.Window.GetDelays()
 			report.Windows = append(report.Windows, &fairlogv1.WindowReport{
@@ -85,6 +89,11 @@ func (g *group) describeReplica() *fairlogv1.ReplicaReport {
 				Lagging: isLagging, LagBytes: uint64(r.CountBytesAfter(follower.GetDurableIndex())),
 			})
 		}
+	}
+	if report.LeaderNodeId == 0 {
+		last, configuration := r.GetLastPosition(), r.GetConfiguration()
+		report.LastTerm, report.LastIndex = last.Term, last.Index
+		report.Voters, report.OutgoingVoters = configuration.Voters, configuration.OutgoingVoters
 	}
 	return report
 }

@@ -28,8 +28,8 @@ func (h peerHost) HandleStatus(p *peers.Peer, previous *peerpb.Status, change wi
 	n.balance.hasNewStablePeer = n.balance.hasNewStablePeer || p.SharesGroup && status.Stable && !previous.Stable
 	n.applyStatus(n.loop.Now(), p)
 	n.scheduler.RecordProbeClock(n.loop.Now(), time.Duration(status.ProbeClockNs))
-	n.handleWitnessChange(p.ID, change)
 	n.metadataCache.FetchIfNewer(p.ID, status.MetadataVersion)
+	n.handleWitnessChange(p.ID, change)
 }
 
 // applyStatus passes the condition of a node's disk to its window.

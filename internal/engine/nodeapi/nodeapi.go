@@ -57,6 +57,8 @@ type Engine interface {
 	GetLeader(groupID uint32) uint32
 	// TransferLeader hands a group that this node leads to nodeID, or to its best follower if nodeID is 0.
 	TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure))
+	// RecoverGroups starts a recovery on this node. On success this node's metadata includes it.
+	RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known
 	// to be one, it fails unless acceptsDataLoss is set.
 	ConfirmDisk(acceptsDataLoss bool) *fairlogv1.Failure

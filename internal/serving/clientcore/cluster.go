@@ -52,6 +52,13 @@ func (c *Client) discoverNodes(ctx context.Context, policy *RetryPolicy) error {
 	return err
 }
 
+// SetNodeAddress records a node's address as a route lookup does.
+func (c *Client) SetNodeAddress(nodeID uint32, address string) {
+	c.lock()
+	defer c.mutex.Unlock()
+	c.applyTopology(&fairlogv1.GetRoutesResponse{Nodes: []*fairlogv1.GetRoutesResponse_Node{{Id: nodeID, GrpcAddress: address}}})
+}
+
 // ConnectNode returns the client's connection to one node, for calls such as GetNodeReport. The
 // connection has no retries, and returns plain gRPC errors, which GetFailure accepts. It can be
 // replaced while the node is down, so call ConnectNode again for each use.

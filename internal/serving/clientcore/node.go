@@ -77,7 +77,8 @@ func (c *Client) getConnection(node *node, lane lane) (*grpc.ClientConn, error) 
 		return nil, err
 	}
 	if node.connections[lane] == nil {
-		connection, err := grpc.NewClient(node.address, c.getDialOptions()...)
+		// Each dial looks the name up. gRPC's own resolver would keep a node's previous IP address for 30 s.
+		connection, err := grpc.NewClient("passthrough:///"+node.address, c.getDialOptions()...)
 		if err != nil {
 			return nil, fmt.Errorf("connect to %q: %w", node.address, err)
 		}

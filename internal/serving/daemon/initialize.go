@@ -47,6 +47,11 @@ func Initialize(spec metadata.Spec, nodeID uint32, dataDirectory string, key clu
 	if err != nil {
 		return fmt.Errorf("invalid cluster spec: %w", err)
 	}
+	for _, node := range cluster.Nodes {
+		if failure := metadata.CheckAddresses(cluster.Nodes, node.Id, node); failure != nil {
+			return fmt.Errorf("invalid cluster spec: node %d: %s", node.Id, failure.Message)
+		}
+	}
 	if !slices.ContainsFunc(spec.Nodes, func(node metadata.NodeSpec) bool { return node.ID == nodeID }) {
 		return fmt.Errorf("the cluster spec has no node with id %d", nodeID)
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -23,7 +24,10 @@ func (s clusterService) GetStatus(ctx context.Context, _ *fairlogv1.GetStatusReq
 	if failure := requireMonitor(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
-	return s.collectView(ctx).buildStatus(), nil
+	status := s.collectView(ctx).buildStatus()
+	status.FormatVersion, status.PointCapacity = s.metadata.GetFormatVersion(), s.metadata.GetPointCapacity()
+	status.LatencyTargetMs = float64(s.metadata.GetLatencyTarget()) / float64(time.Millisecond)
+	return status, nil
 }
 
 func (s clusterService) GetNodeReport(ctx context.Context, _ *fairlogv1.GetNodeReportRequest) (*fairlogv1.NodeReport, error) {
@@ -40,6 +44,27 @@ func (s clusterService) AddNode(ctx context.Context, request *fairlogv1.AddNodeR
 
 func (s clusterService) AddGroups(ctx context.Context, request *fairlogv1.AddGroupsRequest) (*fairlogv1.Empty, error) {
 	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_AddGroups{AddGroups: request}}))
+}
+
+func (s clusterService) UpdateNode(ctx context.Context, request *fairlogv1.UpdateNodeRequest) (*fairlogv1.Empty, error) {
+	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_UpdateNode{UpdateNode: request}}))
+}
+
+func (s clusterService) UpdateCluster(ctx context.Context, request *fairlogv1.UpdateClusterRequest) (*fairlogv1.Empty, error) {
+	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_UpdateCluster{UpdateCluster: request}}))
+}
+
+// connectRunningNode returns the service of another node, for a request that only that node can serve.
+func (s *Server) connectRunningNode(ctx context.Context, nodeID uint32) (fairlogv1.ClusterServiceClient, *fairlogv1.Failure) {
+	if s.metadata.GetNode(nodeID) == nil {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID)
+	}
+	// The report proves that the address belongs to that node, so the request is forwarded only once.
+	if report, _ := s.fetchReport(ctx, nodeID); report.GetNodeId() != nodeID {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "node %d does not answer: start it first", nodeID)
+	}
+	connection, failure := s.peers.connectNode(ctx, nodeID)
+	return fairlogv1.NewClusterServiceClient(connection), failure
 }
 
 // inspectNode returns a current view of the cluster for an administrator's step on one node.

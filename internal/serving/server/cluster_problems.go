@@ -46,12 +46,27 @@ func (l *problemList) add(kind, severity, format string, arguments ...any) {
 	*l = append(*l, newProblem(kind, severity, format, arguments...))
 }
 
+// addDistinct skips the problems that another node has reported too.
+func (l *problemList) addDistinct(problems []*fairlogv1.Problem) {
+	for _, problem := range problems {
+		if !slices.ContainsFunc(*l, func(listed *fairlogv1.Problem) bool { return listed.Message == problem.Message }) {
+			*l = append(*l, problem)
+		}
+	}
+}
+
 // findProblems returns the problems of groups and nodes, the critical ones first, and then at most one
 // problem for each condition of tenants and tokens.
 func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 	var problems problemList
 	for _, node := range v.nodes {
-		if v.reports[node.Id] == nil {
+		switch {
+		case v.reports[node.Id] != nil:
+		case v.isHeardByPeers(node.Id):
+			problems.add("address_unusable", severityCritical,
+				"Node %d is running, but does not answer at its grpc_address %s. Correct it, or run 'fairlog node update %[1]d'.",
+				node.Id, node.GrpcAddress)
+		default:
 			problems.add("node_down", severityWarning, "Node %d in zone %s is down.", node.Id, node.Zone)
 		}
 		// gRPC returns the error of a handshake only as text.
@@ -60,12 +75,12 @@ func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 				"The certificate of node %d is refused: %s.", node.Id, strings.TrimSuffix(validity, `"`))
 		}
 	}
-	problems = append(problems, v.findGroupProblems()...)
+	problems = slices.Concat(problems, v.findQuorumProblems(), v.findGroupProblems())
 	var reports []*fairlogv1.NodeReport
 	for _, node := range v.nodes {
 		if report := v.reports[node.Id]; report != nil {
 			reports = append(reports, report)
-			problems = slices.Concat(problems, report.Problems, findNodeProblems(report, now))
+			problems.addDistinct(slices.Concat(report.Problems, findNodeProblems(report, now)))
 		}
 	}
 	slices.SortStableFunc(problems, func(a, b *fairlogv1.Problem) int {
@@ -73,6 +88,15 @@ func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 		return cmp.Compare(slices.Index(order, a.Severity), slices.Index(order, b.Severity))
 	})
 	return slices.Concat(problems, findTenantProblems(reports), findTokenProblems(reports))
+}
+
+func (v *clusterView) isHeardByPeers(nodeID uint32) bool {
+	for _, report := range v.reports {
+		if slices.Contains(report.RunningPeerIds, nodeID) {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *clusterView) findGroupProblems() (problems problemList) {

@@ -177,7 +177,8 @@ func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 	for _, node := range v.nodes {
 		report := v.reports[node.Id]
 		response.Nodes = append(response.Nodes, &fairlogv1.NodeStatus{
-			Id: node.Id, Zone: node.Zone, State: v.getNodeState(node), GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress, Report: report,
+			Id: node.Id, Zone: node.Zone, State: v.getNodeState(node), GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress,
+			PeerAddress: node.PeerAddress, Report: report,
 		})
 	}
 	response.ProblemDetails = v.findProblems(time.Now())

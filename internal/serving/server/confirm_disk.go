@@ -14,17 +14,9 @@ func (s clusterService) ConfirmDisk(ctx context.Context, request *fairlogv1.Conf
 	if request.NodeId == s.options.NodeID {
 		return answerEmpty(s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { done(s.engine.ConfirmDisk(request.AcceptDataLoss)) }))
 	}
-	if s.metadata.GetNode(request.NodeId) == nil {
-		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", request.NodeId))
-	}
-	// The report proves that the address belongs to that node, so the request is forwarded only once.
-	if report, _ := s.fetchReport(ctx, request.NodeId); report.GetNodeId() != request.NodeId {
-		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
-			"node %d does not answer, and only a running node's disk can be confirmed", request.NodeId))
-	}
-	connection, failure := s.peers.connectNode(ctx, request.NodeId)
+	service, failure := s.connectRunningNode(ctx, request.NodeId)
 	if failure != nil {
 		return answerEmpty(failure)
 	}
-	return fairlogv1.NewClusterServiceClient(connection).ConfirmDisk(ctx, request)
+	return service.ConfirmDisk(ctx, request)
 }

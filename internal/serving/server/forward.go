@@ -66,6 +66,9 @@ func (p *peerClient) connectNode(ctx context.Context, nodeID uint32) (grpc.Clien
 	if failure != nil {
 		return nil, failure
 	}
+	if node := p.metadata.GetNode(nodeID); node != nil {
+		core.SetNodeAddress(nodeID, node.GrpcAddress)
+	}
 	connection, err := core.ConnectNode(ctx, nodeID)
 	if err != nil {
 		return nil, newUnavailable("connect to node %d: %v", nodeID, err)

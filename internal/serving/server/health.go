@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"runtime/debug"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,6 +21,14 @@ const (
 	readinessMaxAge = 50 * time.Millisecond
 )
 
+// GetBuild returns the version of the running program.
+var GetBuild = sync.OnceValue(func() string {
+	if information, ok := debug.ReadBuildInfo(); ok {
+		return information.Main.Version
+	}
+	return ""
+})
+
 // getReport returns this node's report.
 func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlogv1.Failure) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -29,6 +39,7 @@ func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlog
 	if failure != nil {
 		return nil, newUnavailable("the event loop of node %d did not answer in time", s.options.NodeID)
 	}
+	report.Build = GetBuild()
 	report.Ready = report.Ready && !s.draining.Load()
 	s.addPools(report)
 	if s.options.GetProcessReport != nil {

@@ -110,6 +110,12 @@ func ValidatePage(page []byte) error {
 
 // Import puts the keys of a page from Export, which may come from another log. After an error it has put none.
 func (x *Index) Import(logID uint64, page []byte) error {
+	return visitPage(page, func(current *entry, pageBounds *bounds) {
+		x.putEntry(logID, current.hash, current.value, pageBounds.prefixes)
+	})
+}
+
+func visitPage(page []byte, visit func(*entry, *bounds)) error {
 	pageBounds, encoded, err := decodePage(page)
 	if err != nil {
 		return err
@@ -118,7 +124,20 @@ func (x *Index) Import(logID uint64, page []byte) error {
 	var current entry
 	for ; len(encoded) > entryPaddingBytes; encoded = encoded[pageCodec.entryBytes:] {
 		pageCodec.decodeEntry(encoded, &current)
-		x.putEntry(logID, current.hash, current.value, pageBounds.prefixes)
+		visit(&current, &pageBounds)
 	}
 	return nil
+}
+
+// FenceKeysFrom replaces each key of a page from Export whose append starts at or above offset by a fence.
+// It returns a commit time that no key of the page exceeds.
+func (x *Index) FenceKeysFrom(logID uint64, page []byte, offset uint64) (lastTime int64, err error) {
+	err = visitPage(page, func(current *entry, pageBounds *bounds) {
+		if value := &current.value; value.RecordCount > 0 && value.FirstOffset >= offset {
+			*value = Value{CommitTime: value.CommitTime + 1}
+			x.putEntry(logID, current.hash, *value, pageBounds.prefixes)
+		}
+		lastTime = max(lastTime, current.value.CommitTime)
+	})
+	return lastTime, err
 }

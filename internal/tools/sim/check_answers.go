@@ -135,7 +135,8 @@ func (s *simulation) checkStartOffset(t *tenant, startOffset uint64) {
 }
 
 func (s *simulation) checkTrimResult(t *tenant, offset, startOffset uint64, failure *fairlogv1.Failure) {
-	if failure.GetReason() == fairlogv1.Reason_OFFSET_OUT_OF_RANGE || failure == nil && t.findAppendIndex(startOffset) < t.findAppendIndex(offset) {
+	isOutOfRange := failure.GetReason() == fairlogv1.Reason_OFFSET_OUT_OF_RANGE && !t.hasLostAppends
+	if isOutOfRange || failure == nil && t.findAppendIndex(startOffset) < t.findAppendIndex(offset) {
 		s.fail(checkRetention, "a trim of tenant %d to the committed offset %d returned start offset %d and failure %v", t.id, offset, startOffset, failure)
 	}
 	if failure == nil {

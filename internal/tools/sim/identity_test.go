@@ -32,7 +32,6 @@ func TestDirectoryOfEarlierClusterIsRefused(t *testing.T) {
 		s.appendRecords(5)
 		s.assertTrue(s.counts["quarantine"] == 0, "%d directories were quarantined, expected none", s.counts["quarantine"])
 		s.c.eraseDisk()
-		s.c.isForeign = false
 	})
 }
 

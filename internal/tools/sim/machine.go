@@ -24,7 +24,7 @@ type machine struct {
 	disk       disk
 	process    *process // Nil while the node is down.
 
-	isForeign       bool // Its directory is from an earlier cluster, which the model does not describe.
+	isForeign       bool // Its directory has a history that the model does not describe.
 	hasWrongLineage bool // Its directory descends from a mistaken init, and has no entries.
 	isHeldDown      bool // Nothing restarts the node until this is cleared.
 	isRetired       bool // The operator has given the machine up.
@@ -105,7 +105,7 @@ func (m *machine) checkDiskID(diskID uint64) {
 		}
 		m.simulation.recordEvent("quarantine", m.id)
 	}
-	m.diskID, m.isDamaged, m.hasWrongLineage = diskID, false, false
+	m.diskID, m.isDamaged, m.hasWrongLineage, m.isForeign = diskID, false, false, false
 }
 
 // handleFatalError ends the process as the daemon does. The loop runs on for a moment.

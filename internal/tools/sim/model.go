@@ -24,6 +24,10 @@ type model struct {
 	tenantsByID map[uint64]*tenant
 	attempts    []*attempt // Indexed by ID.
 	raft        raftHistory
+	// applyingGroupID is the group of the last entry that any replica has applied.
+	applyingGroupID uint32
+	// hasSoleVoters is set after a recovery, whose groups commit on one disk until they are refilled.
+	hasSoleVoters bool
 }
 
 func newModel() model {
@@ -35,10 +39,11 @@ func newModel() model {
 
 // tenant is the model of one log.
 type tenant struct {
-	id        uint64
-	request   *fairlogv1.CreateTenantRequest
-	isDeleted bool // Its deletion has been requested.
-	isGone    bool // Its deletion has been acknowledged, or its name is in use again.
+	id             uint64
+	request        *fairlogv1.CreateTenantRequest
+	isDeleted      bool // Its deletion has been requested.
+	isGone         bool // Its deletion has been acknowledged, or its name is in use again.
+	hasLostAppends bool // In a recovery.
 
 	appends            []*storedAppend
 	endOffset, endByte uint64
@@ -109,6 +114,9 @@ func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
 // ObserveAppend implements node.Observer.
 func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	t := s.model.tenantsByID[tenantID]
+	if t.hasLostAppends && s.metadata.GetTenant(t.id).GetGroupId() != s.model.applyingGroupID {
+		return // A log that the tenant has left can have the lost appends.
+	}
 	if index := t.findAppendIndex(envelope.FirstOffset); index < len(t.appends) {
 		if !t.appends[index].isEqual(&s.model, &envelope) {
 			s.fail(checkOrder, "tenant %d has two appends at offset %d: keys %s and %s", t.id, envelope.FirstOffset, t.appends[index].attempt.write.key.name, envelope.Key)
@@ -125,8 +133,12 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 // checkNewAppend checks an append at the moment of its commit.
 func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
 	a, w := stored.attempt, stored.attempt.write
+	voterCount := min(placement.ReplicaCount, s.settings.nodeCount)
+	if s.model.hasSoleVoters {
+		voterCount = 1
+	}
 	switch name := w.key.name; {
-	case 2*bits.OnesCount64(a.syncedNodes) <= min(placement.ReplicaCount, s.settings.nodeCount):
+	case 2*bits.OnesCount64(a.syncedNodes) <= voterCount:
 		s.fail(checkDurability, "key %s was committed while only the nodes in bit set %b had synced it", name, a.syncedNodes)
 	case stored.FirstOffset != t.endOffset || stored.FirstByte != t.endByte:
 		s.fail(checkOrder, "key %s is at offset %d, but tenant %d ends at %d", name, stored.FirstOffset, t.id, t.endOffset)

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+func newNodeRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover NODE",
+		Short: "Rebuild the groups that have lost their quorum for good from the replicas of a node",
+		Long: `Rebuild every group that has lost its quorum for good, the metadata group included, from the replicas of NODE.
+
+Acknowledged writes that NODE lacks are lost. The disks of the groups' missing nodes are given up, and are
+erased if they return. Without --accept-data-loss, the command only prints what it would do.`,
+		Example: "  fairlog node recover 3\n  fairlog node recover 3 --accept-data-loss",
+	}
+	request := &fairlogv1.RecoverNodeRequest{}
+	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "carry out the recovery")
+	return setNodeAction(command, func(connection *client.Client, nodeID uint32) error {
+		request.NodeId = nodeID
+		response, err := connection.Cluster().RecoverNode(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printTable(command, response, func(table io.Writer) {
+			writeRecovery(table, request, response)
+			writeRemainingGroups(table, response)
+		})
+	})
+}
+
+func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, response *fairlogv1.RecoverNodeResponse) {
+	if len(response.Groups) == 0 {
+		fmt.Fprintf(table, "Node %d has no group to recover.\n", request.NodeId)
+		return
+	}
+	var groupIDs []uint32
+	for _, group := range response.Groups {
+		groupIDs = append(groupIDs, group.Id)
+	}
+	summary := "Would rebuild groups %v on node %d, and give up the disks of nodes %v.\n"
+	nextStep := "Nothing has changed. Add --accept-data-loss to recover."
+	if request.AcceptDataLoss {
+		summary = "Rebuilt groups %v on node %d, and gave up the disks of nodes %v.\n"
+		nextStep = "The groups have one voter. Start the lost nodes on empty directories, or remove them."
+	}
+	fmt.Fprintf(table, summary, groupIDs, request.NodeId, response.LostNodeIds)
+	for _, group := range response.Groups {
+		if group.Id == metadata.GroupID {
+			fmt.Fprintln(table, "Group 0 is the metadata group: the last changes of tenants, nodes and tokens may be lost.")
+		} else if group.SourceNodeId == 0 {
+			fmt.Fprintf(table, "Group %d has no replica left: all its records are lost.\n", group.Id)
+		}
+	}
+	fmt.Fprintf(table, "\n%s may have lost writes:\nTENANT\tGROUP\tLOST FROM OFFSET\n", formatCount(len(response.Tenants), "tenant"))
+	for _, tenant := range response.Tenants {
+		offsetText := "-"
+		if tenant.EndOffset != nil {
+			offsetText = fmt.Sprint(*tenant.EndOffset)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\n", escapeText(tenant.Name), tenant.GroupId, offsetText)
+	}
+	fmt.Fprintf(table, "\n%s\n", nextStep)
+}
+
+func writeRemainingGroups(table io.Writer, response *fairlogv1.RecoverNodeResponse) {
+	for _, group := range response.RemainingGroups {
+		if group.SourceNodeId != 0 {
+			fmt.Fprintf(table, "Group %d has no quorum, and needs 'fairlog node recover %d'.\n", group.Id, group.SourceNodeId)
+		} else {
+			fmt.Fprintf(table, "Group %d has no running replica: see 'fairlog status'.\n", group.Id)
+		}
+	}
+}

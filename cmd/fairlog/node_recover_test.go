@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+// Nodes 1, 3 and 5 hold the metadata group and group 1.
+func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 6, GroupCount: 2})
+	c.checkCommand("tenant create payments --group 1", "", 0, "")
+	c.checkCommand("tenant create unaffected --group 2", "", 0, "")
+	stopUnaffectedAppends := c.startAppends("unaffected")
+	c.checkCommand("node recover 5 --accept-data-loss", "", 0, "Node 5 has no group to recover")
+	c.applyToNodes(c.Kill, 3)
+	c.checkCommand("append payments", "kept\n", 0, "")
+	c.applyToNodes(c.Restart, 3)
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	c.applyToNodes(c.Kill, 5)
+	c.checkCommand("append payments", "lost\n", 0, "")
+	c.applyToNodes(c.Kill, 1)
+	c.applyToNodes(c.Wipe, 3)
+	c.applyToNodes(c.Restart, 3, 5)
+
+	c.waitForOutput("status", "The quorum of groups [0 1] is lost: node 1 is down, node 3 runs without its data directory. "+
+		"Bring back a node with its disk or, if the disks are lost for good, run 'fairlog node recover 5'")
+	c.checkCommand("node recover 3", "", exitFailure, "node 3 does not run on a registered data directory")
+	c.checkCommand("node recover 2 --accept-data-loss", "", 0, "Group 1 has no quorum, and needs 'fairlog node recover 5'")
+	c.checkCommand("node recover 5", "", 0, "Would rebuild groups [0 1] on node 5, and give up the disks of nodes [1 3]")
+	c.checkCommand("node recover 5 --accept-data-loss", "", 0, "payments  1      1\n")
+	c.checkCommand("status", "", 0, "Writes commit on one disk only in groups [0 1]")
+	c.checkCommand("tenant create later", "", 0, "")
+	c.checkCommand("append payments", "second\nthird\n", 0, "")
+	tenant, err := c.sdk.Cluster().GetTenant(c.newContext(), &fairlogv1.GetTenantRequest{Name: "payments"})
+	c.requireNoError(err)
+	c.checkCommand(fmt.Sprintf("read payments --position %d:1:2", tenant.TenantId), "", exitFailure, "POSITION_DISCARDED")
+	c.checkStdout(fmt.Sprintf("read payments --position %d:1:1", tenant.TenantId), "second\nthird\n")
+
+	stopAppends := c.startAppends("payments")
+	c.applyToNodes(c.Restart, 1)
+	c.waitForLog(1, "'fairlog node recover' has given this one up")
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	c.waitForOutput("node safe-to-stop 5", "node 5 is safe to stop")
+	c.applyToNodes(c.Terminate, 5)
+	stopAppends()
+	stopUnaffectedAppends()
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+func TestNodeAtNewAddressesIsNamedAndUpdated(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
+	c.checkCommand("tenant create payments", "", 0, "")
+	stopAppends := c.startAppends("payments")
+	var addressFlags string
+	var listeners []net.Listener
+	for _, name := range []string{"grpc", "http", "peer"} {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		c.requireNoError(err)
+		listeners, addressFlags = append(listeners, listener), addressFlags+fmt.Sprintf(" --%s-address %s", name, listener.Addr())
+	}
+	c.applyToNodes(c.Terminate, 3)
+	for _, listener := range listeners {
+		c.requireNoError(listener.Close())
+	}
+	moved := c.newProcess(strings.Join(c.describeNode(3).Command[1:], " ") + addressFlags)
+	c.requireNoError(moved.Start())
+	t.Cleanup(func() { _ = moved.Wait() })
+
+	c.waitForOutput("status", "Node 3 does not answer at its peer_address "+c.describeNode(3).PeerAddress)
+	c.waitForOutput("status", "Node 3 is running, but does not answer at its grpc_address "+c.describeNode(3).GRPCAddress)
+	c.checkCommand("node update 3 --peer-address 0.0.0.0:7402", "", exitFailure, "unicast IP address")
+	c.checkCommand("node update 3"+addressFlags, "", 0, "updated node 3")
+	c.waitForOutput("node safe-to-stop 1", "node 1 is safe to stop")
+	c.waitForOutput("group transfer-leader 1 3", "transferred")
+	stopAppends()
+
+	c.checkCommand("cluster update --point-capacity 100MB --latency-target 35ms", "", 0, "")
+	c.waitForOutput("status", "format version 2, point capacity 100 MB/s, latency target 35 ms")
+}

@@ -1,0 +1,141 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+const (
+	// LostDiskID is the disk ID of a node whose directory a recovery has given up. No directory has it.
+	LostDiskID = 2
+	// skippedIDCount exceeds the IDs that a lost history of the metadata group can have allocated.
+	skippedIDCount = 1 << 24
+)
+
+// IsReplicaLost reports whether the cluster has given up the disk of owner that held replicaID.
+func IsReplicaLost(owner *metadatapb.Node, replicaID uint64) bool {
+	return replicaID < owner.GetFirstReplicaId() || owner.GetLifecycle() == metadatapb.Node_REMOVED
+}
+
+func validateRecoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
+	return cmp.Or(validateNodeID(request.GetNodeId()), validateRange("group count", len(request.GetGroups()), 1, MaxGroupCount+1))
+}
+
+// CheckRecovery refuses a recovery that was planned for other disks or members than the present ones.
+func (s *State) CheckRecovery(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.checkRecovery(request)
+}
+
+func (s *State) checkRecovery(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
+	hasDiskChanged := func(lost *metadatapb.RecoverGroups_LostNode) bool {
+		node := findNode(s.nodes, lost.Id)
+		return node == nil || node.DiskId != lost.DiskId
+	}
+	haveMembersChanged := func(lost *metadatapb.RecoverGroups_LostGroup) bool {
+		return int(lost.Id) >= len(s.groups) || !slices.Equal(s.groups[lost.Id].MemberReplicas, lost.MemberReplicas)
+	}
+	if !IsRegistered(findNode(s.nodes, request.NodeId)) ||
+		slices.ContainsFunc(request.LostNodes, hasDiskChanged) || slices.ContainsFunc(request.Groups, haveMembersChanged) {
+		return newPreconditionFailure("the cluster has changed since the recovery was planned: run the command again")
+	}
+	return nil
+}
+
+// recoverGroups gives every replica of the lost groups a new ID. Their old members thus share no group with the new ones.
+func (s *State) recoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
+	if failure := s.checkRecovery(request); failure != nil {
+		return failure
+	}
+	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
+	for _, lost := range request.LostNodes {
+		updated := proto.CloneOf(findNode(s.nodes, lost.Id))
+		updated.DiskId, updated.FirstReplicaId = LostDiskID, s.allocateID()<<nodeIDBits
+		s.setNode(updated)
+	}
+	groups := s.buildGroups(s.buildLayout())
+	for _, lost := range request.Groups {
+		groups[lost.Id] = s.buildRecoveringGroup(groups[lost.Id], request.NodeId, lost.SourceReplicaId)
+	}
+	s.setGroups(groups)
+	// The target of a move can have copied records that its source has lost, so the move starts again.
+	for _, tenant := range s.movingTenants {
+		if groups[tenant.GroupId].Recovery != nil || groups[tenant.TargetGroupId].Recovery != nil {
+			updated := proto.CloneOf(tenant)
+			updated.TargetLogId = s.allocateID()
+			s.replaceTenant(tenant, updated)
+		}
+	}
+	return nil
+}
+
+func (s *State) buildRecoveringGroup(previous *metadatapb.Group, nodeID uint32, sourceReplicaID uint64) *metadatapb.Group {
+	recovery := &metadatapb.Recovery{SourceReplicaId: sourceReplicaID, ReplicaId: s.allocateReplicaID(nodeID)}
+	group := &metadatapb.Group{Id: previous.Id, InitialReplicas: previous.InitialReplicas, Recovery: recovery}
+	// The lost members stay listed until SettleGroup, as after any other loss of a disk.
+	group.MemberReplicas = slices.DeleteFunc(slices.Clone(previous.MemberReplicas), func(replicaID uint64) bool {
+		return !IsReplicaLost(findNode(s.nodes, GetNodeID(replicaID)), replicaID)
+	})
+	group.MemberReplicas = append(group.MemberReplicas, recovery.ReplicaId)
+	for _, previousID := range previous.DesiredReplicas {
+		replicaID := recovery.ReplicaId
+		if GetNodeID(previousID) != nodeID {
+			replicaID = s.allocateReplicaID(GetNodeID(previousID))
+			group.MemberReplicas = append(group.MemberReplicas, replicaID)
+		}
+		group.DesiredReplicas = append(group.DesiredReplicas, replicaID)
+	}
+	return group
+}
+
+func validateFinishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Failure {
+	logCount := len(request.GetLogIds())
+	return cmp.Or(validateNonzero("replica_id", request.GetReplicaId()),
+		validateRange("length of end_offsets", len(request.GetEndOffsets()), logCount, logCount))
+}
+
+// finishRecovery accepts a repeated request without any change.
+func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Failure {
+	failure := s.checkGroupExists(request.GroupId)
+	if failure != nil || s.groups[request.GroupId].Recovery.GetReplicaId() != request.ReplicaId {
+		return failure
+	}
+	endOffsets := map[uint64]uint64{}
+	for index, logID := range request.LogIds {
+		endOffsets[logID] = request.EndOffsets[index]
+	}
+	epochID := s.allocateID()
+	for _, tenant := range s.listGroupTenants(request.GroupId) {
+		updated := proto.CloneOf(tenant)
+		updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId]})
+		s.replaceTenant(tenant, updated)
+	}
+	groups := slices.Clone(s.groups)
+	groups[request.GroupId] = proto.CloneOf(groups[request.GroupId])
+	groups[request.GroupId].Recovery = nil
+	s.setGroups(groups)
+	return nil
+}
+
+// ListGroupTenants returns the tenants whose current log is in a group, in name order.
+func (s *State) ListGroupTenants(groupID uint32) []*metadatapb.Tenant {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.listGroupTenants(groupID)
+}
+
+func (s *State) listGroupTenants(groupID uint32) (tenants []*metadatapb.Tenant) {
+	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
+		if tenant.GroupId == groupID {
+			tenants = append(tenants, tenant)
+		}
+		return true
+	})
+	return tenants
+}

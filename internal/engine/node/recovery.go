@@ -1,0 +1,127 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+const (
+	recoveryRetryDelay = 200 * time.Millisecond
+	// minLostSilence is how long a node must have sent no status before its disk can be given up.
+	minLostSilence = time.Second
+)
+
+// RecoverGroups implements nodeapi.Engine.
+func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
+	failure := n.metadata.CheckRecovery(request)
+	for _, lost := range request.LostNodes {
+		if p := n.getPeer(lost.Id); p.IsHeard(n.loop.Now(), minLostSilence) && p.Status.DiskId == lost.DiskId {
+			failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+				"node %d does not answer at its grpc_address, but is running on its disk", lost.Id).WithRetryAfter(recoveryRetryDelay)
+		}
+	}
+	switch command := (&metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}}); {
+	case failure != nil:
+		done(failure)
+	case request.Groups[0].Id != metadata.GroupID:
+		n.ProposeMetadata(command, done)
+	default: // Nothing can commit the command. Its version makes every other node fetch it, the lost members too.
+		start := recovery.SkipLostHistory(n.getMetadataPosition())
+		n.metadataCache.ApplyCommand(start.Index, start.Term, codec.MustMarshal(command))
+		n.store.RequestCheckpoint(func() { done(nil) })
+	}
+}
+
+func (n *Node) getMetadataPosition() replica.Position {
+	return replica.Position{Term: n.metadata.GetTerm(), Index: n.metadata.GetVersion()}
+}
+
+// isRecoveredHere reports whether group is being rebuilt on the present disk of this node, whose record is own.
+func isRecoveredHere(own *metadatapb.Node, group *metadatapb.Group) bool {
+	return group.GetRecovery() != nil && findOwnReplica(own, group) == group.Recovery.ReplicaId
+}
+
+// startRecovery starts or, after a restart, continues to rebuild a group.
+func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
+	g, replicaID := n.groupsByID[record.Id], record.Recovery.ReplicaId
+	if g != nil && g.recoveredReplicaID == replicaID {
+		return
+	}
+	switch {
+	case g == nil:
+		g = n.addGroup(record.Id)
+		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{})
+	case g.replica.GetID() == replicaID:
+		g.finishRecovery()
+	default:
+		n.logger.Warn("rebuilding a group from its last replica", "group", g.id, "last_index", g.replica.GetLastIndex())
+		if g.leadership != nil {
+			g.leadership.end()
+		}
+		n.membership.requiredVersion = metadataVersion
+		n.clearance.RemoveReplica(g.id)
+		g.replica.Dissolve()
+		if g.copies.AbandonSnapshot(); !g.hasSnapshotData() {
+			g.replica.ApplyWholeLog()
+		}
+		n.store.RequestCheckpoint(func() { g.salvageLogs(replicaID, metadataVersion) })
+	}
+	g.recoveredReplicaID = replicaID
+}
+
+// hasSnapshotData reports whether an uninstalled snapshot has taken a log beyond the applied state. What it has
+// stored is committed, and unapplied entries can contradict it.
+func (g *group) hasSnapshotData() bool {
+	return len(g.copies.ListCopiedLogs()) > 0 || slices.ContainsFunc(g.state.ListLogIDs(), func(logID uint64) bool {
+		return g.node.store.Logs.GetEndOffset(logID) > g.state.Logs[logID].EndOffset
+	})
+}
+
+func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
+	n := g.node
+	salvage := recovery.Salvage{
+		Indexes: &n.indexes, State: g.state, Tenants: n.metadata.ListGroupTenants(g.id), CopiedLogIDs: g.copies.ListCopiedLogs(),
+	}
+	salvage.Run(func(err error) {
+		if n.CheckStorageError(err) != nil {
+			n.logger.Error("cannot read the last replica of a group", "group", g.id, "error", err)
+			n.loop.After(time.Second, func() { g.salvageLogs(replicaID, metadataVersion) })
+			return
+		}
+		g.copies.SetCopiedLogs(nil)
+		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{Term: g.replica.GetTerm(), Index: g.replica.GetLastIndex()})
+	})
+}
+
+func (g *group) becomeSoleVoter(replicaID, metadataVersion uint64, last replica.Position) {
+	n, known := g.node, g.node.getMetadataPosition() // The metadata group must continue beyond it.
+	start := recovery.SkipLostHistory(replica.Position{Term: max(last.Term, known.Term), Index: max(last.Index, known.Index)})
+	g.replica, g.leaderCommit = replica.NewSoleVoter(g.getReplicaOptions(), replicaID, start), 0
+	g.state.MetadataVersion = metadataVersion
+	n.membership.requiredVersion = max(n.membership.requiredVersion, metadataVersion)
+	n.store.RequestCheckpoint(func() {
+		n.clearance.AddReplica(g.id, g.replica)
+		g.finishRecovery()
+	})
+}
+
+// finishRecovery reports the end of each log to the metadata group, until that has recorded it.
+func (g *group) finishRecovery() {
+	n := g.node
+	if n.failed || n.metadata.GetGroup(g.id).GetRecovery().GetReplicaId() != g.replica.GetID() {
+		return
+	}
+	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
+	for _, logID := range report.LogIds {
+		report.EndOffsets = append(report.EndOffsets, g.state.Logs[logID].EndOffset)
+	}
+	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
+	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })
+}

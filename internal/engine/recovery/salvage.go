@@ -1,0 +1,154 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	// A recovered history starts beyond every index and term that the lost one can have reached.
+	skippedIndexCount = 1 << 32
+	skippedTermCount  = 1 << 28
+
+	readBytes  = 1 << 20
+	readWeight = 8
+)
+
+// SkipLostHistory returns the position at which a group continues whose survivor has reached last.
+func SkipLostHistory(last replica.Position) replica.Position {
+	return replica.Position{Term: last.Term + skippedTermCount, Index: last.Index + skippedIndexCount}
+}
+
+// Salvage makes the applied state of a dissolved replica describe what its node stores. The two differ after an
+// unfinished snapshot or move: records arrive before their keys, keys can be newer than the last record, and
+// a snapshot frees trimmed records first. A Salvage can be repeated after an error or a crash.
+type Salvage struct {
+	Indexes *groupstate.Indexes
+	State   *groupstate.State
+	// Tenants are those whose current log is in the group.
+	Tenants []*metadatapb.Tenant
+	// CopiedLogIDs are the logs that uninstalled snapshots have added data to.
+	CopiedLogIDs []uint64
+}
+
+// Run needs a checkpoint of all keys. It calls done on the event loop.
+func (s *Salvage) Run(done func(error)) {
+	logs := map[uint64]*groupstate.Log{}
+	var unfinishedIDs []uint64
+	for _, tenant := range s.Tenants {
+		log, isCopied := s.State.Logs[tenant.LogId], slices.Contains(s.CopiedLogIDs, tenant.LogId)
+		if log == nil && !isCopied {
+			continue
+		}
+		if log == nil {
+			log = &groupstate.Log{TenantID: tenant.Id}
+		}
+		if isCopied || log.Phase != groupstate.Active || s.Indexes.Logs.GetStartOffset(tenant.LogId) != log.Start.Offset {
+			unfinishedIDs = append(unfinishedIDs, tenant.LogId)
+		}
+		logs[tenant.LogId] = log
+	}
+	for _, logID := range append(s.State.ListLogIDs(), s.CopiedLogIDs...) {
+		if logs[logID] == nil {
+			s.Indexes.DropLog(logID)
+		}
+	}
+	s.State.Logs = logs
+	s.salvageLogs(unfinishedIDs, done)
+}
+
+func (s *Salvage) salvageLogs(logIDs []uint64, done func(error)) {
+	if len(logIDs) == 0 {
+		done(nil)
+		return
+	}
+	l := &logSalvage{Salvage: s, id: logIDs[0], log: *s.State.Logs[logIDs[0]], done: func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.salvageLogs(logIDs[1:], done)
+	}}
+	l.adoptStart()
+}
+
+// logSalvage works on a copy of a log's state, so that a checkpoint never has half of the result.
+type logSalvage struct {
+	*Salvage
+	id   uint64
+	log  groupstate.Log
+	done func(error)
+}
+
+func (l *logSalvage) adoptStart() {
+	logs := l.Indexes.Logs
+	logs.FindBoundary(l.id, logstore.BoundaryLimit{Offset: logs.GetStartOffset(l.id)}, func(start logstore.Boundary, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		if start.Offset > l.log.Start.Offset {
+			l.log.Start = start
+		}
+		if start.Offset > l.log.EndOffset {
+			l.log.EndOffset, l.log.EndByte = start.Offset, start.Byte
+		}
+		l.adoptRecords()
+	})
+}
+
+// adoptRecords extends the log by the copied appends, which were committed, and puts their keys.
+func (l *logSalvage) adoptRecords() {
+	endOffset := l.Indexes.Logs.GetEndOffset(l.id)
+	if l.log.EndOffset >= endOffset {
+		l.fenceLaterKeys(nil)
+		return
+	}
+	l.Indexes.Logs.Read(l.id, l.log.EndOffset, endOffset, readBytes, readWeight, func(data []byte, err error) {
+		var appends []record.Append
+		if err == nil {
+			appends, err = record.SplitVerified(data)
+		}
+		if err != nil {
+			l.done(err)
+			return
+		}
+		for index := range appends {
+			stored := &appends[index]
+			l.log.EndOffset, l.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(stored.GetStoredSize())
+			l.State.AdvanceTime(&l.log, stored.CommitTime)
+			l.Indexes.PutKey(l.id, l.Indexes.Hasher.MakeKey(l.log.TenantID, stored.Key), stored)
+		}
+		l.adoptRecords()
+	})
+}
+
+// fenceLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.
+func (l *logSalvage) fenceLaterKeys(cursor []byte) {
+	sinceTime := l.State.Logs[l.id].LastTime
+	if l.log.Phase == groupstate.Importing { // A move fills a log out of time order.
+		sinceTime = 0
+	}
+	l.Indexes.Keys.Export(l.id, sinceTime, cursor, readBytes, func(page, nextCursor []byte, err error) {
+		if err == nil && len(page) > 0 {
+			var lastTime int64
+			lastTime, err = l.Indexes.Keys.FenceKeysFrom(l.id, page, l.log.EndOffset)
+			l.State.AdvanceTime(&l.log, lastTime)
+		}
+		switch {
+		case err != nil:
+			l.done(err)
+		case len(nextCursor) > 0:
+			l.fenceLaterKeys(nextCursor)
+		default:
+			l.log.Phase = groupstate.Active
+			l.State.Logs[l.id] = &l.log
+			l.done(nil)
+		}
+	})
+}

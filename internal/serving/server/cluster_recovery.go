@@ -1,0 +1,146 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+)
+
+const (
+	// recoveryWaitTimeout is how long RecoverNode waits for the end offsets. The recovery goes on after that.
+	recoveryWaitTimeout  = 3 * time.Second
+	recoveryPollInterval = 20 * time.Millisecond
+)
+
+// RecoverNode runs on the node that the request names, so it needs no quorum.
+func (s clusterService) RecoverNode(ctx context.Context, request *fairlogv1.RecoverNodeRequest) (*fairlogv1.RecoverNodeResponse, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	var response *fairlogv1.RecoverNodeResponse
+	var failure *fairlogv1.Failure
+	if request.NodeId == s.options.NodeID {
+		response, failure = s.recoverGroups(ctx, request.AcceptDataLoss)
+	} else {
+		response, failure = s.forwardRecovery(ctx, request)
+	}
+	if request.AcceptDataLoss {
+		values := auditValues{"node_id": request.NodeId, "groups": response.GetGroups(), "lost_node_ids": response.GetLostNodeIds()}
+		s.writeAudit(ctx, auditEntry{operation: "recover_node", newValues: values}, failure)
+	}
+	return response, newStatusError(failure)
+}
+
+func (s *Server) forwardRecovery(ctx context.Context, request *fairlogv1.RecoverNodeRequest) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
+	service, failure := s.connectRunningNode(ctx, request.NodeId)
+	if failure != nil {
+		return nil, failure
+	}
+	response, err := service.RecoverNode(ctx, request)
+	return response, clientcore.GetFailure(err)
+}
+
+func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
+	plan, failure := s.collectView(ctx).newSurvey().PlanRecovery(s.options.NodeID)
+	if failure != nil {
+		return nil, failure
+	}
+	if !acceptsDataLoss || len(plan.Command.Groups) == 0 {
+		return s.describeRecovery(plan, false), nil
+	}
+	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
+	if failure != nil {
+		return nil, failure
+	}
+	deadline := time.Now().Add(recoveryWaitTimeout)
+	for slices.ContainsFunc(plan.Command.Groups, s.isRecovering) && time.Now().Before(deadline) {
+		time.Sleep(recoveryPollInterval)
+	}
+	return s.describeRecovery(plan, true), nil
+}
+
+func (s *Server) isRecovering(group *metadatapb.RecoverGroups_LostGroup) bool {
+	return s.metadata.GetGroup(group.Id).Recovery != nil
+}
+
+func (s *Server) describeRecovery(plan *recovery.Plan, isStarted bool) *fairlogv1.RecoverNodeResponse {
+	response := &fairlogv1.RecoverNodeResponse{}
+	for _, lost := range plan.Command.LostNodes {
+		response.LostNodeIds = append(response.LostNodeIds, lost.Id)
+	}
+	for _, lost := range plan.Remaining {
+		remaining := &fairlogv1.RecoverNodeResponse_Group{Id: lost.ID, SourceNodeId: lost.GetSourceNodeID()}
+		response.RemainingGroups = append(response.RemainingGroups, remaining)
+	}
+	for _, group := range plan.Command.Groups {
+		rebuilt := &fairlogv1.RecoverNodeResponse_Group{Id: group.Id, SourceNodeId: metadata.GetNodeID(group.SourceReplicaId)}
+		response.Groups = append(response.Groups, rebuilt)
+		isFinished := isStarted && !s.isRecovering(group)
+		for _, tenant := range s.metadata.ListGroupTenants(group.Id) {
+			described := &fairlogv1.RecoverNodeResponse_Tenant{Name: tenant.Name, GroupId: group.Id}
+			if isFinished && len(tenant.Epochs) > 0 {
+				described.EndOffset = new(tenant.Epochs[len(tenant.Epochs)-1].StartOffset)
+			}
+			response.Tenants = append(response.Tenants, described)
+		}
+	}
+	return response
+}
+
+func (v *clusterView) newSurvey() *recovery.Survey {
+	return recovery.NewSurvey(v.nodes, v.groups, v.reports)
+}
+
+// findQuorumProblems returns one problem for each set of groups that the same step brings back.
+func (v *clusterView) findQuorumProblems() (problems problemList) {
+	survey := v.newSurvey()
+	groupIDsByCause := map[string][]uint32{}
+	for _, lost := range survey.ListLostGroups() {
+		cause := describeQuorumLoss(lost, survey.FindFallbackNode())
+		groupIDsByCause[cause] = append(groupIDsByCause[cause], lost.ID)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(groupIDsByCause)) {
+		problems.add("quorum_lost", severityCritical, "The quorum of %s is lost: %s.", formatGroups(groupIDsByCause[cause]), cause)
+	}
+	var soleVoterGroupIDs []uint32
+	for _, group := range v.groups {
+		leader, hasLeader := v.leaders[group.Id]
+		if !hasLeader {
+			continue
+		}
+		if _, voterCount := countHealthyVoters(leader.ReplicaReport, func(uint32) bool { return true }); voterCount == 1 && len(group.DesiredReplicas) > 1 {
+			soleVoterGroupIDs = append(soleVoterGroupIDs, group.Id)
+		}
+	}
+	if len(soleVoterGroupIDs) > 0 {
+		problems.add("single_voter", severityCritical, "Writes commit on one disk only in %s, until every other replica is refilled. "+
+			"Start the lost nodes on empty directories, or remove them.", formatGroups(soleVoterGroupIDs))
+	}
+	return problems
+}
+
+func describeQuorumLoss(lost *recovery.LostGroup, fallbackNodeID uint32) string {
+	var causes []string
+	for _, nodeID := range lost.DownNodeIDs {
+		causes = append(causes, fmt.Sprintf("node %d is down", nodeID))
+	}
+	for _, nodeID := range lost.EmptyNodeIDs {
+		causes = append(causes, fmt.Sprintf("node %d runs without its data directory", nodeID))
+	}
+	cause := cmp.Or(strings.Join(causes, ", "), "the disks of most voters have been replaced")
+	if lost.HasOnlyDownReplicas() {
+		return cause + ". Start the nodes that are down, on empty directories if their disks are lost"
+	}
+	return fmt.Sprintf("%s. Bring back a node with its disk or, if the disks are lost for good, run 'fairlog node recover %d'",
+		cause, cmp.Or(lost.GetSourceNodeID(), fallbackNodeID))
+}

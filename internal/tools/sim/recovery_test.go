@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
+)
+
+var recoverySeedCount = flag.Uint64("recovery-seeds", 24, "number of seeds of TestRecoveryUnderLoad")
+
+func (s *simulation) surveyCluster() *recovery.Survey {
+	reports := map[uint32]*fairlogv1.NodeReport{}
+	for _, m := range s.listMachines() {
+		if m.process.isServing() {
+			reports[m.id] = m.process.engine.GetReport()
+		}
+	}
+	return recovery.NewSurvey(s.metadata.GetNodes(), s.metadata.GetGroups(), reports)
+}
+
+// recoverLostGroups runs 'fairlog node recover --accept-data-loss' for each node, until no group lacks a quorum.
+func (s *simulation) recoverLostGroups() {
+	s.waitUntil(checkProgress, progressTimeout, func() string {
+		for _, m := range s.listMachines() {
+			plan, failure := s.surveyCluster().PlanRecovery(m.id)
+			if failure != nil || len(plan.Command.Groups) == 0 {
+				continue
+			}
+			s.discardLostHistory(m, plan.Command)
+			p, isDone := m.process, false
+			p.Post(func() { p.engine.RecoverGroups(plan.Command, func(*fairlogv1.Failure) { isDone = true }) })
+			for s.recordEvent("recovery", m.id); !isDone; {
+				s.advance(time.Millisecond)
+			}
+		}
+		if lost := s.surveyCluster().ListLostGroups(); len(lost) > 0 {
+			return fmt.Sprintf("group %d has no quorum", lost[0].ID)
+		}
+		return ""
+	})
+}
+
+// discardLostHistory removes from the model what the survivor m has not indexed.
+func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverGroups) {
+	s.model.hasSoleVoters = true
+	for _, group := range command.Groups {
+		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
+		for _, record := range s.metadata.ListGroupTenants(group.Id) {
+			t := s.model.tenantsByID[record.Id]
+			keptCount := t.findAppendIndex(m.process.store.Logs.GetEndOffset(record.LogId))
+			for _, lost := range slices.Backward(t.appends[keptCount:]) {
+				w := lost.attempt.write
+				t.endOffset, t.endByte = lost.FirstOffset, lost.FirstByte
+				w.key.stored, w.key.isResolving, w.isAbandoned = nil, true, true
+			}
+			t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
+			for _, k := range t.keys {
+				k.fenceToken = 0
+			}
+		}
+	}
+}
+
+// stopForGood stops m, whose directory the recovery gives up. If it returns, it replays entries that the model has discarded.
+func (m *machine) stopForGood() {
+	m.stopNode(true)
+	m.isForeign, m.isDamaged = true, true
+}
+
+func TestRecoveryRefusesDiscardedPositionAndFencesOldMembers(t *testing.T) {
+	runScript(t, func(s *script) {
+		keptOffset := s.tenant.endOffset
+		s.c.setIsolated(true)
+		s.appendRecords(5)
+		for _, m := range []*machine{s.a, s.b} {
+			m.stopNode(false) // They keep their continuity marks, so the two of them can elect a leader.
+			m.isForeign, m.isDamaged = true, true
+		}
+		s.c.setIsolated(false)
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.appendRecords(10)
+		discarded := nodeapi.ReadRequest{Offset: keptOffset + 5, LogEpoch: metadata.FirstLogEpoch, MaxBytes: 1}
+		s.readFrom(s.c, discarded).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
+		s.readFrom(s.c, nodeapi.ReadRequest{Offset: keptOffset, LogEpoch: metadata.FirstLogEpoch, MaxBytes: 1}).expectSuccess()
+		s.addTenant(&fairlogv1.CreateTenantRequest{})
+
+		s.a.restartNode()
+		s.b.restartNode()
+		s.waitFor("the quarantine of both old directories", func() bool {
+			for _, m := range []*machine{s.a, s.b} {
+				s.assertTrue(!m.isForeign || !m.process.isServing() || m.getReplicaReport().Role != "leader", "old member %d leads", m.id)
+			}
+			return s.counts["quarantine"] == 2
+		})
+	})
+}
+
+func TestRecoveryKeepsEntriesThatTheSurvivorHasNotApplied(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.b.stopForGood()
+		s.appendRecords(1)
+		s.a.stopForGood()
+		acknowledgedOffset := s.tenant.endOffset
+		s.advance(2 * time.Second)
+		logID := s.metadata.GetTenant(s.tenant.id).LogId
+		s.assertTrue(s.c.process.store.Logs.GetEndOffset(logID) < acknowledgedOffset, "node C has applied the last append")
+		s.recoverLostGroups()
+		s.appendRecords(1)
+		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+		s.assertTrue(actual == acknowledgedOffset, "the first epoch ends at offset %d, expected %d", actual, acknowledgedOffset)
+	})
+}
+
+func TestDeadNodesCanBeRemovedAfterRecovery(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		for _, m := range []*machine{s.a, s.b} {
+			s.addNode(m.zone)
+			s.removeNode(m)
+		}
+	})
+}
+
+// The sources fail at each stage of the survivor's snapshot copy: before, among and after its records and keys.
+func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
+	for delay := time.Duration(0); delay < 40*time.Millisecond; delay += 4 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.c.eraseDisk()
+				s.store(s.newWrite(s.tenant, 12, 60000))
+				s.startPayments(time.Millisecond)
+				s.c.restartNode()
+				logID := s.metadata.GetTenant(s.tenant.id).LogId
+				s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 0 })
+				s.advance(delay)
+				s.workload.isRunning = false
+				for _, m := range []*machine{s.a, s.b} {
+					m.eraseDisk()
+					m.restartNode()
+				}
+				s.advance(2 * time.Second)
+				s.recoverLostGroups()
+			})
+		})
+	}
+}
+
+func TestRecoveryUnderLoad(t *testing.T) {
+	for seed := range *recoverySeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var trace io.Writer
+			if *isTracing {
+				trace = os.Stdout
+			}
+			random := newRandom(seed)
+			s := newSimulation(random, drawSettings(random), trace)
+			if err := s.runScenario(s.runQuorumLoss); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// runQuorumLoss destroys two or all members of a group while the third lags and tenants move. The third may crash
+// during the recovery, and the others return with empty or old disks.
+func (s *simulation) runQuorumLoss() {
+	for range s.settings.tenantCount {
+		s.createTenant(s.drawTenantRequest())
+	}
+	s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)
+	s.startWorkload()
+	var members []*machine
+	for _, replicaID := range s.metadata.GetGroup(s.drawGroupID()).DesiredReplicas {
+		members = append(members, s.getMachine(metadata.GetNodeID(replicaID)))
+	}
+	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	survivor, lost := members[0], members[1:]
+	if len(s.machines) > len(members) && s.drawChance(0.2) {
+		lost = members
+	}
+	for _, isIsolated := range []bool{false, s.drawChance(0.7), false} {
+		survivor.setIsolated(isIsolated)
+		s.moveRandomTenant(nil)
+		s.advance(s.drawDuration(0, drawElement(s.random, 100*time.Millisecond, 500*time.Millisecond, 4*time.Second)))
+	}
+	for _, m := range lost {
+		if len(lost) == len(members) || s.drawChance(0.5) {
+			m.eraseDisk()
+			m.restartNode()
+		} else {
+			m.stopForGood()
+		}
+	}
+	s.advance(3 * time.Second)
+	s.metadata = metadata.NewState() // The newest version may be lost.
+	for _, m := range s.machines {
+		if p := m.process; p.isServing() && p.metadata.GetVersion() > s.metadata.GetVersion() {
+			s.metadata = p.metadata
+		}
+	}
+	s.recoverLostGroups()
+	if s.advance(s.drawDuration(0, 300*time.Millisecond)); s.drawChance(0.5) {
+		survivor.process.crash(s.drawChance(0.5))
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+	}
+	s.advance(2 * time.Second)
+	s.finishRun()
+}
