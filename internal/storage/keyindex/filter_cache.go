@@ -18,7 +18,8 @@ const (
 // filterState is the part of Index that decides which filters are in memory, and with how many columns.
 // It alternates between a plan and its changes, and runs one job at a time.
 type filterState struct {
-	demands map[uint64]demand
+	demands       map[uint64]demand
+	isMemoryShort bool // As of the last plan.
 
 	isPlanning     bool // A plan, its changes or planInterval is in progress.
 	isPlanOutdated bool
@@ -90,7 +91,10 @@ func (x *Index) startFilterPlan() {
 	reservedBytes := budgetBytes / buildReserveDivisor
 	planner.budgetBytes = max(0, budgetBytes-max(reservedBytes, buildBytes+reservedBytes/2))
 	var changes []filterChange
-	x.loop.Go(func() { changes = planner.planChanges() }, func() { x.changeFilters(changes, len(changes) >= maxPlannedChanges) })
+	x.loop.Go(func() { changes = planner.planChanges() }, func() {
+		x.isMemoryShort = planner.isMemoryShort
+		x.changeFilters(changes, len(changes) >= maxPlannedChanges)
+	})
 }
 
 // scheduleIdlePlan frees the filters of time-ordered keys once their logs have been idle for lateKeyAge.

@@ -43,6 +43,8 @@ type filterPlanner struct {
 	demands     map[uint64]demand
 	now         time.Duration
 	budgetBytes int
+
+	isMemoryShort bool // Set by planChanges if some needed column does not fit.
 }
 
 // listCandidates returns the partitions that have a filter in memory or will be probed.
@@ -84,7 +86,7 @@ func (p *filterPlanner) findLevel(candidates []filterChange) float32 {
 		return sizeBytes <= p.budgetBytes
 	}
 	low, high := float32(-64), float32(64)
-	if fits(high) {
+	if p.isMemoryShort = !fits(high); !p.isMemoryShort {
 		return high
 	}
 	for high-low > 1.0/128 {

@@ -25,6 +25,9 @@ const (
 	mergePollInterval     = 5 * time.Millisecond
 	// overdueRunCount is the run count above which merges get more of a congested disk. A lookup probes every run.
 	overdueRunCount = 28
+	// While the filters do not fit in memory, the disk reads of lookups are proportional to the number of large
+	// runs, so a run with 1/largeRunDivisor of the keys is merged as soon as that doubles it.
+	largeRunDivisor = 32
 	// mergeRetryDelay follows a merge that lacked disk space.
 	mergeRetryDelay = 10 * time.Second
 )
@@ -54,8 +57,13 @@ func (x *Index) planMerges() {
 			x.replaceRuns(index, index+1, nil, nil)
 		}
 	}
+	totalKeyCount := x.GetStats().KeyCount
 	for start := 0; start < len(x.runs) && x.mergeCount < maxConcurrentMerges; start++ {
-		if inputCount := chooseMergeInputCount(x.runs[start:], x.options); inputCount > 0 {
+		options := x.options
+		if x.isMemoryShort && x.runs[start].liveKeyCount >= totalKeyCount/largeRunDivisor {
+			options.MergeFanout = 2
+		}
+		if inputCount := chooseMergeInputCount(x.runs[start:], options); inputCount > 0 {
 			x.startMerge(slices.Clone(x.runs[start : start+inputCount]))
 		}
 	}
