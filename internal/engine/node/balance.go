@@ -71,7 +71,8 @@ func (n *Node) tickBalance(now time.Duration) {
 		b.stableAt = max(b.stableAt, now+readyTime)
 	}
 	isSlow := n.tickDelays(now)
-	status.Stable = now > b.stableAt && now-b.changedAt > settleTime && !b.slowness.IsExcluded(now)
+	status.Stable = now > b.stableAt && now-b.changedAt > settleTime && !b.slowness.IsExcluded(now) &&
+		!n.store.Keys.IsWarmingUp()
 	hasFailed := b.failedAt > 0 && now-b.failedAt <= settleTime
 	switch {
 	case isUnfit || hasFailed:

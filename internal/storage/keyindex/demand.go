@@ -63,6 +63,7 @@ func (x *Index) isAboveEarlierSections(s *section, log *logState) bool {
 
 // restoreDemand derives the demands after Open from the runs of the last few minutes.
 func (x *Index) restoreDemand() {
+	x.isWarmingUp = true
 	maxKeyCount := uint64(x.options.MemtableKeys * x.options.MergeFanout * x.options.MergeFanout)
 	for _, r := range x.runs {
 		if r.liveKeyCount <= maxKeyCount {

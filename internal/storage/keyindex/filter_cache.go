@@ -23,8 +23,12 @@ type filterState struct {
 
 	isPlanning     bool // A plan, its changes or planInterval is in progress.
 	isPlanOutdated bool
+	isWarmingUp    bool
 	hasIdleTimer   bool
 }
+
+// IsWarmingUp reports whether the filters are still being loaded after Open, so that most lookups would read the disk.
+func (x *Index) IsWarmingUp() bool { return x.isWarmingUp }
 
 // getFilterBudgetBytes returns what the memtables and the runs' metadata leave of the memory budget.
 func (x *Index) getFilterBudgetBytes() int {
@@ -113,6 +117,7 @@ func (x *Index) scheduleIdlePlan() {
 func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 	if len(changes) == 0 || x.closed {
 		delay := planInterval
+		x.isWarmingUp = x.isWarmingUp && isPartial
 		if isPartial {
 			x.isPlanOutdated, delay = true, 0
 		}

@@ -120,10 +120,10 @@ func TestOpenReadsNoFilterAndALookupAboutOneRangeOfBlocks(t *testing.T) {
 		}
 		return nil
 	})
-	if f.crashAndReopen(); readCount != 1 || getDiskLookupRate(f, 1, 100) != 1 {
+	if f.crashAndReopen(); readCount != 1 || !f.IsWarmingUp() || getDiskLookupRate(f, 1, 100) != 1 {
 		t.Fatalf("Open made %d reads, expected 1 for the metadata and no filter", readCount)
 	}
-	if f.manual.Advance(time.Second); getDiskLookupRate(f, 1, 10_000) > 0.001 {
+	if f.manual.Advance(time.Second); f.IsWarmingUp() || getDiskLookupRate(f, 1, 10_000) > 0.001 {
 		t.Fatal("the filters were not loaded in the background")
 	}
 	readCount = 0

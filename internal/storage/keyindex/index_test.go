@@ -127,6 +127,21 @@ func TestFullDiskPostponesFlushAndMerge(t *testing.T) {
 	f.checkKeys(1, 0, 4000, true)
 }
 
+func TestLargeMergeWithoutSpaceDoesNotHoldBackSmallOnes(t *testing.T) {
+	f := newFixture(t, Options{MergeFanout: 2})
+	f.putKeys(1, 0, 20_000)
+	f.checkpointAndMerge()
+	f.disk.SetCapacity(4 * f.disk.GetUsedBytes())
+	f.putKeys(1, 20_000, 40_000)
+	for index := range 17 {
+		f.checkpointAndMerge()
+		f.putKeys(2, index*100, (index+1)*100)
+	}
+	if actual := f.GetStats().RunCount; actual != 3 {
+		t.Fatalf("RunCount = %d, expected the 2 large runs and 1 small one", actual)
+	}
+}
+
 func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.putKeys(1, 0, 300)

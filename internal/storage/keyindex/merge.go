@@ -132,12 +132,14 @@ func (x *Index) startMerge(inputs []*run) {
 	x.startBuild(b, source)
 }
 
-// postponeMerge keeps inputs out of merges for mergeRetryDelay. Newer runs are still merged meanwhile.
+// postponeMerge keeps the oldest of inputs out of merges for mergeRetryDelay. Smaller merges of the others may fit.
 func (x *Index) postponeMerge(inputs []*run) {
+	for _, r := range inputs[1:] {
+		r.merging = false
+	}
+	x.scheduleMergePlanning()
 	x.loop.After(mergeRetryDelay, func() {
-		for _, r := range inputs {
-			r.merging = false
-		}
+		inputs[0].merging = false
 		x.scheduleMergePlanning()
 	})
 }
