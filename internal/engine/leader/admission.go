@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -9,9 +8,6 @@ import (
 )
 
 const (
-	// proposalInterval is the least time between proposal rounds while an earlier round is
-	// uncommitted. It trades that much latency for fewer, larger entries. See journal/batching.md.
-	proposalInterval = 2 * time.Millisecond
 	// maxAdmittedPerRound bounds the items that one round adds to entries.
 	maxAdmittedPerRound = 2048
 )
@@ -29,24 +25,23 @@ func (step *importStep) getTerm() *Term { return step.target.term }
 
 func (s *Set) proposeAdmitted(now time.Duration) {
 	if s.scheduler.HasQueuedItems() {
-		isBusy := !s.hasSpentBudget && slices.ContainsFunc(s.terms, (*Term).HasProposals)
-		if wait := s.lastRoundAt + proposalInterval - now; wait > 0 && isBusy {
-			if !s.roundTimerSet {
-				s.roundTimerSet = true
-				s.loop.After(wait, func() { s.roundTimerSet = false })
-			}
+		if !s.hasSpentBudget && !s.rounds.canStart(now) {
+			s.rounds.scheduleWakeup(s.loop)
 			return
 		}
+		s.rounds.startedAt = now
 		s.scheduler.StartRound(now)
 		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {
 			s.loop.Post(func() {}) // The next round continues.
 		}
 		s.startUploads(now)
 	}
+	hasProposed := false
 	for _, term := range s.terms {
-		if term.ProposeEntry() {
-			s.lastRoundAt = now
-		}
+		hasProposed = term.ProposeEntry() || hasProposed
+	}
+	if hasProposed {
+		s.rounds.recordRound(now, s.metadata.GetLatencyTarget())
 	}
 }
 

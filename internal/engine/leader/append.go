@@ -58,7 +58,9 @@ func (s *Set) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpuca
 
 func (s *Set) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
 	arrivedAt := now - request.InboxTime
-	op := &operation{set: s, request: request, key: prepared.key, arrivedAt: arrivedAt, deadline: arrivedAt + maxQueueTime}
+	op := s.allocateOperation()
+	op.request, op.key = request, prepared.key
+	op.arrivedAt, op.deadline = arrivedAt, arrivedAt+maxQueueTime
 	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
 	if request.Records == nil {
 		op.upload, op.deadline = &upload{slot: admission.Upload{Cost: op.item.Cost, Owner: op}}, now+maxUploadQueueTime
@@ -134,6 +136,7 @@ func (op *operation) addToBatch() bool {
 	}
 	t, term := op.tenant, op.tenant.term
 	envelope := op.assignOffsets()
+	term.next.reserveBytes(envelope.GetStoredSize())
 	term.next.batch = term.next.batch.AppendRecords(t.logID, &envelope, op.request.Records)
 	op.finishProposal()
 	return true
@@ -142,7 +145,7 @@ func (op *operation) addToBatch() bool {
 // checkConditions makes the checks that must be atomic with the proposal, and refuses op if one fails.
 func (op *operation) checkConditions() bool {
 	t, request := op.tenant, op.request
-	now := t.set.loop.Now()
+	now := t.set.rounds.startedAt
 	if now >= op.deadline {
 		op.refuseAsExpired(now)
 		return false

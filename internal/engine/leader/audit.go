@@ -20,7 +20,7 @@ func (s *Set) Audit() Audit {
 	}
 	for _, term := range s.terms {
 		audit.BatchBytes += len(term.next.batch)
-		audit.RequestCount += term.countBarriers() + len(term.proposals) + len(term.locks) + len(term.pending.list())
+		audit.RequestCount += term.countBarriers() + len(term.proposals) + term.locks.count + len(term.pending.list())
 		for _, t := range term.tenants {
 			audit.RequestCount += t.queryCount + t.share.CountUploads()
 			audit.WatcherCount += t.watchers.Len()

@@ -1,12 +1,13 @@
 package leader
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
@@ -20,6 +21,7 @@ const (
 // proposal is an entry with the requests that wait for it.
 type proposal struct {
 	index      uint64
+	round      uint64
 	proposedAt time.Duration
 	operations []*operation
 	callbacks  []func(*fairlogv1.Failure)
@@ -40,9 +42,23 @@ func (p *proposal) abandon(failure *fairlogv1.Failure) {
 // entryBuilder is a Term's next entry, and the counters that its entries draw from.
 type entryBuilder struct {
 	proposal
-	batch groupstate.Batch
+	batch         groupstate.Batch
+	buffer        *bufferpool.Buffer // Holds batch, unless a command has outgrown it. May be nil.
+	previousBytes int                // Of the last entry.
 
 	lastUploadID uint64
+}
+
+// reserveBytes makes room in pooled memory for a command with dataBytes.
+func (b *entryBuilder) reserveBytes(dataBytes int) {
+	requiredBytes := len(b.batch) + dataBytes + 3*binary.MaxVarintLen64
+	if requiredBytes <= cap(b.batch) {
+		return
+	}
+	larger := bufferpool.Allocate(max(requiredBytes, b.previousBytes))
+	b.batch = append(larger.Data[:0], b.batch...)
+	b.buffer.Release()
+	b.buffer = larger
 }
 
 func (b *entryBuilder) allocateUploadID() uint64 {
@@ -64,12 +80,16 @@ func (term *Term) ProposeEntry() bool {
 	if len(next.batch) == 0 || term.isHeld {
 		return false
 	}
-	term.log.Propose(bytes.Clone(next.batch))
+	term.log.Propose(next.batch, next.buffer)
+	next.buffer.Release()
+	next.round = term.set.rounds.startedCount + 1
 	next.index, next.proposedAt = term.log.GetLastIndex(), term.set.loop.Now()
 	term.credits.RecordProposal(next.proposedAt, next.index)
 	term.proposals = append(term.proposals, next.proposal)
 	next.proposal = proposal{operations: make([]*operation, 0, len(next.operations))}
-	next.batch, term.clock.isCurrent = next.batch[:0], false
+	next.previousBytes = len(next.batch)
+	next.batch, next.buffer = nil, nil
+	term.clock.isCurrent = false
 	return true
 }
 
@@ -86,11 +106,13 @@ func (term *Term) HandleApplied(index uint64) {
 	applied := term.proposals[0]
 	term.proposals[0] = proposal{}
 	term.proposals = term.proposals[1:]
+	term.set.rounds.recordCommit(applied.round)
 	term.group.RecordCommitDelay(now-applied.proposedAt, len(applied.operations))
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
 			op.completeApplied(now)
+			term.set.recycleOperation(op)
 		}
 	}
 	for _, done := range applied.callbacks {

@@ -61,9 +61,30 @@ type operation struct {
 	queueTime           time.Duration // From arrivedAt to the proposal.
 	firstOffset         uint64
 
+	nextLock   *operation // In its bucket of the lockTable.
 	link       pendingLink
 	waiters    []*operation // Have the same key.
 	successors []*operation // Name this key in after_key.
+}
+
+// allocateOperation returns an operation that has only its Set.
+func (s *Set) allocateOperation() *operation {
+	last := len(s.idleOperations) - 1
+	if last < 0 {
+		return &operation{set: s}
+	}
+	op := s.idleOperations[last]
+	s.idleOperations = s.idleOperations[:last]
+	return op
+}
+
+// recycleOperation keeps an applied operation for reuse. It has left every queue and received every callback,
+// which is not so for a refused one.
+func (s *Set) recycleOperation(op *operation) {
+	if op.upload == nil && len(s.idleOperations) < maxAdmittedPerRound {
+		*op = operation{set: s}
+		s.idleOperations = append(s.idleOperations, op)
+	}
 }
 
 // getPendingBytes returns what op adds to its tenant's queue. A bulk append's chunks are bounded by its grant.
@@ -108,13 +129,14 @@ func (op *operation) leavePending(next stage) {
 // lockKey makes op the holder of its key and checks the key, or else queues op behind the holder.
 func (op *operation) lockKey() {
 	t := op.tenant
-	holder := t.term.locks[op.key.Hash]
+	holder := t.term.locks.findHolder(op.key.Hash)
 	switch {
 	case op.stage != stageChecking:
 	case t.closed != nil:
 		op.refuse(t.closed)
 	case holder == nil:
-		t.term.locks[op.key.Hash], op.holdsLock = op, true
+		t.term.locks.addHolder(op)
+		op.holdsLock = true
 		if value, found, final := t.set.keys.Get(t.logID, op.key); final {
 			op.handleKeyState(value, found)
 		} else {
@@ -180,7 +202,7 @@ func (op *operation) unlockKey() {
 		return
 	}
 	op.holdsLock = false
-	delete(op.tenant.term.locks, op.key.Hash)
+	op.tenant.term.locks.removeHolder(op)
 	waiters := op.waiters
 	op.waiters = nil
 	for _, waiter := range waiters {

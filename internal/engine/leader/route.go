@@ -5,6 +5,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/platform/idmap"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 
 // routeTable finds the state of a request's tenant.
 type routeTable struct {
-	tenants         map[uint64]*tenant // Cache of routeRequest by tenant ID, valid for metadataVersion.
+	tenants         idmap.Map[tenant] // Cache of routeRequest by tenant ID, valid for metadataVersion.
 	metadataVersion uint64
 	// deferred has, by group ID, the requests that wait for this node to win an election and apply the inherited log.
 	deferred map[uint32][]deferredRequest
@@ -27,9 +28,9 @@ type routeTable struct {
 func (s *Set) findRoutedTenant(tenantID uint64) *tenant {
 	if version := s.metadata.GetVersion(); version != s.routes.metadataVersion {
 		s.routes.metadataVersion = version
-		clear(s.routes.tenants)
+		s.routes.tenants.Clear()
 	}
-	return s.routes.tenants[tenantID]
+	return s.routes.tenants.Get(tenantID)
 }
 
 type deferredRequest struct {
@@ -62,7 +63,7 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 			serve(nil, t.refuseAsMoving())
 			return
 		}
-		s.routes.tenants[tenantID] = t
+		s.routes.tenants.Set(tenantID, t)
 		serve(t, nil)
 	}
 }
@@ -88,6 +89,7 @@ func (s *Set) ExpireDeferred(groupID uint32, now time.Duration) {
 	}
 }
 
+// RefuseAsNotLeader returns the refusal of a request for a group that this node cannot serve.
 func (s *Set) RefuseAsNotLeader(groupID uint32) *fairlogv1.Failure {
 	failure := &fairlogv1.Failure{
 		Outcome: fairlogv1.Outcome_NOT_STORED, Reason: fairlogv1.Reason_NOT_LEADER, Message: "this node does not lead the group", GroupId: groupID,

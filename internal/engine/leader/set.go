@@ -70,10 +70,10 @@ type Set struct {
 	routes routeTable
 
 	resumed        []*operation // Must check their predecessor again.
-	lastRoundAt    time.Duration
-	roundTimerSet  bool
-	hasSpentBudget bool // The last round stopped at maxAdmittedPerRound.
-	queuedBytes    int  // Sum of the tenants' pendingBytes.
+	rounds         roundClock
+	idleOperations []*operation // Ended, for reuse.
+	hasSpentBudget bool         // The last round stopped at maxAdmittedPerRound.
+	queuedBytes    int          // Sum of the tenants' pendingBytes.
 	uploads        uploadSet
 	statistics     statistics
 }
@@ -83,7 +83,7 @@ func NewSet(config Config) *Set {
 	return &Set{
 		nodeID: config.NodeID, host: config.Host, loop: config.Loop, clock: config.Clock, metadata: config.Metadata,
 		scheduler: config.Scheduler, logs: config.Logs, keys: config.Keys, hasher: config.Hasher, random: config.Random,
-		routes:  routeTable{tenants: map[uint64]*tenant{}, deferred: map[uint32][]deferredRequest{}},
+		routes:  routeTable{deferred: map[uint32][]deferredRequest{}},
 		uploads: uploadSet{byRequest: map[*nodeapi.Append]*operation{}},
 	}
 }
@@ -91,7 +91,7 @@ func NewSet(config Config) *Set {
 // RefuseRequests makes the Set refuse all later requests.
 func (s *Set) RefuseRequests() {
 	s.isStopped = true
-	clear(s.routes.tenants)
+	s.routes.tenants.Clear()
 }
 
 func (s *Set) searchTerms(groupID uint32) (index int, found bool) {

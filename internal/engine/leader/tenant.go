@@ -101,8 +101,8 @@ func (t *tenant) close(failure *fairlogv1.Failure) {
 // markClosed is close, but leaves the pending operations to the caller.
 func (t *tenant) markClosed(failure *fairlogv1.Failure) {
 	t.closed = failure
-	if routed := t.set.routes.tenants; routed[t.record.Id] == t {
-		delete(routed, t.record.Id)
+	if routed := &t.set.routes.tenants; routed.Get(t.record.Id) == t {
+		routed.Delete(t.record.Id)
 	}
 	t.notifyWatchers()
 }

@@ -7,14 +7,14 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
 // Log is the Raft log of a group, as its leader uses it.
 type Log interface {
-	// Propose appends an entry at GetLastIndex()+1, and retains payload.
-	Propose(payload []byte)
+	// Propose appends an entry at GetLastIndex()+1, and retains payload, which lies in buffer unless that is nil.
+	Propose(payload []byte, buffer *bufferpool.Buffer)
 	GetLastIndex() uint64
 	GetAppliedIndex() uint64
 	// RequestReadRound returns the number of a ReadIndex round that has not started.
@@ -45,10 +45,8 @@ type Term struct {
 
 	tenants      []*tenant // In order of creation.
 	tenantsByLog map[uint64]*tenant
-	// locks has the one operation that may decide each key. It holds the key from its lookup until it
-	// is applied or refused, which makes the lookup atomic with the proposal. A hash covers the tenant ID.
-	locks   map[keyindex.Hash]*operation
-	pending pendingSet
+	locks        lockTable
+	pending      pendingSet
 
 	clock     termClock
 	next      entryBuilder
@@ -65,7 +63,7 @@ type Term struct {
 func (s *Set) StartTerm(groupID uint32, log Log, group Group, state *groupstate.State) *Term {
 	term := &Term{
 		set: s, groupID: groupID, log: log, group: group, state: state,
-		tenantsByLog: map[uint64]*tenant{}, locks: map[keyindex.Hash]*operation{},
+		tenantsByLog: map[uint64]*tenant{}, locks: newLockTable(),
 	}
 	term.startClock()
 	term.credits = s.scheduler.AddGroup(term, log.GetLastIndex())
@@ -134,6 +132,7 @@ func (term *Term) SetSpaceLevel(level storage.SpaceLevel) { term.spaceLevel = le
 
 // ExpireRequests answers the requests whose deadline has passed.
 func (term *Term) ExpireRequests(now time.Duration) {
+	term.locks.shrink()
 	term.expireProposals(now)
 	term.expireBarriers(now)
 	for op := term.pending.popExpired(now); op != nil; op = term.pending.popExpired(now) {

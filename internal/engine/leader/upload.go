@@ -111,6 +111,7 @@ func (c *chunk) addToBatch() bool {
 		return false
 	}
 	u.stagedBytes += uint32(len(c.data))
+	term.next.reserveBytes(len(c.data))
 	term.next.batch = term.next.batch.StageChunk(u.id, c.data)
 	if !isLast {
 		op.recordUploadProgress(op.set.loop.Now())

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -39,11 +40,11 @@ type harness struct {
 // nullTransport is the transport of a node without peers.
 type nullTransport struct{}
 
-func (nullTransport) SetGate(transport.Gate)                  {}
-func (nullTransport) GetPeerState(uint32) transport.PeerState { return transport.PeerState{} }
-func (nullTransport) SetHandler(transport.Handler)            {}
-func (nullTransport) SetAddress(uint32, string)               {}
-func (nullTransport) Send(uint32, transport.Class, [][]byte)  {}
+func (nullTransport) SetGate(transport.Gate)                                        {}
+func (nullTransport) GetPeerState(uint32) transport.PeerState                       { return transport.PeerState{} }
+func (nullTransport) SetHandler(transport.Handler)                                  {}
+func (nullTransport) SetAddress(uint32, string)                                     {}
+func (nullTransport) Send(uint32, transport.Class, [][]byte, ...*bufferpool.Buffer) {}
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

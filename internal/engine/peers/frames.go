@@ -10,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
@@ -29,9 +30,10 @@ const (
 
 // outbox collects the Raft messages of one batch into one frame.
 type outbox struct {
-	parts     [][]byte
-	buffer    []byte // The last part, which is still growing.
-	sizeBytes int
+	parts      [][]byte
+	references []*bufferpool.Buffer // To the memory of parts.
+	buffer     []byte               // The last part, which is still growing.
+	sizeBytes  int
 }
 
 // SendMessage queues a Raft message until FlushOutboxes. It retains only the payloads.
@@ -71,6 +73,7 @@ func (s *Set) queueMessage(p *Peer, message *replica.Message) {
 		} else {
 			box.closePart()
 			box.parts = append(box.parts, entry.Data)
+			box.references = append(box.references, entry.Buffer.Retain())
 		}
 	}
 	if box.sizeBytes >= targetFrameBytes {
@@ -87,7 +90,9 @@ func (box *outbox) closePart() {
 func (s *Set) flushOutbox(p *Peer, class transport.Class) {
 	if box := &p.outboxes[class]; box.sizeBytes > 0 {
 		box.closePart()
-		s.config.Transport.Send(p.ID, class, box.parts)
+		s.config.Transport.Send(p.ID, class, box.parts, box.references...)
+		bufferpool.ReleaseAll(box.references)
+		box.references = box.references[:0]
 		clear(box.parts)
 		box.parts, box.sizeBytes = box.parts[:0], 0
 	}
@@ -114,7 +119,7 @@ func (s *Set) SendEnvelope(nodeID uint32, class transport.Class, envelope *peerp
 }
 
 // HandleFrame implements transport.Handler.
-func (s *Set) HandleFrame(nodeID uint32, frame []byte) {
+func (s *Set) HandleFrame(nodeID uint32, frame *bufferpool.Buffer) {
 	if s.isStopped || nodeID == s.config.NodeID {
 		return
 	}
@@ -123,10 +128,11 @@ func (s *Set) HandleFrame(nodeID uint32, frame []byte) {
 	}
 }
 
-func (s *Set) decodeFrame(p *Peer, frame []byte) error {
-	reader := codec.NewReader(frame)
+func (s *Set) decodeFrame(p *Peer, frame *bufferpool.Buffer) error {
+	reader := codec.NewReader(frame.Data)
 	switch kind := reader.ReadUvarint(); kind {
 	case frameEnvelope:
+		frame.Retain() // The envelope aliases it for an unknown time.
 		envelope := &peerpb.Envelope{}
 		if err := envelope.UnmarshalVTUnsafe(reader.PeekRest()); err != nil {
 			return err
@@ -137,7 +143,7 @@ func (s *Set) decodeFrame(p *Peer, frame []byte) error {
 			break
 		}
 		for message := &s.incoming; reader.Len() > 0 && !s.isStopped; clear(message.Entries) {
-			if err := message.Decode(&reader); err != nil {
+			if err := message.Decode(&reader, frame); err != nil {
 				return err
 			}
 			s.config.Host.HandleMessage(message)

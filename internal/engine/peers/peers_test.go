@@ -17,6 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -64,10 +65,10 @@ func (network *testNetwork) connectNodes(dialerID, acceptorID uint32) {
 	network.loop.Advance(time.Millisecond)
 }
 
-func (n *testNode) Send(nodeID uint32, _ transport.Class, parts [][]byte) {
+func (n *testNode) Send(nodeID uint32, _ transport.Class, parts [][]byte, _ ...*bufferpool.Buffer) {
 	frame := bytes.Join(parts, nil)
 	n.sentFrames = append(n.sentFrames, frame)
-	n.network.loop.Post(func() { n.network.nodes[nodeID].set.HandleFrame(n.id, frame) })
+	n.network.loop.Post(func() { n.network.nodes[nodeID].set.HandleFrame(n.id, bufferpool.Wrap(frame)) })
 }
 
 func (n *testNode) HandleMessage(message *replica.Message) {
@@ -117,7 +118,7 @@ func TestMessagesPassOnlyBetweenAdmittedBoots(t *testing.T) {
 	delayed := network.nodes[1].sendPayloads("first boot")[0]
 	network.startNode(1, storage.Boot{ID: 10, Number: 1}, storage.Boot{ID: 20, Number: 2})
 	network.connectNodes(1, 2)
-	network.nodes[2].set.HandleFrame(1, delayed)
+	network.nodes[2].set.HandleFrame(1, bufferpool.Wrap(delayed))
 	network.nodes[1].sendPayloads("second boot")
 	if actual, expected := network.nodes[2].payloads, []string{"first boot", "second boot"}; !slices.Equal(actual, expected) {
 		t.Fatalf("payloads = %q, expected %q", actual, expected)

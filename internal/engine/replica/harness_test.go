@@ -132,7 +132,7 @@ func (c *testCluster) deliverAll() {
 			reader := codec.NewReader(c.inbox[0])
 			c.inbox = c.inbox[1:]
 			var message Message
-			if err := message.Decode(&reader); err != nil {
+			if err := message.Decode(&reader, nil); err != nil {
 				c.t.Fatal(err)
 			}
 			c.deliverMessage(&message)
@@ -162,7 +162,7 @@ func (c *testCluster) tickReplica(id uint64, tickCount int) {
 
 func (c *testCluster) propose(id uint64, payloads ...string) {
 	for _, payload := range payloads {
-		c.members[id].replica.Propose([]byte(payload))
+		c.members[id].replica.Propose([]byte(payload), nil)
 	}
 	c.deliverAll()
 }

@@ -28,7 +28,7 @@ type entryLog struct {
 	baseIndex    uint64      // Index of entries[0], of which only term and cumulativeBytes are valid.
 	entries      []entryInfo // Never empty.
 	appliedIndex uint64      // Invariant: baseIndex <= appliedIndex <= getLastIndex().
-	payloads     [][]byte    // Of the entries above appliedIndex.
+	unapplied    []Entry     // Those above appliedIndex, each with a reference to its Buffer.
 
 	term, vote    uint64
 	configuration Configuration // At appliedIndex.
@@ -37,7 +37,7 @@ type entryLog struct {
 
 func (l *entryLog) reset(index, term uint64) {
 	l.baseIndex, l.appliedIndex = index, index
-	l.entries, l.payloads = []entryInfo{{term: term}}, nil
+	l.entries, l.unapplied = []entryInfo{{term: term}}, nil
 	l.terms = termHistory{{Term: term, Index: index}}
 }
 
@@ -96,7 +96,8 @@ func (l *entryLog) putEntry(index uint64, entry Entry, location wal.Location) {
 		recordBytes:     location.Length,
 		entryType:       entry.Type,
 	})
-	l.payloads = append(l.payloads[:index-l.appliedIndex-1], entry.Data)
+	entry.Buffer.Retain()
+	l.unapplied = append(l.unapplied[:index-l.appliedIndex-1], entry)
 }
 
 // getEntry returns the entry at index, with its payload if it is unapplied.
@@ -104,16 +105,16 @@ func (l *entryLog) getEntry(index uint64) Entry {
 	info := l.getInfo(index)
 	entry := Entry{Term: info.term, Type: info.entryType}
 	if index > l.appliedIndex {
-		entry.Data = l.payloads[index-l.appliedIndex-1]
+		entry = l.unapplied[index-l.appliedIndex-1]
 	}
 	return entry
 }
 
-// takeNextToApply advances appliedIndex and returns the entry there.
+// takeNextToApply advances appliedIndex and returns the entry there. The caller releases its Buffer.
 func (l *entryLog) takeNextToApply() Entry {
 	entry := l.getEntry(l.appliedIndex + 1)
-	l.payloads[0] = nil
-	l.payloads = l.payloads[1:]
+	l.unapplied[0] = Entry{}
+	l.unapplied = l.unapplied[1:]
 	l.appliedIndex++
 	l.terms = l.terms.extendTo(Position{Term: entry.Term, Index: l.appliedIndex})
 	return entry

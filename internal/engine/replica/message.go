@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
@@ -13,6 +15,8 @@ type Entry struct {
 	Term uint64
 	Type raftpb.EntryType
 	Data []byte
+	// Buffer, unless nil, holds Data. Whoever keeps Data beyond the call that passed the entry must retain it.
+	Buffer *bufferpool.Buffer
 }
 
 // Message is a Raft message between two replicas. The fields have their meaning in raftpb.Message.
@@ -42,8 +46,9 @@ func (m *Message) EncodeHeader(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode replaces m by the next message of reader, and reuses m.Entries. The payloads alias the input.
-func (m *Message) Decode(reader *codec.Reader) error {
+// Decode replaces m by the next message of reader, and reuses m.Entries. The payloads alias the input, which
+// lies in buffer.
+func (m *Message) Decode(reader *codec.Reader, buffer *bufferpool.Buffer) error {
 	*m = Message{
 		Type:      raftpb.MessageType(reader.ReadUvarint()),
 		GroupID:   uint32(reader.ReadUvarint()),
@@ -55,7 +60,7 @@ func (m *Message) Decode(reader *codec.Reader) error {
 		Commit:    reader.ReadUvarint(),
 		HintIndex: reader.ReadUvarint(),
 		Reject:    reader.ReadUvarint() != 0,
-		Context:   reader.ReadBytes(),
+		Context:   bytes.Clone(reader.ReadBytes()),
 		Entries:   m.Entries[:0],
 	}
 	entryCount := reader.ReadCount()
@@ -65,9 +70,10 @@ func (m *Message) Decode(reader *codec.Reader) error {
 	}
 	for range entryCount {
 		m.Entries = append(m.Entries, Entry{
-			Term: headers.ReadUvarint(),
-			Type: raftpb.EntryType(headers.ReadUvarint()),
-			Data: reader.ReadRaw(headers.ReadUvarint()),
+			Term:   headers.ReadUvarint(),
+			Type:   raftpb.EntryType(headers.ReadUvarint()),
+			Data:   reader.ReadRaw(headers.ReadUvarint()),
+			Buffer: buffer,
 		})
 	}
 	if err := reader.Err(); err != nil {

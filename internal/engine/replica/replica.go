@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -32,7 +33,7 @@ type Host interface {
 	ReadRecords(locations []wal.Location, done func(records [][]byte))
 	// SendMessage sends message. It retains only the payloads.
 	SendMessage(message *Message)
-	// ApplyEntry applies a committed payload. location is that of its WAL record, which ends with it.
+	// ApplyEntry applies a committed payload, and does not retain it. location is that of its WAL record, which ends with it.
 	ApplyEntry(index, term uint64, payload []byte, location wal.Location)
 	// InstallSnapshot replaces the applied state by the State of a Snapshot.
 	InstallSnapshot(state []byte)
@@ -170,10 +171,10 @@ func (r *Replica) CountHeldMessages() int { return len(r.held) }
 // GetConfiguration returns the applied configuration.
 func (r *Replica) GetConfiguration() Configuration { return r.log.configuration }
 
-// Propose appends an entry at GetLastIndex()+1 and retains payload. The replica must be the leader,
-// and must not be transferring its role.
-func (r *Replica) Propose(payload []byte) {
-	r.incoming, r.incomingIndex = []Entry{{Term: r.log.term, Data: payload}}, r.log.getLastIndex()+1
+// Propose appends an entry at GetLastIndex()+1 and retains payload, which lies in buffer unless that is nil.
+// The replica must be the leader, and must not be transferring its role.
+func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer) {
+	r.incoming, r.incomingIndex = []Entry{{Term: r.log.term, Data: payload, Buffer: buffer}}, r.log.getLastIndex()+1
 	if err := r.node.Propose(nil); err != nil {
 		panic(fmt.Sprintf("group %d: propose in term %d: %v", r.groupID, r.log.term, err))
 	}
@@ -322,5 +323,6 @@ func (r *Replica) applyThrough(commitIndex uint64) {
 			entry.Data = r.applyChange(entry.Data)
 		}
 		r.host.ApplyEntry(r.log.appliedIndex, entry.Term, entry.Data, r.log.getRecordLocation(r.log.appliedIndex))
+		entry.Buffer.Release()
 	}
 }

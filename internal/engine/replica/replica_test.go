@@ -206,7 +206,7 @@ func TestReplayIsAbandonedOnlyIfItIsLongAndGrowing(t *testing.T) {
 		{"long and growing", 1, 0, 100, true},
 	} {
 		for range step.proposedCount {
-			leader.Propose(make([]byte, 10))
+			leader.Propose(make([]byte, 10), nil)
 		}
 		leader.SendEntries(follower, step.sentBytes, true)
 		if actual := leader.AbandonLongReplay(follower, step.maxBytes); actual != step.expected || follower.NeedsSnapshot() != step.expected {
@@ -225,7 +225,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		_, _ = DecodeSnapshot(data)
 		reader := codec.NewReader(data)
 		var message Message
-		if message.Decode(&reader) != nil {
+		if message.Decode(&reader, nil) != nil {
 			return
 		}
 		payloadBytes := 0

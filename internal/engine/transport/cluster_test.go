@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
@@ -91,7 +92,8 @@ func (n *testNode) CheckPeer(nodeID uint32, introduction []byte) error {
 	return nil
 }
 
-func (n *testNode) HandleFrame(nodeID uint32, frame []byte) {
+func (n *testNode) HandleFrame(nodeID uint32, buffer *bufferpool.Buffer) {
+	frame := buffer.Retain().Data
 	if n.onFrame != nil {
 		n.onFrame(nodeID, frame)
 		return

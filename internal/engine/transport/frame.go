@@ -1,12 +1,13 @@
 package transport
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
 	"math"
+
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 
 const (
@@ -56,20 +57,28 @@ func parseFrameHeader(encoded []byte) (header frameHeader, err error) {
 type frameReader struct {
 	stream     io.Reader
 	buffer     []byte
-	start, end int // Bounds of the unparsed bytes in buffer.
+	isPooled   bool // The handler seldom keeps a frame, so its memory is worth reusing.
+	start, end int  // Bounds of the unparsed bytes in buffer.
 	// handleSignal receives the signals, which readFrames does not return.
 	handleSignal func(signal []byte) error
 }
 
+func (r *frameReader) allocateFrame(sizeBytes int) *bufferpool.Buffer {
+	if r.isPooled {
+		return bufferpool.Allocate(sizeBytes)
+	}
+	return bufferpool.Wrap(make([]byte, sizeBytes))
+}
+
 // readFrames appends at least one verified frame unless it fails. Frames that precede an error are valid.
-func (r *frameReader) readFrames(frames [][]byte) ([][]byte, error) {
+func (r *frameReader) readFrames(frames []*bufferpool.Buffer) ([]*bufferpool.Buffer, error) {
 	for initialCount := len(frames); ; {
 		frame, isSignal, err := r.parseFrame(len(frames) == initialCount)
 		switch {
 		case err != nil:
 			return frames, err
 		case isSignal:
-			if err := r.handleSignal(frame); err != nil {
+			if err := r.handleSignal(frame.Data); err != nil {
 				return frames, err
 			}
 		case frame != nil:
@@ -90,7 +99,7 @@ func (r *frameReader) readFrames(frames [][]byte) ([][]byte, error) {
 }
 
 // parseFrame returns the next frame, or nil if it needs more input. It reads only if mayBlock is set.
-func (r *frameReader) parseFrame(mayBlock bool) (frame []byte, isSignal bool, err error) {
+func (r *frameReader) parseFrame(mayBlock bool) (frame *bufferpool.Buffer, isSignal bool, err error) {
 	unparsed := r.buffer[r.start:r.end]
 	if len(unparsed) < frameHeaderBytes {
 		return nil, false, nil
@@ -101,18 +110,19 @@ func (r *frameReader) parseFrame(mayBlock bool) (frame []byte, isSignal bool, er
 	}
 	switch payload, size := unparsed[frameHeaderBytes:], header.size; {
 	case size <= len(payload):
-		frame = bytes.Clone(payload[:size])
+		frame = r.allocateFrame(size)
+		copy(frame.Data, payload)
 		r.start += frameHeaderBytes + size
 	case mayBlock && frameHeaderBytes+size > len(r.buffer):
-		frame = make([]byte, size)
+		frame = r.allocateFrame(size)
 		r.start = r.end
-		if _, err := io.ReadFull(r.stream, frame[copy(frame, payload):]); err != nil {
+		if _, err := io.ReadFull(r.stream, frame.Data[copy(frame.Data, payload):]); err != nil {
 			return nil, false, err
 		}
 	default:
 		return nil, false, nil
 	}
-	if crc32.Checksum(frame, castagnoliTable) != header.checksum {
+	if crc32.Checksum(frame.Data, castagnoliTable) != header.checksum {
 		return nil, false, newProtocolError("a frame of %d bytes has an invalid checksum", header.size)
 	}
 	return frame, header.isSignal, nil

@@ -6,6 +6,8 @@ import (
 	"io"
 	"testing"
 	"testing/iotest"
+
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 
 func encodeFrames(frames ...[]byte) (encoded []byte) {
@@ -17,8 +19,12 @@ func encodeFrames(frames ...[]byte) (encoded []byte) {
 
 func decodeFrames(stream io.Reader) (frames [][]byte, err error) {
 	reader := frameReader{stream: stream, buffer: make([]byte, 64), handleSignal: func([]byte) error { return io.EOF }}
+	var buffers []*bufferpool.Buffer
 	for err == nil {
-		frames, err = reader.readFrames(frames)
+		buffers, err = reader.readFrames(buffers)
+	}
+	for _, buffer := range buffers {
+		frames = append(frames, buffer.Data)
 	}
 	return frames, err
 }

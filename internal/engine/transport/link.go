@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
 )
 
@@ -17,6 +18,7 @@ var sendQueueBytes = [ClassCount]int{Control: 16 << 20, Live: 64 << 20, Bulk: 32
 type queuedFrame struct {
 	size      int
 	partCount int
+	buffers   []*bufferpool.Buffer
 	dueTime   time.Time // Zero without a modelled delay.
 }
 
@@ -65,7 +67,7 @@ func (l *link) getConnection() *connection {
 
 // sendFrame leaves even small frames to the writer, because a write would hold the loop for about
 // 30 µs. See journal/transport.md.
-func (l *link) sendFrame(parts [][]byte, size int, delay time.Duration) {
+func (l *link) sendFrame(parts [][]byte, buffers []*bufferpool.Buffer, size int, delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queuedBytes >= sendQueueBytes[l.class] {
@@ -74,7 +76,10 @@ func (l *link) sendFrame(parts [][]byte, size int, delay time.Duration) {
 	if c := l.connection; c != nil {
 		c.wasUsed.Store(true)
 	}
-	frame := queuedFrame{size: size, partCount: len(parts)}
+	frame := queuedFrame{size: size, partCount: len(parts), buffers: slices.Clone(buffers)}
+	for _, buffer := range buffers {
+		buffer.Retain()
+	}
 	if delay > 0 {
 		frame.dueTime = time.Now().Add(delay)
 	}
@@ -141,6 +146,7 @@ func (l *link) releaseBatch(batch *writeBatch) {
 	defer l.mutex.Unlock()
 	for _, frame := range batch.frames {
 		l.queuedBytes -= frame.getCharge()
+		bufferpool.ReleaseAll(frame.buffers)
 	}
 }
 

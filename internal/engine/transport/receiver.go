@@ -5,23 +5,26 @@ import (
 	"io"
 	"sync"
 	"syscall"
+
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 
 // receiveQueueBytes is the undelivered backlog at which a connection is no longer read.
 const receiveQueueBytes = 4 << 20
 
-var readBufferBytes = [ClassCount]int{Control: 32 << 10, Live: 256 << 10, Bulk: 64 << 10}
+// readBufferBytes is about the size whose copy costs as much as another read.
+const readBufferBytes = 32 << 10
 
 // receiver passes one connection's frames to the loop, with at most one event in the loop's queue.
 type receiver struct {
 	connection *connection
 	transport  *TCP
 	nodeID     uint32
-	delivered  chan struct{} // Signals that the loop has emptied frames.
-	delivering [][]byte      // Accessed on the loop only.
+	delivered  chan struct{}        // Signals that the loop has emptied frames.
+	delivering []*bufferpool.Buffer // Accessed on the loop only.
 
 	mutex       sync.Mutex
-	frames      [][]byte
+	frames      []*bufferpool.Buffer
 	queuedBytes int
 }
 
@@ -58,16 +61,16 @@ func (r *receiver) postEvent(event func(Handler, uint32)) {
 
 func (r *receiver) readUntilError() error {
 	c := r.connection
-	reader := frameReader{stream: c, buffer: make([]byte, readBufferBytes[c.link.class]), handleSignal: r.handleSignal}
+	reader := frameReader{stream: c, buffer: make([]byte, readBufferBytes), isPooled: c.link.class == Live, handleSignal: r.handleSignal}
 	deliverFrames := r.deliverFrames
-	var frames [][]byte
+	var frames []*bufferpool.Buffer
 	for {
 		var err error
 		frames, err = reader.readFrames(frames[:0])
 		if len(frames) > 0 {
 			c.wasUsed.Store(true)
 			if wasEmpty := r.queueFrames(frames); wasEmpty {
-				r.transport.options.Loop.Post(deliverFrames)
+				r.transport.options.Loop.PostAndRun(deliverFrames)
 			}
 			clear(frames)
 		}
@@ -84,13 +87,13 @@ func (r *receiver) readUntilError() error {
 	}
 }
 
-func (r *receiver) queueFrames(frames [][]byte) (wasEmpty bool) {
+func (r *receiver) queueFrames(frames []*bufferpool.Buffer) (wasEmpty bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	wasEmpty = len(r.frames) == 0
 	r.frames = append(r.frames, frames...)
 	for _, frame := range frames {
-		r.queuedBytes += len(frame) + sliceOverheadBytes
+		r.queuedBytes += cap(frame.Data) + sliceOverheadBytes
 	}
 	return wasEmpty
 }
@@ -112,5 +115,5 @@ func (r *receiver) deliverFrames() {
 			r.transport.handler.HandleFrame(r.nodeID, frame)
 		}
 	}
-	clear(r.delivering)
+	bufferpool.ReleaseAll(r.delivering)
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
@@ -138,7 +139,7 @@ func (t *TCP) SetAddress(nodeID uint32, address string) {
 }
 
 // Send implements Transport.
-func (t *TCP) Send(nodeID uint32, class Class, parts [][]byte) {
+func (t *TCP) Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer) {
 	if t.isPartitioned(nodeID) {
 		return
 	}
@@ -157,7 +158,7 @@ func (t *TCP) Send(nodeID uint32, class Class, parts [][]byte) {
 	t.mutex.Lock()
 	link := t.getLink(nodeID, class)
 	t.mutex.Unlock()
-	link.sendFrame(parts, size, delay)
+	link.sendFrame(parts, buffers, size, delay)
 }
 
 // SetPartition replaces the set of peers that are cut off: all of them, or those in nodeIDs.

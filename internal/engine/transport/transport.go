@@ -17,6 +17,8 @@
 // sends nothing after its proof but frames, and gets no signals. See docs/formats/peer-transport.md.
 package transport
 
+import "github.com/hollowmere/fairlog/internal/platform/bufferpool"
+
 // Class selects one of the connections to a peer, so that large frames never delay small ones.
 type Class uint8
 
@@ -41,7 +43,8 @@ type Transport interface {
 	SetAddress(nodeID uint32, address string)
 	// Send queues the concatenation of parts as one frame. The caller may reuse the outer slice, but
 	// must never modify the bytes. The frame is dropped if the peer is unreachable or its queue is full.
-	Send(nodeID uint32, class Class, parts [][]byte)
+	// Send retains buffers, which hold some of the parts, for as long as it needs them.
+	Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer)
 	// GetPeerState describes the connections to a node.
 	GetPeerState(nodeID uint32) PeerState
 }
@@ -68,8 +71,9 @@ type Gate interface {
 
 // Handler receives events on the event loop. It must tolerate lost, repeated and reordered frames.
 type Handler interface {
-	// HandleFrame passes a frame with a verified checksum from an authenticated node. The handler owns frame.
-	HandleFrame(nodeID uint32, frame []byte)
+	// HandleFrame passes a frame with a verified checksum from an authenticated node.
+	// The handler retains frame if it needs its bytes after the call.
+	HandleFrame(nodeID uint32, frame *bufferpool.Buffer)
 	// HandleConnect reports a new connection to a node, including one that was known only as a seed address.
 	HandleConnect(nodeID uint32)
 	// HandleDisconnect reports that a node closed or reset a connection that was in use, as when its process ends.

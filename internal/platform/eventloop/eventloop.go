@@ -14,6 +14,9 @@ type Loop interface {
 	UnixNano() int64
 	// Post runs event on the loop, after the events posted before it.
 	Post(event func())
+	// PostAndRun is Post, but if the loop is idle the calling goroutine may run its next events, which saves a thread
+	// wake-up. The caller must hold no lock.
+	PostAndRun(event func())
 	// After runs event on the loop once delay has passed. It cannot be canceled.
 	After(delay time.Duration, event func())
 	// Go runs work off the loop and then done on the loop. Jobs run concurrently and end in any

@@ -35,6 +35,9 @@ func (m *Manual) Post(event func()) {
 	m.events = append(m.events, event)
 }
 
+// PostAndRun implements Loop.
+func (m *Manual) PostAndRun(event func()) { m.Post(event) }
+
 // After implements Loop.
 func (m *Manual) After(delay time.Duration, event func()) {
 	m.timers.addTimer(m.now+max(delay, 0), event)

@@ -2,10 +2,12 @@ package eventloop
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/knob"
 	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
 )
 
@@ -17,24 +19,29 @@ const maxIdleWorkerCount = 64
 //
 // Post never blocks, so each source of events bounds how many it has in the queue.
 type Runner struct {
-	startTime   time.Time
-	clockOffset atomic.Int64
-	timers      timerHeap
-	batchHook   func()
-	idleWorkers []*worker // A stack, so that the most recently used goroutine runs the next job.
-	workerGroup sync.WaitGroup
-	wakeup      chan struct{}
-	stopped     chan struct{}
+	startTime     time.Time
+	clockOffset   atomic.Int64
+	timers        timerHeap
+	batchHook     func()
+	workerGroup   sync.WaitGroup
+	batch         []func()
+	alarm         *precisetimer.Timer
+	alarmDeadline time.Duration
+	handoff       chan struct{} // Makes the goroutine of Run the owner.
+	stopped       chan struct{}
 
-	mutex      sync.Mutex
-	events     []func()
-	isSleeping bool // The next Post must signal wakeup.
-	isStopped  bool
+	mutex       sync.Mutex
+	events      []func()
+	isIdle      bool // The loop has no owner.
+	isStopped   bool
+	idleWorkers []chan job // A stack, so that the most recently used goroutine runs the next job.
 }
 
 // NewRunner returns a Runner whose clock starts now.
 func NewRunner() *Runner {
-	return &Runner{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
+	return &Runner{startTime: time.Now(),
+		alarm: precisetimer.New(), alarmDeadline: math.MaxInt64,
+		handoff: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
 // Now implements Loop. It is safe for concurrent use.
@@ -56,67 +63,88 @@ func (r *Runner) SetBatchHook(hook func()) { r.batchHook = hook }
 
 // Post implements Loop. It discards event once the context of Run has ended.
 func (r *Runner) Post(event func()) {
-	r.mutex.Lock()
-	if !r.isStopped {
-		r.events = append(r.events, event)
+	if isOwner := r.addEvent(event); isOwner {
+		r.handoff <- struct{}{}
 	}
-	r.wakeAndUnlock()
 }
 
-func (r *Runner) wakeAndUnlock() {
-	wasSleeping := r.isSleeping
-	r.isSleeping = false
-	r.mutex.Unlock()
-	if wasSleeping {
-		select {
-		case r.wakeup <- struct{}{}:
-		default:
-		}
+var maxInlineBatches = knob.Get("INLINE", 2)
+
+// PostAndRun implements Loop.
+func (r *Runner) PostAndRun(event func()) {
+	if isOwner := r.addEvent(event); !isOwner {
+		return
 	}
+	for batchCount := 0; !r.releaseIfIdle(); batchCount++ {
+		if batchCount == maxInlineBatches {
+			r.handoff <- struct{}{}
+			return
+		}
+		r.runNextBatch()
+	}
+}
+
+// addEvent queues event, and reports whether the caller has become the owner of the loop.
+func (r *Runner) addEvent(event func()) (isOwner bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isStopped {
+		r.events = append(r.events, event)
+		isOwner, r.isIdle = r.isIdle, false
+	}
+	return isOwner
+}
+
+// releaseIfIdle ends the caller's ownership of the loop if nothing is due, and reports whether it did.
+func (r *Runner) releaseIfIdle() bool {
+	if deadline, hasTimer := r.timers.getNextDeadline(); hasTimer && deadline < r.alarmDeadline {
+		r.alarm.Reset(deadline - r.Now())
+		r.alarmDeadline = deadline
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isIdle = len(r.events) == 0 && !r.isStopped
+	return r.isIdle
+}
+
+// runNextBatch runs the queued events and expired timers, unless the loop has stopped, which it reports.
+func (r *Runner) runNextBatch() (isStopped bool) {
+	r.mutex.Lock()
+	r.batch, r.events, isStopped = r.events, r.batch[:0], r.isStopped
+	r.mutex.Unlock()
+	if !isStopped {
+		r.batch = r.timers.popExpired(r.Now(), r.batch)
+		runBatch(r.batch, &r.batchHook)
+	}
+	return isStopped
 }
 
 // Run runs events until ctx ends, and may be called once. It discards the events that remain, and
 // does not wait for running jobs, which may be blocked on a stalled disk.
 func (r *Runner) Run(ctx context.Context) {
 	defer close(r.stopped)
+	defer r.alarm.Close()
 	defer context.AfterFunc(ctx, func() {
 		r.mutex.Lock()
-		r.isStopped, r.events = true, nil
-		r.wakeAndUnlock()
-	})()
-	alarm := precisetimer.New()
-	defer alarm.Close()
-	alarmDeadline := time.Duration(-1)
-
-	runBatch(nil, &r.batchHook) // The calls before Run count as a batch.
-	var batch []func()
-	for {
-		now := r.Now()
-		deadline, hasTimer := r.timers.getNextDeadline()
-		hasExpiredTimer := hasTimer && deadline <= now
-
-		r.mutex.Lock()
-		batch, r.events = r.events, batch[:0]
-		isIdle, isStopped := len(batch) == 0 && !hasExpiredTimer, r.isStopped
-		r.isSleeping = isIdle
+		wasIdle := r.isIdle
+		r.isStopped, r.isIdle, r.events = true, false, nil
 		r.mutex.Unlock()
-
-		switch {
-		case isStopped:
-			return
-		case !isIdle:
-			batch = r.timers.popExpired(now, batch)
-			runBatch(batch, &r.batchHook)
-		default:
-			if hasTimer && deadline != alarmDeadline {
-				alarm.Reset(deadline - now)
-				alarmDeadline = deadline
+		if wasIdle {
+			r.handoff <- struct{}{}
+		}
+	})()
+	clearAlarm := func() { r.alarmDeadline = math.MaxInt64 }
+	for isOwner := true; ; {
+		for ; isOwner; isOwner = !r.releaseIfIdle() {
+			if isStopped := r.runNextBatch(); isStopped {
+				return
 			}
-			select {
-			case <-r.wakeup:
-			case <-alarm.C:
-				alarmDeadline = -1
-			}
+		}
+		select {
+		case <-r.handoff:
+			isOwner = true
+		case <-r.alarm.C:
+			isOwner = r.addEvent(clearAlarm)
 		}
 	}
 }
@@ -125,46 +153,37 @@ func (r *Runner) Run(ctx context.Context) {
 // before closing the files that jobs use.
 func (r *Runner) WaitForJobs() { r.workerGroup.Wait() }
 
-// worker is a goroutine that runs one job at a time.
-type worker struct {
-	work chan func()
-	done func() // Accessed on the loop only.
-}
+// job is the arguments of Go.
+type job struct{ work, done func() }
 
 // Go implements Loop.
 func (r *Runner) Go(work, done func()) {
-	var selected *worker
+	var jobs chan job
+	r.mutex.Lock()
 	if last := len(r.idleWorkers) - 1; last >= 0 {
-		selected, r.idleWorkers = r.idleWorkers[last], r.idleWorkers[:last]
-	} else {
-		selected = &worker{work: make(chan func(), 1)}
-		r.workerGroup.Go(func() { r.runWorker(selected) })
+		jobs, r.idleWorkers = r.idleWorkers[last], r.idleWorkers[:last]
 	}
-	selected.done = done
-	selected.work <- work
+	r.mutex.Unlock()
+	if jobs == nil {
+		jobs = make(chan job, 1)
+		r.workerGroup.Go(func() { r.runWorker(jobs) })
+	}
+	jobs <- job{work, done}
 }
 
-func (r *Runner) runWorker(w *worker) {
-	completeJob := func() {
-		done := w.done
-		w.done = nil
-		if len(r.idleWorkers) < maxIdleWorkerCount {
-			r.idleWorkers = append(r.idleWorkers, w)
-		} else {
-			close(w.work)
-		}
-		done()
-	}
-	for {
+func (r *Runner) runWorker(jobs chan job) {
+	for isKept := true; isKept; {
 		select {
-		case work, ok := <-w.work:
-			if !ok {
-				return
-			}
-			work()
-			r.Post(completeJob)
+		case next := <-jobs:
+			next.work()
+			r.PostAndRun(next.done)
 		case <-r.stopped:
 			return
 		}
+		r.mutex.Lock()
+		if isKept = len(r.idleWorkers) < maxIdleWorkerCount; isKept {
+			r.idleWorkers = append(r.idleWorkers, jobs)
+		}
+		r.mutex.Unlock()
 	}
 }

@@ -29,7 +29,7 @@ type checkpointState struct {
 func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, filesystem vfs.FS, directory string, manifest []byte, options Options) (*Index, error) {
 	x := &Index{
 		loop: loop, pacer: diskPacer, filesystem: filesystem, directory: directory, options: options.applyDefaults(),
-		logs: map[uint64]*logState{}, horizons: map[uint64]int64{}, runsVersion: 1, nextRunID: 1,
+		horizons: map[uint64]int64{}, runsVersion: 1, nextRunID: 1,
 		filterState: filterState{demands: map[uint64]demand{}},
 	}
 	if err := x.openRunFiles(manifest); err != nil {

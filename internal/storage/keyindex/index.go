@@ -22,6 +22,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/idmap"
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -94,7 +95,7 @@ type Index struct {
 	options    Options
 	closed     bool
 
-	logs     map[uint64]*logState
+	logs     idmap.Map[logState]
 	horizons map[uint64]int64 // Kept apart from logs so that a merge can copy it quickly.
 	putCount uint64
 
@@ -118,10 +119,10 @@ type Index struct {
 }
 
 func (x *Index) getLog(logID uint64) *logState {
-	log := x.logs[logID]
+	log := x.logs.Get(logID)
 	if log == nil {
 		log = &logState{horizon: math.MinInt64}
-		x.logs[logID] = log
+		x.logs.Set(logID, log)
 	}
 	return log
 }
@@ -174,7 +175,7 @@ func (x *Index) SetHorizon(logID uint64, commitTime int64) {
 
 // Drop removes the log's keys and its horizon. The log may be filled again.
 func (x *Index) Drop(logID uint64) {
-	delete(x.logs, logID)
+	x.logs.Delete(logID)
 	delete(x.horizons, logID)
 	delete(x.demands, logID)
 	for _, table := range x.memtables {

@@ -43,7 +43,7 @@ type boundaryQueue struct {
 // selects every append. An unknown log has the zero Boundary. done never runs inside the call.
 // The lookup reads only the index, and needs no job if the result has not changed.
 func (s *Store) FindBoundary(logID uint64, limit BoundaryLimit, done func(Boundary, error)) {
-	log := s.logsByID[logID]
+	log := s.logsByID.Get(logID)
 	if log == nil {
 		s.loop.Post(func() { done(Boundary{}, nil) })
 		return

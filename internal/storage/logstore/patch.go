@@ -87,7 +87,7 @@ func (d storeDirectory) restoreRead(request *readRequest) error {
 
 // isRetained reports whether the append has been neither trimmed nor dropped.
 func (s *Store) isRetained(id appendID) bool {
-	log := s.logsByID[id.logID]
+	log := s.logsByID.Get(id.logID)
 	return log != nil && id.firstOffset >= log.startOffset
 }
 

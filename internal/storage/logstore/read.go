@@ -68,12 +68,12 @@ func (p *readPlan) getSizeBytes() int { return int(p.end.Byte - p.start.Byte) }
 // ends after a bounded number of disk operations, stops before a damaged append, and fails with ErrDamaged
 // if it starts at one.
 func (s *Store) Read(logID, offset, endOffset uint64, maxBytes int, weight uint32, done func(data []byte, err error)) {
-	s.reads.startRead(&readRequest{log: s.logsByID[logID], offset: offset, endOffset: endOffset, maxBytes: maxBytes, weight: weight, done: done})
+	s.reads.startRead(&readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: maxBytes, weight: weight, done: done})
 }
 
 // ReadForCopy is Read for another replica or a move. It does not queue behind the reads of tenants.
 func (s *Store) ReadForCopy(logID, offset, endOffset uint64, maxBytes int, done func(data []byte, err error)) {
-	s.copies.startRead(&readRequest{log: s.logsByID[logID], offset: offset, endOffset: endOffset, maxBytes: maxBytes, done: done})
+	s.copies.startRead(&readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: maxBytes, done: done})
 }
 
 func (r *readScheduler) startRead(request *readRequest) {

@@ -91,7 +91,7 @@ func (s *Store) decodeAppends(data []byte, err error, done func([]record.Append,
 
 // selectStream returns the stream that read continues, a new one, or nil.
 func (s *Store) selectStream(read *appendsRead) *readStream {
-	log := s.logsByID[read.logID]
+	log := s.logsByID.Get(read.logID)
 	if log == nil || read.offset < log.startOffset || read.offset >= read.endOffset {
 		return nil
 	}

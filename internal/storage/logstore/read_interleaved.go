@@ -61,7 +61,7 @@ func (s *Store) snapshotRanges(ranges []rangeRead) {
 	for index := range ranges {
 		r := &ranges[index]
 		r.log, r.plan = logState{}, readPlan{}
-		if log := s.logsByID[r.LogID]; log != nil {
+		if log := s.logsByID.Get(r.LogID); log != nil {
 			r.log = log.logState
 		}
 	}

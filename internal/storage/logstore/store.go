@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/idmap"
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -73,7 +74,7 @@ type Store struct {
 	counters counters
 	// hotLogs caches logsByID by the low bits of the ID, which is several times faster than the map.
 	hotLogs  [hotLogCount]*openLog
-	logsByID map[uint64]*openLog
+	logsByID idmap.Map[openLog]
 	logs     []*openLog // Sorted by incarnation.
 	tables   tableSet
 	memtable *memtable // Takes new entries.
@@ -117,7 +118,6 @@ func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory stri
 	s := &Store{
 		loop: loop, pacer: diskPacer, options: options,
 		directory: storeDirectory{fs, directory, newPageCache(options.CacheBytes / 32)},
-		logsByID:  map[uint64]*openLog{},
 		repairs:   repairState{damages: map[appendID]Damage{}},
 		tables:    tableSet{dataFileReferences: map[dataFile]int{}},
 		memtable:  newMemtable(),
@@ -170,7 +170,7 @@ func (s *Store) Close() { s.isClosed = true }
 
 func (s *Store) insertLog(bounds logBounds) *openLog {
 	log := &openLog{logState: logState{logBounds: bounds}}
-	s.logsByID[bounds.id] = log
+	s.logsByID.Set(bounds.id, log)
 	s.logs = append(s.logs, log)
 	return log
 }
@@ -180,7 +180,7 @@ func (s *Store) getOrCreateLog(logID uint64) *openLog {
 	if log != nil && log.id == logID {
 		return log
 	}
-	if log = s.logsByID[logID]; log == nil {
+	if log = s.logsByID.Get(logID); log == nil {
 		s.counters.incarnation++
 		log = s.insertLog(logBounds{id: logID, incarnation: s.counters.incarnation})
 	}
@@ -198,7 +198,7 @@ func (s *Store) snapshotLogs() []logState {
 
 // GetStartOffset returns the log's lowest readable offset, or 0 for an unknown log.
 func (s *Store) GetStartOffset(logID uint64) uint64 {
-	if log := s.logsByID[logID]; log != nil {
+	if log := s.logsByID.Get(logID); log != nil {
 		return log.startOffset
 	}
 	return 0
@@ -206,7 +206,7 @@ func (s *Store) GetStartOffset(logID uint64) uint64 {
 
 // GetEndOffset returns the offset after the log's last record, or 0 for an unknown log.
 func (s *Store) GetEndOffset(logID uint64) uint64 {
-	if log := s.logsByID[logID]; log != nil {
+	if log := s.logsByID.Get(logID); log != nil {
 		return log.end.Offset
 	}
 	return 0
@@ -230,12 +230,12 @@ func (s *Store) Trim(logID, offset uint64) {
 func (s *Store) Drop(logID uint64) {
 	s.dropped = append(s.dropped, DroppedLog{logID, s.loop.UnixNano()})
 	s.recordFreeingChange()
-	log := s.logsByID[logID]
+	log := s.logsByID.Get(logID)
 	if log == nil {
 		return
 	}
 	log.isDropped = true
-	delete(s.logsByID, logID)
+	s.logsByID.Delete(logID)
 	s.hotLogs[logID%hotLogCount] = nil
 	index := slices.Index(s.logs, log)
 	s.logs = slices.Delete(s.logs, index, index+1)
@@ -244,7 +244,7 @@ func (s *Store) Drop(logID uint64) {
 // SetRetention tells compaction when the caller will trim the log, so that it does not rewrite data
 // that is about to expire. 0 means unlimited. It trims nothing, and is not persistent.
 func (s *Store) SetRetention(logID uint64, age time.Duration, bytes uint64) {
-	if age == 0 && bytes == 0 && s.logsByID[logID] == nil {
+	if age == 0 && bytes == 0 && s.logsByID.Get(logID) == nil {
 		return
 	}
 	log := s.getOrCreateLog(logID)

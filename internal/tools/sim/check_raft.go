@@ -47,7 +47,7 @@ func visitRaftMessages(frame []byte, message *replica.Message, visit func(*repli
 	}
 	reader := codec.NewReader(frame[1:])
 	for witness.DecodeMark(&reader); reader.Len() > 0; visit(message) {
-		mustSucceed(message.Decode(&reader))
+		mustSucceed(message.Decode(&reader, nil))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 
 const (
@@ -93,7 +94,7 @@ func (p *process) closeConnections() {
 	}
 }
 
-func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte) {
+func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte, _ ...*bufferpool.Buffer) {
 	s, frame := p.simulation, bytes.Join(parts, nil)
 	s.checkFrame(p, frame)
 	l := s.getLink(p.machine.id, nodeID)
@@ -117,7 +118,15 @@ func (p *process) deliverFrame(nodeID uint32, frame []byte, delay time.Duration)
 	s := p.simulation
 	s.after(delay, func() {
 		if receiver := s.getMachine(nodeID).process; receiver != nil && receiver.handler != nil && p.exchangeIntroductions(receiver) {
-			receiver.Post(func() { receiver.handler.HandleFrame(p.machine.id, frame) })
+			receiver.Post(func() { receiver.receiveFrame(p.machine.id, frame) })
 		}
 	})
+}
+
+// receiveFrame passes frame in pooled memory, so that a use after its release finds the bytes of a later frame.
+func (p *process) receiveFrame(senderID uint32, frame []byte) {
+	buffer := bufferpool.Allocate(len(frame))
+	copy(buffer.Data, frame)
+	p.handler.HandleFrame(senderID, buffer)
+	buffer.Release()
 }

@@ -106,3 +106,5 @@ func (p *process) resumeLoop() {
 		p.scheduleBatch()
 	}
 }
+
+func (p *process) PostAndRun(event func()) { p.Post(event) }

@@ -2,6 +2,7 @@
 package leadertest
 
 import (
+	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -110,7 +112,9 @@ func (f *Fixture) Commit() {
 }
 
 // Propose implements leader.Log.
-func (f *Fixture) Propose(payload []byte) { f.unapplied = append(f.unapplied, payload) }
+func (f *Fixture) Propose(payload []byte, _ *bufferpool.Buffer) {
+	f.unapplied = append(f.unapplied, bytes.Clone(payload))
+}
 
 // GetLastIndex implements leader.Log.
 func (f *Fixture) GetLastIndex() uint64 { return f.appliedIndex + uint64(len(f.unapplied)) }
