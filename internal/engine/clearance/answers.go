@@ -45,7 +45,7 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 			r, last := m.replica, m.replica.GetLastPosition()
 			answer.Replicas = append(answer.Replicas, &peerpb.ReplicaState{
 				GroupId: groupID, ReplicaId: r.GetID(), Term: r.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
-				AppliedIndex: r.GetAppliedIndex(), Voters: r.ListPossibleVoters(),
+				AppliedIndex: r.GetAppliedIndex(), Voters: r.ListVoters(), PendingVoters: r.ListPendingVoters(),
 				IsRolledBack: s.getVerdict(m).IsOld(),
 			})
 		}
@@ -77,29 +77,39 @@ func (m *member) findHighestTerm() (term uint64) {
 	return term
 }
 
-func (m *member) findHighestPosition() (highest replica.Position) {
-	for _, answer := range m.answers {
-		if last := (replica.Position{Term: answer.LastTerm, Index: answer.LastIndex}); highest.IsBefore(last) {
-			highest = last
+// findFloor returns the highest log position of a voter. A learner's can be uncommitted, and no leader could reach it.
+func (m *member) findFloor() (floor replica.Position) {
+	voters, _ := m.findNewestVoters()
+	for _, replicaID := range voters {
+		answer := m.answers[replicaID]
+		if last := (replica.Position{Term: answer.GetLastTerm(), Index: answer.GetLastIndex()}); floor.IsBefore(last) {
+			floor = last
 		}
 	}
-	return highest
+	return floor
 }
 
-// listVoters returns the sorted voters of the newest applied configuration that m has heard of, and the possible
-// voters of every log that continues beyond it.
+// findNewestVoters returns the voters at the highest applied index that m has heard of.
+func (m *member) findNewestVoters() (voters []uint64, appliedIndex uint64) {
+	voters, appliedIndex = m.replica.ListVoters(), m.replica.GetAppliedIndex()
+	for _, answer := range m.answers {
+		if answer.AppliedIndex > appliedIndex {
+			voters, appliedIndex = answer.Voters, answer.AppliedIndex
+		}
+	}
+	return voters, appliedIndex
+}
+
+// listVoters returns, sorted, the newest voters and the pending voters of every log that continues beyond them.
 func (m *member) listVoters() []uint64 {
-	appliedIndex := m.replica.GetAppliedIndex()
-	for _, answer := range m.answers {
-		appliedIndex = max(appliedIndex, answer.AppliedIndex)
-	}
-	var voters []uint64
-	if m.replica.GetLastIndex() >= appliedIndex {
-		voters = m.replica.ListPossibleVoters()
+	newest, appliedIndex := m.findNewestVoters()
+	voters := slices.Clone(newest)
+	if m.replica.GetLastIndex() > appliedIndex {
+		voters = append(voters, m.replica.ListPendingVoters()...)
 	}
 	for _, answer := range m.answers {
-		if answer.LastIndex >= appliedIndex {
-			voters = append(voters, answer.Voters...)
+		if answer.LastIndex > appliedIndex {
+			voters = append(voters, answer.PendingVoters...)
 		}
 	}
 	slices.Sort(voters)

@@ -197,3 +197,16 @@ func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
 		f.expectStarted(expected)
 	}
 }
+
+func TestPendingVoterMustAnswerButSetsNoFloor(t *testing.T) {
+	f, promoting := newFixture(t, 1, 2, 3, 4), makeState(2, 10, 1, 2, 3)
+	promoting.LastIndex, promoting.PendingVoters = 11, []uint64{4}
+	f.receiveAnswers(promoting, makeState(3, 10, 1, 2, 3))
+	f.expectStarted(false)
+	learner := promoting.CloneVT()
+	learner.ReplicaId, learner.LastIndex = 4, 12
+	f.receiveAnswers(learner)
+	if f.expectStarted(true); f.replica.GetFloor().Index != 11 {
+		t.Fatalf("floor = %v, expected index 11", f.replica.GetFloor())
+	}
+}

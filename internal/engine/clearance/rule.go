@@ -39,7 +39,7 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	case verdict == continuity.Current && (hasAllMarks || hasWaited):
 	case verdict != continuity.Current && s.hasAllAnswers(m):
 		m.replica.AbstainThrough(m.findHighestTerm())
-		m.replica.SetFloor(m.findHighestPosition())
+		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isVouchedFor(m):
 		m.replica.SkipTerms()
 	case verdict == continuity.Unknown && (hasAllMarks || hasWaited) && (s.hasLegacyMember(m) || s.isFounding(m)):
@@ -74,7 +74,7 @@ func (s *Set) weighTestimonies(m *member, others []uint64) {
 func (s *Set) coverIfCaughtUp(m *member) {
 	if s.isVouchedFor(m) {
 		m.replica.SetFloor(replica.Position{})
-	} else if floor := m.findHighestPosition(); floor.IsBefore(m.replica.GetFloor()) && s.hasAllAnswers(m) {
+	} else if floor := m.findFloor(); floor.IsBefore(m.replica.GetFloor()) && s.hasAllAnswers(m) {
 		m.replica.SetFloor(floor) // The earlier floor was uncommitted, and has been truncated or lost.
 	}
 	if m.replica.IsBelowFloor() {

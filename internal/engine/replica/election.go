@@ -65,7 +65,11 @@ func (r *Replica) ForgetLeader() {
 // Campaign starts a pre-vote, which has no effect while a majority hears from a leader.
 func (r *Replica) Campaign() {
 	r.timer.silentTicks, r.timer.campaignTick = 0, 2+r.random.IntN(electionTicks/2)
-	if r.IsStarted() && !r.IsBelowFloor() {
+	switch {
+	case !r.IsStarted():
+	case r.IsBelowFloor():
+		r.announceCommit()
+	default:
 		_ = r.node.Campaign()
 		r.processReady()
 	}

@@ -165,6 +165,14 @@ func TestLearnerReplacesAVoterAfterASnapshot(t *testing.T) {
 }
 
 func TestLearnerAppliesItsPromotionOnlyFromACandidateWithTheSameEntry(t *testing.T) {
+	checkPromotionByCandidate(t, Position{})
+}
+
+func TestLearnerAppliesItsPromotionFromAReplicaBelowItsFloor(t *testing.T) {
+	checkPromotionByCandidate(t, Position{Term: math.MaxUint64})
+}
+
+func checkPromotionByCandidate(t *testing.T, candidateFloor Position) {
 	cluster := startLedCluster(t)
 	desired := []uint64{1, 2, 4}
 	leader, learner := cluster.members[1].replica, cluster.addCurrentLearner(desired)
@@ -184,6 +192,7 @@ func TestLearnerAppliesItsPromotionOnlyFromACandidateWithTheSameEntry(t *testing
 			t.Fatalf("the learner is a voter after %+v, expected a learner", message)
 		}
 	}
+	cluster.members[2].replica.SetFloor(candidateFloor)
 	cluster.members[2].replica.Campaign() // Replica 3 still follows the leader, so this pre-vote fails.
 	cluster.deliverAll()
 	if r := learner.replica; !r.GetConfiguration().IsVoter(4) || r.GetLeaderID() != 0 || r.GetTerm() != leader.GetTerm() {

@@ -24,10 +24,14 @@ func (r *Replica) GetLastPosition() Position {
 	return Position{Term: r.log.getInfo(index).term, Index: index}
 }
 
-// ListPossibleVoters returns the voters of the applied configuration, and those that unapplied entries add.
-// Another member may have applied those entries.
-func (r *Replica) ListPossibleVoters() []uint64 {
-	voters := slices.Concat(r.log.configuration.Voters, r.log.configuration.OutgoingVoters)
+// ListVoters returns the voters of both halves of the applied configuration.
+func (r *Replica) ListVoters() []uint64 {
+	return slices.Concat(r.log.configuration.Voters, r.log.configuration.OutgoingVoters)
+}
+
+// ListPendingVoters returns the voters that unapplied entries add. Another member may have applied those entries.
+func (r *Replica) ListPendingVoters() []uint64 {
+	var voters []uint64
 	for index := r.log.appliedIndex + 1; index <= r.log.getLastIndex(); index++ {
 		entry := r.log.getEntry(index)
 		if entry.Type == raftpb.EntryNormal {
@@ -39,8 +43,7 @@ func (r *Replica) ListPossibleVoters() []uint64 {
 			}
 		}
 	}
-	slices.Sort(voters)
-	return slices.Compact(voters)
+	return voters
 }
 
 // AbstainThrough raises the term of a replica that has not started, and uses up its vote in that term.
@@ -75,6 +78,19 @@ func (r *Replica) isBarredByFloor(message *Message) bool {
 		return r.IsBelowFloor()
 	default:
 		return false
+	}
+}
+
+// announceCommit sends pre-votes whose answers raft ignores. The only log that reaches the floor can be that of a
+// learner, which needs them for learnCommitFromCandidate.
+func (r *Replica) announceCommit() {
+	last := r.GetLastPosition()
+	for _, replicaID := range r.log.configuration.Voters {
+		if replicaID != r.id {
+			r.routeMessage(&raftpb.Message{
+				Type: raftpb.MsgPreVote.Enum(), From: &r.id, To: &replicaID, Term: new(r.log.term + 1), LogTerm: &last.Term, Index: &last.Index,
+			})
+		}
 	}
 }
 

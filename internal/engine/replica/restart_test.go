@@ -162,23 +162,25 @@ func TestReplicaBelowItsFloorNeverCampaigns(t *testing.T) {
 	cluster := startLedCluster(t)
 	r := cluster.members[2].replica
 	r.SetFloor(Position{Term: r.GetTerm(), Index: r.GetLastIndex() + 1})
+	cluster.members[3].replica.ForgetLeader()
 	cluster.sent = nil
 	r.Campaign()
 	cluster.deliverMessage(&Message{Type: raftpb.MsgTimeoutNow, From: 1, To: 2, Term: r.GetTerm()})
-	if cluster.deliverAll(); len(cluster.sent) > 0 {
-		t.Fatalf("messages = %+v, expected none", cluster.sent)
+	if cluster.deliverAll(); slices.ContainsFunc(cluster.sent, func(message Message) bool { return message.Type == raftpb.MsgVote }) {
+		t.Fatalf("messages = %+v, expected no vote request", cluster.sent)
 	}
 }
 
-func TestPossibleVotersIncludeAnUnappliedPromotionAndBothHalves(t *testing.T) {
+func TestVotersDuringAJointConfiguration(t *testing.T) {
 	cluster := startLedCluster(t)
 	leader, desired := cluster.members[1].replica, []uint64{1, 2, 4}
 	cluster.addCurrentLearner(desired)
 	leader.ProposeNextChange(desired, nil)
-	for _, state := range []string{"proposed", "applied"} {
-		if actual, expected := leader.ListPossibleVoters(), []uint64{1, 2, 3, 4}; !slices.Equal(actual, expected) {
-			t.Errorf("possible voters once the joint configuration is %s = %v, expected %v", state, actual, expected)
-		}
-		cluster.deliverAll()
+	if actual := leader.ListPendingVoters(); !slices.Equal(actual, []uint64{4}) {
+		t.Errorf("pending voters = %v, expected 4", actual)
+	}
+	cluster.deliverAll()
+	if actual, expected := leader.ListVoters(), slices.Concat(desired, testVoters); !slices.Equal(actual, expected) {
+		t.Errorf("voters = %v, expected %v", actual, expected)
 	}
 }

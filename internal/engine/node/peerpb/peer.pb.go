@@ -512,10 +512,12 @@ type ReplicaState struct {
 	LastTerm     uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex    uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// The voters at applied_index, in both halves of a joint configuration, and those that later entries add.
+	// The voters at applied_index, in both halves of a joint configuration.
 	Voters []uint64 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The replica is known to have lost writes, and has not caught up.
-	IsRolledBack  bool `protobuf:"varint,8,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	IsRolledBack bool `protobuf:"varint,8,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The voters that entries after applied_index add.
+	PendingVoters []uint64 `protobuf:"varint,9,rep,packed,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *ReplicaState) GetIsRolledBack() bool {
 		return x.IsRolledBack
 	}
 	return false
+}
+
+func (x *ReplicaState) GetPendingVoters() []uint64 {
+	if x != nil {
+		return x.PendingVoters
+	}
+	return nil
 }
 
 type Request struct {
@@ -970,7 +979,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"b\n" +
 	"\x0fClearanceAnswer\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x126\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1a.fairlog.peer.ReplicaStateR\breplicas\"\xfb\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1a.fairlog.peer.ReplicaStateR\breplicas\"\xa2\x02\n" +
 	"\fReplicaState\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -981,7 +990,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
-	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\"\x80\x04\n" +
+	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
