@@ -13,53 +13,32 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
+// PrepareAppend implements nodeapi.Engine.
+func (s *Set) PrepareAppend(request *nodeapi.Append) {
+	request.PreparedKey = s.hasher.MakeKey(request.TenantID, request.Key)
+	if screen, isLed := s.screens.Load(request.TenantID); isLed {
+		screen.(*keyindex.Screen).MarkIfAbsent(&request.PreparedKey)
+	}
+}
+
 // SubmitAppends implements nodeapi.Engine.
 func (s *Set) SubmitAppends(requests ...*nodeapi.Append) {
 	now := s.loop.Now()
-	var submissions [cpucache.BatchSize]submission
 	for batch := range slices.Chunk(requests, cpucache.BatchSize) {
-		s.prepareSubmissions(batch, &submissions)
-		for index, request := range batch {
-			s.submitAppend(request, &submissions[index], now)
+		s.prefetchSubmissions(batch)
+		for _, request := range batch {
+			s.submitAppend(request, now)
 		}
 	}
 }
 
-// submission is what the node derives from a request before it starts the operation.
-type submission struct {
-	tenant *tenant // Nil if the request must be routed.
-	key    keyindex.Key
-}
-
-// prepareSubmissions fills in the submission of each request, and prefetches what submitAppend will access.
-// It works in passes, so that the cache misses of different requests overlap.
-func (s *Set) prepareSubmissions(requests []*nodeapi.Append, submissions *[cpucache.BatchSize]submission) {
-	for _, request := range requests {
-		cpucache.PrefetchValue(request)
+func (s *Set) submitAppend(request *nodeapi.Append, now time.Duration) {
+	if request.PreparedKey.Hash == (keyindex.Hash{}) {
+		s.PrepareAppend(request)
 	}
-	for index, request := range requests {
-		cpucache.PrefetchSlice(request.Key)
-		submissions[index].tenant = s.findRoutedTenant(request.TenantID)
-		cpucache.PrefetchValue(submissions[index].tenant)
-	}
-	keys := make([]keyindex.LogKey, 0, cpucache.BatchSize)
-	for index, request := range requests {
-		prepared := &submissions[index]
-		prepared.key = s.hasher.MakeKey(request.TenantID, request.Key)
-		if t := prepared.tenant; t != nil {
-			cpucache.PrefetchValue(t.record)
-			cpucache.PrefetchValue(t.applied)
-			cpucache.PrefetchValue(t.share)
-			keys = append(keys, keyindex.LogKey{LogID: t.logID, Key: prepared.key})
-		}
-	}
-	s.keys.PrefetchGets(keys)
-}
-
-func (s *Set) submitAppend(request *nodeapi.Append, prepared *submission, now time.Duration) {
 	arrivedAt := now - request.InboxTime
 	op := s.allocateOperation()
-	op.request, op.key = request, prepared.key
+	op.request, op.key = request, request.PreparedKey
 	op.arrivedAt, op.deadline = arrivedAt, arrivedAt+maxQueueTime
 	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
 	if request.Records == nil {
@@ -67,8 +46,8 @@ func (s *Set) submitAppend(request *nodeapi.Append, prepared *submission, now ti
 		s.uploads.byRequest[request] = op
 	}
 	op.deadline = op.limitDeadline(op.deadline)
-	if prepared.tenant != nil {
-		op.start(prepared.tenant, nil)
+	if t := s.findRoutedTenant(request.TenantID); t != nil {
+		op.start(t, nil)
 	} else {
 		s.routeRequest(request.TenantID, op.start)
 	}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
@@ -13,5 +14,27 @@ func prefetchOperations(operations []*operation) {
 	for _, op := range operations {
 		cpucache.PrefetchValue(op.tenant)
 		cpucache.PrefetchValue(op.request)
+	}
+}
+
+// prefetchSubmissions works in passes, so that the cache misses of different requests overlap.
+func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
+	for _, request := range requests {
+		cpucache.PrefetchValue(request)
+	}
+	var tenants [cpucache.BatchSize]*tenant
+	for index, request := range requests {
+		tenants[index] = s.findRoutedTenant(request.TenantID)
+		cpucache.PrefetchValue(tenants[index])
+		cpucache.PrefetchValue(request.Pipeline)
+		cpucache.PrefetchSlice(request.Key)
+	}
+	for index, request := range requests {
+		if t := tenants[index]; t != nil {
+			cpucache.PrefetchValue(&t.record.StorageQuota)
+			cpucache.PrefetchValue(t.share)
+			cpucache.PrefetchValue(t.applied)
+			s.keys.PrefetchGet(t.logID, request.PreparedKey.Hash)
+		}
 	}
 }

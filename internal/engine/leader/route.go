@@ -64,6 +64,7 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 			return
 		}
 		s.routes.tenants.Set(tenantID, t)
+		s.screens.Store(tenantID, s.keys.GetScreen(t.logID))
 		serve(t, nil)
 	}
 }

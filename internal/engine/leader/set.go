@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -66,8 +67,9 @@ type Set struct {
 	random    *rand.Rand
 	isStopped bool
 
-	terms  []*Term // Sorted by group ID.
-	routes routeTable
+	terms   []*Term // Sorted by group ID.
+	routes  routeTable
+	screens sync.Map // The *keyindex.Screen of each routed tenant, by tenant ID.
 
 	resumed        []*operation // Must check their predecessor again.
 	rounds         roundClock

@@ -101,6 +101,7 @@ func (t *tenant) close(failure *fairlogv1.Failure) {
 // markClosed is close, but leaves the pending operations to the caller.
 func (t *tenant) markClosed(failure *fairlogv1.Failure) {
 	t.closed = failure
+	t.set.screens.Delete(t.record.Id)
 	if routed := &t.set.routes.tenants; routed.Get(t.record.Id) == t {
 		routed.Delete(t.record.Id)
 	}

@@ -7,6 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -17,6 +18,9 @@ import (
 // Engine. The caller has authorized and validated each request. A Failure may be shared between
 // requests, and must not be modified.
 type Engine interface {
+	// PrepareAppend does the work for an append that needs no state of the loop. It alone is safe for concurrent
+	// use. Calling it before SubmitAppends is optional, and changes no result.
+	PrepareAppend(request *Append)
 	// SubmitAppends starts appends in order. The engine owns each request until it calls CompleteAppend.
 	SubmitAppends(requests ...*Append)
 	// AddChunk passes the next 1 to MaxChunkBytes bytes of a bulk append's body, within its grant.
@@ -99,6 +103,9 @@ type Append struct {
 	Refusal *fairlogv1.Failure
 
 	Sink AppendSink
+
+	// PreparedKey is set by PrepareAppend.
+	PreparedKey keyindex.Key
 }
 
 // Pipeline is shared by the appends of one tenant on one stream, which are submitted in the order of their RequestID.

@@ -29,6 +29,7 @@ const (
 
 // Engine is the part of nodeapi.Engine that the gate calls.
 type Engine interface {
+	PrepareAppend(request *nodeapi.Append)
 	SubmitAppends(requests ...*nodeapi.Append)
 	CountThrottled(tenantID, appendCount uint64)
 }

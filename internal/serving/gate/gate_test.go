@@ -141,3 +141,5 @@ func TestWorkOfAllCallersOfATenantIsLimitedTogether(t *testing.T) {
 	g.GetAccount(2).AwaitWork(nil, time.Millisecond) // These two would outlast the test's timeout if they waited.
 	g.GetAccount(0).AwaitWork(nil, time.Millisecond)
 }
+
+func (e *recordingEngine) PrepareAppend(*nodeapi.Append) {}

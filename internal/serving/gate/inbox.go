@@ -64,6 +64,9 @@ func (b *inbox) initialize(loop eventloop.Loop, engine Engine) {
 
 // SubmitAppends passes admitted appends to the engine. It does not block.
 func (g *Gate) SubmitAppends(requests ...*Append) {
+	for _, request := range requests {
+		g.inbox.engine.PrepareAppend(&request.Append)
+	}
 	b := &g.inbox
 	b.mutex.Lock()
 	for _, request := range requests {

@@ -262,3 +262,5 @@ func (e *mockEngine) ConfirmDisk(bool) *fairlogv1.Failure { return nil }
 func (e *mockEngine) RecoverGroups(_ *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
 	done(nil)
 }
+
+func (e *mockEngine) PrepareAppend(*nodeapi.Append) {}

@@ -84,6 +84,7 @@ func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
 	}
 	clear(x.selectedProbes[:cap(x.selectedProbes)]) // They would keep the replaced filters in memory.
 	x.runsVersion++
+	x.withdrawSummaries()
 	for _, r := range x.runs[start:] {
 		r.stableVersion = x.runsVersion
 	}

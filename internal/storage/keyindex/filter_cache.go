@@ -133,6 +133,7 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 		for index, c := range step.changes {
 			if err == nil && !c.run.isReplaced {
 				c.run.setFilter(int(c.partitionIndex), step.filters[index])
+				x.withdrawSummaries()
 			}
 			x.releaseRun(c.run)
 		}

@@ -79,6 +79,8 @@ type logState struct {
 	memtableLogIndex uint32
 	horizon          int64
 	lookupCount      uint64 // Calls of Get since the log's last flush.
+	screen           Screen
+	runSearchCount   uint64 // Since withdrawSummaries.
 	// probes lists the log's live sections, oldest first, as of Index.runsVersion == probesVersion.
 	probesVersion uint64
 	probes        []probe

@@ -16,7 +16,7 @@ import (
 func getDiskLookupRate(f *fixture, logID uint64, sampleCount int) float64 {
 	loadCount := 0
 	for number := range uint64(sampleCount) {
-		key := Key{Hash{mixBits(number), mixBits(^number)}, makeTestKey(0).Prefix}
+		key := Key{Hash: Hash{mixBits(number), mixBits(^number)}, Prefix: makeTestKey(0).Prefix}
 		if _, _, final := f.Get(logID, key); !final {
 			loadCount++
 		}

@@ -15,6 +15,8 @@ type Key struct {
 	Hash Hash
 	// A lookup skips each run whose range of prefixes for the log excludes Prefix, so a time-ordered key skips all.
 	Prefix Prefix
+
+	absentFrom *runSummary // See Screen.MarkIfAbsent.
 }
 
 // Value is what the index stores for a key. Of two values for one key the greater CommitTime wins,

@@ -1,9 +1,8 @@
 package keyindex
 
 import (
+	"slices"
 	"sort"
-
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // maxConcurrentLoads limits the jobs of Load.
@@ -36,6 +35,8 @@ type lookupState struct {
 	// Scratch space of searchMemory.
 	selectedProbes []selectedProbe
 	matchedProbes  []*probe
+
+	searchedLogs []*logState // Those whose runSearchCount is above 0.
 
 	waitingLogs []*logState // Logs with waiting loads, served round-robin.
 	loadCount   int         // Running jobs.
@@ -85,13 +86,8 @@ func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
 	return value, found, len(x.matchedProbes) == 0
 }
 
-// selectProbes returns the sections that a lookup of key must check, in scratch space. It prefetches
-// their filters and the key's buckets.
-func (x *Index) selectProbes(logID uint64, log *logState, key Key) []selectedProbe {
-	for _, table := range x.memtables {
-		cpucache.PrefetchValue(table.getBucket(key.Hash, 0))
-	}
-	probes, selected := x.getProbes(logID, log), x.selectedProbes[:0]
+// selectProbes appends the sections that a lookup of key must check to selected, and prefetches their filters.
+func selectProbes(selected []selectedProbe, probes []probe, key *Key, getFilter func(probeIndex int, slot uint32) *filter) []selectedProbe {
 	first := len(probes)
 	for first > 0 && !probes[first-1].greatestPrefix.isBelow(key.Prefix) {
 		first--
@@ -99,20 +95,28 @@ func (x *Index) selectProbes(logID uint64, log *logState, key Key) []selectedPro
 	for index := first; index < len(probes); index++ {
 		if p := &probes[index]; p.prefixes.overlaps(prefixRange{key.Prefix, key.Prefix}) {
 			slot := getSlot(p.firstSlot, p.slotCount, key.Hash)
-			selected = append(selected, selectedProbe{p, x.runs[p.runIndex].getFilter(slot), getRowGroup(slot)})
+			selected = append(selected, selectedProbe{p, getFilter(index, slot), getRowGroup(slot)})
 		}
 	}
 	for _, s := range selected {
 		s.filter.prefetchGroup(s.rowGroup)
 	}
-	x.selectedProbes = selected
 	return selected
+}
+
+// keepMatches removes the sections whose filter excludes hash.
+func keepMatches(selected []selectedProbe, hash Hash) []selectedProbe {
+	if len(selected) == 0 {
+		return selected
+	}
+	var query filterQuery
+	query.setHash(hash)
+	return slices.DeleteFunc(selected, func(s selectedProbe) bool { return !s.filter.mayContain(s.rowGroup, &query) })
 }
 
 // searchMemory returns the key's value in the memtables, and sets matchedProbes to the sections that
 // may override it, oldest first.
 func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value, found bool) {
-	selected := x.selectProbes(logID, log, key)
 	for _, table := range x.memtables {
 		stored, _ := table.findEntry(logID, key.Hash)
 		if stored != nil && stored.commitTime >= log.horizon && (!found || stored.commitTime > value.CommitTime) {
@@ -120,13 +124,17 @@ func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value,
 		}
 	}
 
-	if x.matchedProbes = x.matchedProbes[:0]; len(selected) == 0 {
+	x.matchedProbes = x.matchedProbes[:0]
+	if key.absentFrom != nil && key.absentFrom == log.screen.summary.Load() {
 		return value, found
 	}
-	var query filterQuery
-	query.setHash(key.Hash)
-	for _, s := range selected {
-		if s.filter.mayContain(s.rowGroup, &query) && (!found || s.probe.maxTime >= value.CommitTime) {
+	probes := x.getProbes(logID, log)
+	x.countRunSearch(log)
+	x.selectedProbes = selectProbes(x.selectedProbes[:0], probes, &key, func(probeIndex int, slot uint32) *filter {
+		return x.runs[probes[probeIndex].runIndex].getFilter(slot)
+	})
+	for _, s := range keepMatches(x.selectedProbes, key.Hash) {
+		if !found || s.probe.maxTime >= value.CommitTime {
 			x.matchedProbes = append(x.matchedProbes, s.probe)
 		}
 	}

@@ -17,14 +17,11 @@ func (x *Index) prefetchLogs(keys []LogKey) (logs [cpucache.BatchSize]*logState)
 	return logs
 }
 
-// PrefetchGets prefetches what Get reads for up to cpucache.BatchSize keys.
-func (x *Index) PrefetchGets(keys []LogKey) {
-	logs := x.prefetchLogs(keys)
-	for _, log := range logs[:len(keys)] {
-		cpucache.PrefetchSlice(log.probes[max(len(log.probes)-1, 0):]) // A time-ordered key needs no other.
-	}
-	for index, key := range keys {
-		x.selectProbes(key.LogID, logs[index], key.Key)
+// PrefetchGet prefetches what Get reads for a key that a Screen has marked.
+func (x *Index) PrefetchGet(logID uint64, hash Hash) {
+	cpucache.PrefetchValue(&x.getLog(logID).screen)
+	for _, table := range x.memtables {
+		cpucache.PrefetchValue(table.getBucket(hash, 0))
 	}
 }
 

@@ -21,7 +21,6 @@ import (
 const (
 	defaultCacheBytes    = 256 << 20
 	defaultCompactionAge = 5 * time.Minute
-	hotLogCount          = 1 << 14
 	noPosition           = math.MaxUint64
 )
 
@@ -72,8 +71,6 @@ type Store struct {
 	isClosed  bool
 
 	counters counters
-	// hotLogs caches logsByID by the low bits of the ID, which is several times faster than the map.
-	hotLogs  [hotLogCount]*openLog
 	logsByID idmap.Map[openLog]
 	logs     []*openLog // Sorted by incarnation.
 	tables   tableSet
@@ -176,15 +173,11 @@ func (s *Store) insertLog(bounds logBounds) *openLog {
 }
 
 func (s *Store) getOrCreateLog(logID uint64) *openLog {
-	log := s.hotLogs[logID%hotLogCount]
-	if log != nil && log.id == logID {
-		return log
-	}
-	if log = s.logsByID.Get(logID); log == nil {
+	log := s.logsByID.Get(logID)
+	if log == nil {
 		s.counters.incarnation++
 		log = s.insertLog(logBounds{id: logID, incarnation: s.counters.incarnation})
 	}
-	s.hotLogs[logID%hotLogCount] = log
 	return log
 }
 
@@ -236,7 +229,6 @@ func (s *Store) Drop(logID uint64) {
 	}
 	log.isDropped = true
 	s.logsByID.Delete(logID)
-	s.hotLogs[logID%hotLogCount] = nil
 	index := slices.Index(s.logs, log)
 	s.logs = slices.Delete(s.logs, index, index+1)
 }
