@@ -1,9 +1,7 @@
 package main
 
 import (
-	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -43,9 +41,10 @@ func TestSecondProcessWithNodeIDExits(t *testing.T) {
 	c.requireNoError(c.WaitUntilReady(c.newContext()))
 	stopAppends := c.startAppends("payments")
 	for _, directory := range []string{clone, t.TempDir()} {
-		commandLine := fmt.Sprintf("%s --data-dir %s --grpc-address %[3]s --http-address %[3]s --peer-address %[3]s --runtime-dir %s",
-			strings.Join(c.describeNode(2).Command[1:], " "), directory, "127.0.0.1:0", filepath.Join(t.TempDir(), "runtime"))
-		c.checkCommand(commandLine, "", exitFailure, "a second process has the ID of node 2")
+		actual := c.RunSecondProcess(c.newContext(), 2, directory)
+		if !strings.Contains(actual, "a second process has the ID of node 2") || !strings.HasSuffix(actual, "exit status 1") {
+			t.Errorf("output of the second process = %q, expected a refusal by name and its exit", actual)
+		}
 	}
 	stopAppends()
 	c.requireNoError(c.WaitUntilReady(c.newContext()))

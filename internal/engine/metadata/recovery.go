@@ -54,6 +54,9 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Fail
 		return failure
 	}
 	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
+	if request.Groups[0].Id == GroupID {
+		s.nextID += skippedIDCount
+	}
 	for _, lost := range request.LostNodes {
 		updated := proto.CloneOf(findNode(s.nodes, lost.Id))
 		updated.DiskId, updated.FirstReplicaId = LostDiskID, s.allocateID()<<nodeIDBits

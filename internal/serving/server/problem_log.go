@@ -60,7 +60,7 @@ func (s *Server) LogProblems(ctx context.Context) {
 				continue
 			}
 			reports := []*fairlogv1.NodeReport{report}
-			problems := slices.Concat(findNodeProblems(report, now), findTenantProblems(reports), findTokenProblems(reports))
+			problems := slices.Concat(report.Problems, findNodeProblems(report, now), findTenantProblems(reports), findTokenProblems(reports))
 			log.logChanges(problems, now)
 		}
 	}

@@ -46,6 +46,10 @@ var faults = []fault{
 	{"flip-bits", true, makeDiskFault((*injector).flipBits)},
 	{"truncate-file", true, makeDiskFault((*injector).truncateFile)},
 	{"delete-file", true, makeDiskFault((*injector).deleteFile)},
+	{earlierClusterFault, true, (*injector).startEarlierDirectory},
+	{"init-again", true, makeDiskFault((*injector).initializeAgain)},
+	{"second-process", true, (*injector).startSecondProcess},
+	{"lose-quorum", true, (*injector).loseQuorum},
 	{"drain-node", true, (*injector).replaceDrainedNode},
 	{"remove-node", true, (*injector).replaceDeadNode},
 	{"rolling-restart", true, (*injector).runRollingRestart},
@@ -98,6 +102,11 @@ func startInjector(ctx context.Context, s *session) (*injector, error) {
 	}
 	for _, node := range i.cluster.GetDescription().Nodes {
 		i.memberIDs = append(i.memberIDs, node.ID)
+	}
+	if slices.Contains(s.options.Faults, earlierClusterFault) {
+		if err := i.recreateCluster(ctx); err != nil {
+			return nil, errors.Join(err, i.cluster.Stop())
+		}
 	}
 	return i, nil
 }

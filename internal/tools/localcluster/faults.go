@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"syscall"
 
 	"google.golang.org/grpc"
@@ -66,6 +68,32 @@ func (c *Cluster) Reinitialize(nodeID uint32) error {
 		return err
 	}
 	return c.initializeNode(context.Background(), c.getPath(specFileName), nodeID)
+}
+
+// RunSecondProcess runs another process with a node's ID on dataDirectory and on other ports, as another machine
+// would. It returns the output once the process has exited or ctx has ended.
+func (c *Cluster) RunSecondProcess(ctx context.Context, nodeID uint32, dataDirectory string) string {
+	n, err := c.getNode(nodeID)
+	if err != nil {
+		return err.Error()
+	}
+	anyPort := formatAddress(0)
+	arguments := append(slices.Clone(n.description.Command), "--data-dir", dataDirectory, "--runtime-dir", c.getPath("second-runtime"),
+		"--grpc-address", anyPort, "--http-address", anyPort, "--peer-address", anyPort)
+	output, err := exec.CommandContext(ctx, arguments[0], arguments[1:]...).CombinedOutput()
+	return fmt.Sprintf("%s%v", output, err)
+}
+
+// SetBinary replaces the executable of a node that is down.
+func (c *Cluster) SetBinary(nodeID uint32, path string) error {
+	n, err := c.getNode(nodeID)
+	if err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		n.description.Command = slices.Clone(n.description.Command)
+		n.description.Command[slices.Index(n.description.Command, "serve")-1] = path
+	}
+	return err
 }
 
 // SetFaults replaces a node's injected faults; nil clears them. It requires Options.EnableFaultInjection,

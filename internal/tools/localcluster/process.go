@@ -22,7 +22,7 @@ import (
 const logTailBytes = 4096
 
 type node struct {
-	description NodeDescription // Immutable; PID is 0.
+	description NodeDescription // Immutable while the node runs; PID is 0.
 	connection  *grpc.ClientConn
 	process     *process // Protected by Cluster.mutex. nil while the node is down.
 }

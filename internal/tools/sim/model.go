@@ -114,8 +114,8 @@ func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
 // ObserveAppend implements node.Observer.
 func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	t := s.model.tenantsByID[tenantID]
-	if t.hasLostAppends && s.metadata.GetTenant(t.id).GetGroupId() != s.model.applyingGroupID {
-		return // A log that the tenant has left can have the lost appends.
+	if s.model.hasSoleVoters && s.metadata.GetTenant(t.id).GetGroupId() != s.model.applyingGroupID {
+		return // A recovery also applies lost entries of a log that the tenant has left, and then drops that log.
 	}
 	if index := t.findAppendIndex(envelope.FirstOffset); index < len(t.appends) {
 		if !t.appends[index].isEqual(&s.model, &envelope) {

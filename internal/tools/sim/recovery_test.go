@@ -94,7 +94,8 @@ func TestRecoveryRefusesDiscardedPositionAndFencesOldMembers(t *testing.T) {
 		discarded := nodeapi.ReadRequest{Offset: keptOffset + 5, LogEpoch: metadata.FirstLogEpoch, MaxBytes: 1}
 		s.readFrom(s.c, discarded).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
 		s.readFrom(s.c, nodeapi.ReadRequest{Offset: keptOffset, LogEpoch: metadata.FirstLogEpoch, MaxBytes: 1}).expectSuccess()
-		s.addTenant(&fairlogv1.CreateTenantRequest{})
+		later := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.assertTrue(later.id > s.tenant.id+1_000_000, "the next tenant ID is %d, which the lost members can have allocated", later.id)
 
 		s.a.restartNode()
 		s.b.restartNode()
