@@ -37,8 +37,7 @@ type sortState struct {
 func (s *Store) initializeSorting() {
 	segmentBytes := s.options.WAL.GetSegmentBytes()
 	s.sorting.runBytes = min(uint64(s.options.CacheBytes/runCacheDivisor), maxRunSegmentCount*segmentBytes)
-	// A sort holds its own buffers, so the cache needs only the open run and the entries that are not applied yet.
-	s.options.WAL.SetCacheLimit(int(s.sorting.runBytes) * 3 / 2)
+	s.updateCacheRetention()
 }
 
 // addToRun is called before sealed becomes the last table.
@@ -53,8 +52,11 @@ func (s *Store) addToRun(sealed *table, hasLastingAppends bool) {
 	s.updateCacheRetention()
 }
 
+// updateCacheRetention keeps each run in the cache until its sort ends, so that no reader finds it scattered on disk.
 func (s *Store) updateCacheRetention() {
-	s.options.WAL.KeepCache(s.sorting.duePosition != 0 && !s.sorting.isAllExpiring)
+	runBytes := int(s.sorting.runBytes)
+	s.options.WAL.SetCacheLimit(runBytes + max(s.sorting.runningCount*runBytes, runBytes/2))
+	s.options.WAL.KeepCache(s.sorting.runningCount > 0 || s.sorting.duePosition != 0 && !s.sorting.isAllExpiring)
 }
 
 // startNextRun ends the open run, if there is one, and opens one at position.
@@ -128,8 +130,10 @@ func (s *Store) startSort(sources []*table) {
 	}
 	task.view = s.options.WAL.AcquireView(position)
 	s.sorting.runningCount++
+	s.updateCacheRetention()
 	s.runCompaction(pacer.Sort, task, func(error) {
 		s.sorting.runningCount--
+		s.updateCacheRetention()
 		s.removeFromRun(sources)
 	})
 }

@@ -215,3 +215,15 @@ func TestLoneReadIsNotShortened(t *testing.T) {
 		}
 	}
 }
+
+func TestRunIsReadFromMemoryUntilItsSortEnds(t *testing.T) {
+	h := newHarness(t, 1, 1<<20, 50, 0)
+	h.loop.maxJobTime = 200 * time.Millisecond
+	for h.store.sorting.runningCount < maxSortCount {
+		h.writeSteadily(5, 1000)
+	}
+	if actual := h.countReads(".wal", func() { _, _ = h.readLog(0, 0, 1<<20) }); actual > 0 {
+		t.Fatalf("disk read count in the WAL = %d, expected 0", actual)
+	}
+	h.verifyLogs()
+}
