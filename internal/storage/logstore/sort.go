@@ -55,7 +55,7 @@ func (s *Store) addToRun(sealed *table, hasLastingAppends bool) {
 // updateCacheRetention keeps each run in the cache until its sort ends, so that no reader finds it scattered on disk.
 func (s *Store) updateCacheRetention() {
 	runBytes := int(s.sorting.runBytes)
-	s.options.WAL.SetCacheLimit(runBytes + max(s.sorting.runningCount*runBytes, runBytes/2))
+	s.options.WAL.SetCacheLimit(min(s.sorting.runningCount*runBytes+runBytes*3/2, (maxSortCount+1)*runBytes))
 	s.options.WAL.KeepCache(s.sorting.runningCount > 0 || s.sorting.duePosition != 0 && !s.sorting.isAllExpiring)
 }
 
