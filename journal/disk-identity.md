@@ -1,5 +1,7 @@
 # Empty, old and damaged disks
 
+The [restart rule](restart-rule.md) has replaced the copy detection of this page.
+
 ## Problem
 
 A replica that forgets an acknowledgment or a vote can elect a leader without a committed entry. An empty disk is visible. An old copy is not: it looks exactly
