@@ -31,6 +31,7 @@ func newReadCommand() *cobra.Command {
 		Short: "Print a log's records, one per line, up to its current end",
 		Example: `  fairlog read payments --offset 100 --limit 10 --json
   fairlog read payments --position 17:1:110 --json
+  fairlog read payments --since 2027-01-08T14:00:00Z
   fairlog read images --offset 0 --limit 1 --binary > logo.png`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -39,7 +40,9 @@ func newReadCommand() *cobra.Command {
 	var position client.Position
 	command.Flags().Func("position", "resume at this `position`, a nextPosition that --json printed",
 		func(text string) error { return position.UnmarshalText([]byte(text)) })
-	command.MarkFlagsMutuallyExclusive("offset", "position")
+	var since timeValue
+	command.Flags().Var(&since, "since", "start at the first record committed at or after this time: "+timeFormats)
+	command.MarkFlagsMutuallyExclusive("offset", "position", "since")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
@@ -47,6 +50,9 @@ func newReadCommand() *cobra.Command {
 		request := client.ReadRequest{Tenant: arguments[0], Position: position, Offset: *offset}
 		if printer.limit > 0 && printer.limit < defaultPageBytes/expectedRecordBytes {
 			request.MaxBytes = int(printer.limit) * expectedRecordBytes
+		}
+		if since.timestamp != nil {
+			request.Since = since.timestamp.AsTime()
 		}
 		var page client.ReadResult
 		var err error

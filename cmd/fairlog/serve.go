@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/serving/daemon"
@@ -24,7 +25,7 @@ const minNodeGarbageBytes, maxNodeGarbageBytes = 96 << 20, 256 << 20
 func init() { rootCommand.AddCommand(newServeCommand()) }
 
 func newServeCommand() *cobra.Command {
-	var config daemon.Config
+	config := daemon.Config{ArchiveLocalAge: archiver.DefaultLocalAge}
 	var policyName, logLevel, logFormat string
 	command := &cobra.Command{
 		Use:   "serve",
@@ -83,6 +84,9 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.StringVar(&policyName, "admission", "fair", "'fair', or 'none' to measure what admission control gains")
 	flags.Var((*byteCountValue)(&config.MemoryLimitBytes), "memory-limit",
 		"limit of all of the node's memory (default: the cgroup's limit, or else the machine's memory)")
+	flags.StringVar(&config.ArchiveURL, "archive-url", "", "s3://BUCKET/PREFIX or file:///DIRECTORY of the archive, the same on every node")
+	flags.DurationVar(&config.ArchiveInterval, "archive-interval", archiver.DefaultInterval, "time between two uploads of a group's changes")
+	flags.Var((*longDurationValue)(&config.ArchiveLocalAge), "archive-local-age", "age up to which archived records also stay on the disks")
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of gRPC and HTTP connections")
 	flags.IntVar(&config.MaxCalls, "max-calls", server.DefaultMaxCalls, "limit of open streams and running requests")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "limit of a graceful shutdown")

@@ -19,7 +19,7 @@ import (
 func init() {
 	command := &cobra.Command{Use: "tenant", Short: "Manage tenants and their shares"}
 	command.AddCommand(newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(),
-		newTenantUpdateCommand(), newTenantMoveCommand(), newTenantDeleteCommand(), newTenantUsageCommand())
+		newTenantUpdateCommand(), newTenantMoveCommand(), newTenantDeleteCommand(), newTenantDeletionsCommand(), newTenantUsageCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -249,12 +249,19 @@ func printTenant(command *cobra.Command, tenant *fairlogv1.Tenant) error {
 		printRow("key retention", formatDurationLimit(tenant.KeyRetention))
 		printRow("max key age", formatDurationLimit(tenant.MaxKeyAge))
 		printRow("hold", tenant.Hold)
+		if tenant.Restoring {
+			printRow("restore", "unfinished; 'fairlog restore' continues it")
+		}
 		usage := tenant.Usage
 		if usage == nil {
 			return
 		}
 		printRow("start offset", usage.StartOffset)
 		printRow("end offset", usage.EndOffset)
+		if usage.ArchivedOffset > 0 {
+			printRow("archived offset", usage.ArchivedOffset)
+			printRow("local start offset", usage.LocalStartOffset)
+		}
 		printRow("stored", humanize.Bytes(usage.StoredBytes))
 		printRow("point rate", humanize.Bytes(usage.PointRate)+"/s")
 		printRow("share rate", humanize.Bytes(usage.ShareRate)+"/s")

@@ -29,7 +29,7 @@ type ArchiveReport struct {
 	LagSeconds float64 `protobuf:"fixed64,1,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// Stored appends that the bucket lacks.
 	UnarchivedBytes uint64 `protobuf:"varint,2,opt,name=unarchived_bytes,json=unarchivedBytes,proto3" json:"unarchived_bytes,omitempty"`
-	// The cause of the last failure, until an upload succeeds or nothing is left to upload.
+	// The cause of the last failure, until the bucket has worked for one interval.
 	Error               string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	ErrorCount          uint64 `protobuf:"varint,4,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
 	UploadedBytes       uint64 `protobuf:"varint,5,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`

@@ -1773,7 +1773,11 @@ type SetFaultsRequest struct {
 	FsyncError       bool     `protobuf:"varint,7,opt,name=fsync_error,json=fsyncError,proto3" json:"fsync_error,omitempty"`
 	DiskFull         bool     `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Added to the node's wall clock.
-	ClockOffset   *durationpb.Duration `protobuf:"bytes,20,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	ClockOffset *durationpb.Duration `protobuf:"bytes,20,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	// Every request to the archive's bucket fails.
+	ArchiveOutage bool `protobuf:"varint,40,opt,name=archive_outage,json=archiveOutage,proto3" json:"archive_outage,omitempty"`
+	// Some of them fail or lose their response, and some uploads arrive late or twice.
+	ArchiveErrors bool `protobuf:"varint,41,opt,name=archive_errors,json=archiveErrors,proto3" json:"archive_errors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1869,6 +1873,20 @@ func (x *SetFaultsRequest) GetClockOffset() *durationpb.Duration {
 		return x.ClockOffset
 	}
 	return nil
+}
+
+func (x *SetFaultsRequest) GetArchiveOutage() bool {
+	if x != nil {
+		return x.ArchiveOutage
+	}
+	return false
+}
+
+func (x *SetFaultsRequest) GetArchiveErrors() bool {
+	if x != nil {
+		return x.ArchiveErrors
+	}
+	return false
 }
 
 type GetRoutesResponse_Node struct {
@@ -2163,7 +2181,7 @@ var File_api_fairlog_v1_cluster_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x1capi/fairlog/v1/cluster.proto\x12\n" +
-	"fairlog.v1\x1a\x1bapi/fairlog/v1/status.proto\x1a\x1aapi/fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1bapi/fairlog/v1/status.proto\x1a\x1aapi/fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
 	"\x05Empty\",\n" +
 	"\x10GetRoutesRequest\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\"\xc4\x03\n" +
@@ -2316,7 +2334,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"expireTime\"E\n" +
 	"\x12RevokeTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xfd\x02\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xcb\x03\n" +
 	"\x10SetFaultsRequest\x12:\n" +
 	"\vfsync_delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"fsyncDelay\x12\x1f\n" +
@@ -2330,7 +2348,9 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\vfsync_error\x18\a \x01(\bR\n" +
 	"fsyncError\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
-	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset2\x90\x0f\n" +
+	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\x12%\n" +
+	"\x0earchive_outage\x18( \x01(\bR\rarchiveOutage\x12%\n" +
+	"\x0earchive_errors\x18) \x01(\bR\rarchiveErrors2\xfe\x10\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2341,6 +2361,10 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"MoveTenant\x12\x1d.fairlog.v1.MoveTenantRequest\x1a\x12.fairlog.v1.Tenant\x12B\n" +
 	"\fDeleteTenant\x12\x1f.fairlog.v1.DeleteTenantRequest\x1a\x11.fairlog.v1.Empty\x12T\n" +
+	"\rListDeletions\x12 .fairlog.v1.ListDeletionsRequest\x1a!.fairlog.v1.ListDeletionsResponse\x12E\n" +
+	"\rRestoreTenant\x12 .fairlog.v1.RestoreTenantRequest\x1a\x12.fairlog.v1.Tenant\x12O\n" +
+	"\n" +
+	"RestoreLog\x12\x1d.fairlog.v1.RestoreLogRequest\x1a\x1e.fairlog.v1.RestoreLogResponse(\x010\x01\x12T\n" +
 	"\rCheckDeletion\x12 .fairlog.v1.CheckDeletionRequest\x1a!.fairlog.v1.CheckDeletionResponse\x12Z\n" +
 	"\x0fGetUsageHistory\x12\".fairlog.v1.GetUsageHistoryRequest\x1a#.fairlog.v1.GetUsageHistoryResponse\x12Q\n" +
 	"\fGetNodeUsage\x12\x1f.fairlog.v1.GetNodeUsageRequest\x1a .fairlog.v1.GetNodeUsageResponse\x12<\n" +
@@ -2413,15 +2437,20 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),        // 33: google.protobuf.Duration
 	(*TenantUsage)(nil),                // 34: fairlog.v1.TenantUsage
 	(*timestamppb.Timestamp)(nil),      // 35: google.protobuf.Timestamp
-	(*GetUsageHistoryRequest)(nil),     // 36: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),        // 37: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),                 // 38: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),           // 39: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),       // 40: fairlog.v1.GetNodeReportRequest
-	(*GetUsageHistoryResponse)(nil),    // 41: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 42: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 43: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 44: fairlog.v1.NodeReport
+	(*ListDeletionsRequest)(nil),       // 36: fairlog.v1.ListDeletionsRequest
+	(*RestoreTenantRequest)(nil),       // 37: fairlog.v1.RestoreTenantRequest
+	(*RestoreLogRequest)(nil),          // 38: fairlog.v1.RestoreLogRequest
+	(*GetUsageHistoryRequest)(nil),     // 39: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 40: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 41: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 42: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 43: fairlog.v1.GetNodeReportRequest
+	(*ListDeletionsResponse)(nil),      // 44: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 45: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 46: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 47: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 48: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 49: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	28, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
@@ -2456,54 +2485,60 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	9,  // 29: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
 	10, // 30: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
 	11, // 31: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	12, // 32: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	36, // 33: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	37, // 34: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	38, // 35: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	39, // 36: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	40, // 37: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	14, // 38: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	17, // 39: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	17, // 40: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	17, // 41: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	18, // 42: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	19, // 43: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
-	15, // 44: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
-	16, // 45: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	22, // 46: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	23, // 47: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	24, // 48: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	26, // 49: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	27, // 50: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 51: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 52: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 53: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 54: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 55: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 56: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 57: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 58: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	13, // 59: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	41, // 60: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	42, // 61: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 62: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	43, // 63: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	44, // 64: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 65: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 66: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 67: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	21, // 68: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 69: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
-	20, // 70: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 71: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 72: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 73: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 74: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	25, // 75: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 76: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 77: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	51, // [51:78] is the sub-list for method output_type
-	24, // [24:51] is the sub-list for method input_type
+	36, // 32: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	37, // 33: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	38, // 34: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	12, // 35: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	39, // 36: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	40, // 37: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	41, // 38: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	42, // 39: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	43, // 40: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	14, // 41: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	17, // 42: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	17, // 43: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	17, // 44: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	18, // 45: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	19, // 46: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	15, // 47: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	16, // 48: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	22, // 49: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	23, // 50: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	24, // 51: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	26, // 52: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	27, // 53: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 54: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 55: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 56: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 57: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 58: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 59: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 60: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	0,  // 61: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	44, // 62: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 63: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	45, // 64: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	13, // 65: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	46, // 66: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	47, // 67: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 68: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	48, // 69: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	49, // 70: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 71: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 72: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 73: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	21, // 74: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 75: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
+	20, // 76: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 77: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 78: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 79: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 80: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	25, // 81: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 82: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 83: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	54, // [54:84] is the sub-list for method output_type
+	24, // [24:54] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2514,6 +2549,7 @@ func file_api_fairlog_v1_cluster_proto_init() {
 	if File_api_fairlog_v1_cluster_proto != nil {
 		return
 	}
+	file_api_fairlog_v1_archive_proto_init()
 	file_api_fairlog_v1_status_proto_init()
 	file_api_fairlog_v1_usage_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}

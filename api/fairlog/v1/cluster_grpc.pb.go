@@ -27,6 +27,9 @@ const (
 	ClusterService_UpdateTenant_FullMethodName    = "/fairlog.v1.ClusterService/UpdateTenant"
 	ClusterService_MoveTenant_FullMethodName      = "/fairlog.v1.ClusterService/MoveTenant"
 	ClusterService_DeleteTenant_FullMethodName    = "/fairlog.v1.ClusterService/DeleteTenant"
+	ClusterService_ListDeletions_FullMethodName   = "/fairlog.v1.ClusterService/ListDeletions"
+	ClusterService_RestoreTenant_FullMethodName   = "/fairlog.v1.ClusterService/RestoreTenant"
+	ClusterService_RestoreLog_FullMethodName      = "/fairlog.v1.ClusterService/RestoreLog"
 	ClusterService_CheckDeletion_FullMethodName   = "/fairlog.v1.ClusterService/CheckDeletion"
 	ClusterService_GetUsageHistory_FullMethodName = "/fairlog.v1.ClusterService/GetUsageHistory"
 	ClusterService_GetNodeUsage_FullMethodName    = "/fairlog.v1.ClusterService/GetNodeUsage"
@@ -66,6 +69,13 @@ type ClusterServiceClient interface {
 	// MoveTenant starts a move. It has ended when GetTenant shows no target_group_id.
 	MoveTenant(ctx context.Context, in *MoveTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
 	DeleteTenant(ctx context.Context, in *DeleteTenantRequest, opts ...grpc.CallOption) (*Empty, error)
+	// ListDeletions returns the deleted tenants whose erasure is in progress, and the last 1,000 others.
+	ListDeletions(ctx context.Context, in *ListDeletionsRequest, opts ...grpc.CallOption) (*ListDeletionsResponse, error)
+	// RestoreTenant creates a tenant from an archive's catalog. It serves no request until a RestoreLog has ended.
+	// A repeated call returns the same tenant. Both methods are for "fairlog restore".
+	RestoreTenant(ctx context.Context, in *RestoreTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
+	// RestoreLog fills the log of such a tenant, or resumes that. It is not forwarded to the leader.
+	RestoreLog(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RestoreLogRequest, RestoreLogResponse], error)
 	// CheckDeletion counts the records that a trim or a retention limit would delete now. It changes nothing.
 	CheckDeletion(ctx context.Context, in *CheckDeletionRequest, opts ...grpc.CallOption) (*CheckDeletionResponse, error)
 	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 7 days.
@@ -185,6 +195,39 @@ func (c *clusterServiceClient) DeleteTenant(ctx context.Context, in *DeleteTenan
 	}
 	return out, nil
 }
+
+func (c *clusterServiceClient) ListDeletions(ctx context.Context, in *ListDeletionsRequest, opts ...grpc.CallOption) (*ListDeletionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListDeletionsResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ListDeletions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) RestoreTenant(ctx context.Context, in *RestoreTenantRequest, opts ...grpc.CallOption) (*Tenant, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Tenant)
+	err := c.cc.Invoke(ctx, ClusterService_RestoreTenant_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) RestoreLog(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RestoreLogRequest, RestoreLogResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ClusterService_ServiceDesc.Streams[0], ClusterService_RestoreLog_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RestoreLogRequest, RestoreLogResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ClusterService_RestoreLogClient = grpc.BidiStreamingClient[RestoreLogRequest, RestoreLogResponse]
 
 func (c *clusterServiceClient) CheckDeletion(ctx context.Context, in *CheckDeletionRequest, opts ...grpc.CallOption) (*CheckDeletionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -394,6 +437,13 @@ type ClusterServiceServer interface {
 	// MoveTenant starts a move. It has ended when GetTenant shows no target_group_id.
 	MoveTenant(context.Context, *MoveTenantRequest) (*Tenant, error)
 	DeleteTenant(context.Context, *DeleteTenantRequest) (*Empty, error)
+	// ListDeletions returns the deleted tenants whose erasure is in progress, and the last 1,000 others.
+	ListDeletions(context.Context, *ListDeletionsRequest) (*ListDeletionsResponse, error)
+	// RestoreTenant creates a tenant from an archive's catalog. It serves no request until a RestoreLog has ended.
+	// A repeated call returns the same tenant. Both methods are for "fairlog restore".
+	RestoreTenant(context.Context, *RestoreTenantRequest) (*Tenant, error)
+	// RestoreLog fills the log of such a tenant, or resumes that. It is not forwarded to the leader.
+	RestoreLog(grpc.BidiStreamingServer[RestoreLogRequest, RestoreLogResponse]) error
 	// CheckDeletion counts the records that a trim or a retention limit would delete now. It changes nothing.
 	CheckDeletion(context.Context, *CheckDeletionRequest) (*CheckDeletionResponse, error)
 	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 7 days.
@@ -457,6 +507,15 @@ func (UnimplementedClusterServiceServer) MoveTenant(context.Context, *MoveTenant
 }
 func (UnimplementedClusterServiceServer) DeleteTenant(context.Context, *DeleteTenantRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteTenant not implemented")
+}
+func (UnimplementedClusterServiceServer) ListDeletions(context.Context, *ListDeletionsRequest) (*ListDeletionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDeletions not implemented")
+}
+func (UnimplementedClusterServiceServer) RestoreTenant(context.Context, *RestoreTenantRequest) (*Tenant, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreTenant not implemented")
+}
+func (UnimplementedClusterServiceServer) RestoreLog(grpc.BidiStreamingServer[RestoreLogRequest, RestoreLogResponse]) error {
+	return status.Error(codes.Unimplemented, "method RestoreLog not implemented")
 }
 func (UnimplementedClusterServiceServer) CheckDeletion(context.Context, *CheckDeletionRequest) (*CheckDeletionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckDeletion not implemented")
@@ -679,6 +738,49 @@ func _ClusterService_DeleteTenant_Handler(srv interface{}, ctx context.Context, 
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _ClusterService_ListDeletions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDeletionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ListDeletions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ListDeletions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ListDeletions(ctx, req.(*ListDeletionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_RestoreTenant_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreTenantRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RestoreTenant(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RestoreTenant_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RestoreTenant(ctx, req.(*RestoreTenantRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_RestoreLog_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ClusterServiceServer).RestoreLog(&grpc.GenericServerStream[RestoreLogRequest, RestoreLogResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ClusterService_RestoreLogServer = grpc.BidiStreamingServer[RestoreLogRequest, RestoreLogResponse]
 
 func _ClusterService_CheckDeletion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckDeletionRequest)
@@ -1062,6 +1164,14 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ClusterService_DeleteTenant_Handler,
 		},
 		{
+			MethodName: "ListDeletions",
+			Handler:    _ClusterService_ListDeletions_Handler,
+		},
+		{
+			MethodName: "RestoreTenant",
+			Handler:    _ClusterService_RestoreTenant_Handler,
+		},
+		{
 			MethodName: "CheckDeletion",
 			Handler:    _ClusterService_CheckDeletion_Handler,
 		},
@@ -1138,6 +1248,13 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ClusterService_SetFaults_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "RestoreLog",
+			Handler:       _ClusterService_RestoreLog_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "api/fairlog/v1/cluster.proto",
 }

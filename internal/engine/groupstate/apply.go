@@ -65,7 +65,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 			if storedBytes := sumLengths(pieces); storedBytes != envelopeBytes+int(envelope.BodyBytes) {
 				panic(fmt.Sprintf("log %d: upload %d has storedBytes=%d, but bodyBytes=%d", subject, uploadID, storedBytes, envelope.BodyBytes))
 			}
-			s.applyAppend(indexes, subject, indexes.Hasher.MakeKey(s.getLog(subject).TenantID, envelope.Key), &envelope, pieces)
+			s.applyAppend(indexes, subject, s.getLog(subject).MakeKey(indexes.Hasher, envelope.Key), &envelope, pieces)
 			delete(s.staged, uploadID)
 		case commandAbort:
 			delete(s.staged, subject)
@@ -116,7 +116,7 @@ func (s *State) applyPendingAppends(indexes *Indexes) {
 	}
 	for index, logID := range logIDs {
 		log, envelope := s.getLog(logID), &appends[index].envelope
-		keys = append(keys, keyindex.LogKey{LogID: logID, Key: indexes.Hasher.MakeKey(log.TenantID, envelope.Key)})
+		keys = append(keys, keyindex.LogKey{LogID: logID, Key: log.MakeKey(indexes.Hasher, envelope.Key)})
 	}
 	indexes.Keys.PrefetchPuts(keys)
 	for index, logID := range logIDs {
@@ -188,7 +188,12 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 	case commandFence:
 		commitTime := int64(reader.ReadUvarint())
 		s.AdvanceTime(log, commitTime)
-		indexes.Keys.Put(logID, indexes.Hasher.MakeKey(log.TenantID, reader.ReadBytes()), keyindex.Value{CommitTime: commitTime})
+		indexes.Keys.Put(logID, log.MakeKey(indexes.Hasher, reader.ReadBytes()), keyindex.Value{CommitTime: commitTime})
+		log.RecordFence(commitTime)
+	case commandAddSegment, commandAddPack, commandEvict, commandAdoptArchive:
+		log.applyArchiveCommand(indexes, kind, logID, reader)
+	case commandSetKeyHasher:
+		log.KeyHasher = keyindex.DecodeTenantHasher(reader)
 	case commandTrim:
 		if start := readBoundary(reader); start.Offset > log.Start.Offset {
 			log.Start, log.EndOffset, log.EndByte = start, max(log.EndOffset, start.Offset), max(log.EndByte, start.Byte)

@@ -24,9 +24,14 @@ const (
 	commandMetadata        = 14 // 0: sized metadatapb.Command
 
 	// From format version 2 on.
-	commandSetElapsed  = 15 // elapsed clock
-	commandDateHorizon = 16 // log ID: key horizon, its date
-	commandSetAges     = 17 // log ID: date of the key horizon, timeline
+	commandSetElapsed   = 15 // elapsed clock
+	commandDateHorizon  = 16 // log ID: key horizon, its date
+	commandSetAges      = 17 // log ID: date of the key horizon, timeline
+	commandAddSegment   = 18 // log ID: segment ID, progress
+	commandAddPack      = 19 // log ID: progress
+	commandEvict        = 20 // log ID: offset, byte, previous commit time
+	commandAdoptArchive = 21 // log ID: start, archive
+	commandSetKeyHasher = 22 // log ID: secret, tenant ID
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -25,13 +26,14 @@ type Phase uint8
 // The phases.
 const (
 	Active    Phase = iota
-	Importing       // A move is filling the log.
+	Importing       // A move or a restore is filling the log.
 	Sealed          // A move is about to replace the log.
 )
 
 // Log describes one tenant's log. Nothing in it depends on a Raft index, so it can move between groups.
 type Log struct {
 	TenantID   uint64
+	KeyHasher  *keyindex.TenantHasher // Replaces Indexes.Hasher for a restored tenant.
 	Phase      Phase
 	Start      logstore.Boundary
 	EndOffset  uint64
@@ -42,9 +44,10 @@ type Log struct {
 	// KeyHorizonDate is the time of KeyHorizon by the clocks at its expiry: their time minus its age. 0 if unknown.
 	KeyHorizonDate int64
 	Timeline       Timeline
+	Archive        *Archive // Nil before the first upload.
 }
 
-// Encode appends the log's description, without KeyHorizonDate and Timeline, to buffer.
+// Encode appends the log's description, without its ages, Archive and KeyHasher, to buffer.
 func (l *Log) Encode(buffer []byte) []byte {
 	return codec.AppendUvarints(buffer, l.TenantID, uint64(l.Phase), l.Start.Offset, l.Start.Byte,
 		uint64(l.Start.PreviousCommitTime), l.EndOffset, l.EndByte, uint64(l.FirstTime), uint64(l.LastTime), uint64(l.KeyHorizon))
@@ -66,6 +69,14 @@ func (l *Log) EncodeAges(buffer []byte, elapsed int64) []byte {
 
 func (l *Log) decodeAges(reader *codec.Reader, elapsed int64) {
 	l.KeyHorizonDate, l.Timeline = int64(reader.ReadUvarint()), decodeTimeline(reader, elapsed)
+}
+
+// AreAgesValid reports whether ages is empty or a result of Log.EncodeAges.
+func AreAgesValid(ages []byte) bool {
+	var log Log
+	reader := codec.NewReader(ages)
+	log.decodeAges(&reader, 0)
+	return len(ages) == 0 || reader.Err() == nil && reader.Len() == 0 && len(log.Timeline.earlier) <= maxEarlierSpanCount
 }
 
 func readBoundary(reader *codec.Reader) logstore.Boundary {
@@ -123,10 +134,10 @@ func New() *State {
 // ListLogIDs returns the sorted IDs of the logs.
 func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
 
-// CountRetainedBytes returns the stored size of all appends that are not trimmed.
+// CountRetainedBytes returns the stored size of all appends that the replicas keep.
 func (s *State) CountRetainedBytes() (totalBytes uint64) {
 	for _, log := range s.Logs {
-		totalBytes += log.EndByte - log.Start.Byte
+		totalBytes += log.GetLocalBytes()
 	}
 	return totalBytes
 }
@@ -168,12 +179,18 @@ func (s *State) Encode() []byte {
 			buffer = chunk.Encode(buffer)
 		}
 	}
-	if s.Elapsed == 0 {
+	hasExtensions := slices.ContainsFunc(logIDs, func(logID uint64) bool { return s.Logs[logID].hasExtension() })
+	if s.Elapsed == 0 && !hasExtensions {
 		return buffer // Format version 1 ends here.
 	}
 	buffer = codec.AppendUvarints(buffer, uint64(s.Elapsed))
 	for _, logID := range logIDs {
 		buffer = s.Logs[logID].EncodeAges(buffer, s.Elapsed)
+	}
+	if hasExtensions {
+		for _, logID := range logIDs {
+			buffer = s.Logs[logID].encodeExtension(buffer)
+		}
 	}
 	return buffer
 }
@@ -197,6 +214,11 @@ func Decode(data []byte) (*State, error) {
 		s.Elapsed = int64(reader.ReadUvarint())
 		for _, logID := range s.ListLogIDs() {
 			s.Logs[logID].decodeAges(&reader, s.Elapsed)
+		}
+	}
+	if reader.Len() > 0 {
+		for _, logID := range s.ListLogIDs() {
+			s.Logs[logID].decodeExtension(&reader)
 		}
 	}
 	if err := reader.Err(); err != nil {

@@ -18,13 +18,13 @@ func (s *Set) CheckDeletion(
 			ageNs := int64(request.RetentionAge.AsDuration())
 			limit := t.computeRetentionLimit(ageNs, request.RetentionBytes)
 			limit.Offset = request.TrimOffset
-			s.logs.FindBoundary(t.logID, limit, func(start logstore.Boundary, err error) {
+			t.findBoundary(limit, func(start, _ logstore.Boundary, failure *fairlogv1.Failure) {
 				log := t.getApplied()
 				response := &fairlogv1.CheckDeletionResponse{StartOffset: log.Start.Offset, EndOffset: log.EndOffset}
 				if start.Offset > log.Start.Offset {
 					response.DeletedRecordCount, response.DeletedBytes = start.Offset-log.Start.Offset, start.Byte-log.Start.Byte
 				}
-				done(response, t.checkStorageResult(err))
+				done(response, failure)
 			})
 		})
 	})

@@ -6,12 +6,13 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-// Import fills the target log of a tenant move, as bulk work of that tenant. Each method that takes done
+// Import fills the target log of a move, or the log of a restore, as bulk work of that tenant. Each method that takes done
 // calls it once its commands are applied, or with false if they may not be. If the Term ends or the move is
 // canceled first, it may never call done.
 type Import struct {
@@ -20,7 +21,11 @@ type Import struct {
 
 // OpenImport creates the target log of record's move, unless it exists.
 func (term *Term) OpenImport(record *metadatapb.Tenant) Import {
-	t := term.getTenant(record, record.TargetLogId)
+	return term.openImport(record, record.TargetLogId)
+}
+
+func (term *Term) openImport(record *metadatapb.Tenant, logID uint64) Import {
+	t := term.getTenant(record, logID)
 	if !t.exists {
 		t.phase = groupstate.Importing
 		t.ensureLog()
@@ -28,10 +33,11 @@ func (term *Term) OpenImport(record *metadatapb.Tenant) Import {
 	return Import{target: t}
 }
 
-// IsOpen reports whether the Term lasts and the metadata still names the log as the move's target.
+// IsOpen reports whether the Term lasts and the metadata still names the log as the target.
 func (i Import) IsOpen() bool {
 	t := i.target
-	return t.closed == nil && t.set.metadata.GetTenant(t.record.Id).GetTargetLogId() == t.logID
+	record := t.set.metadata.GetTenant(t.record.Id)
+	return t.closed == nil && (record.GetTargetLogId() == t.logID || metadata.IsRestoring(record))
 }
 
 // IsActivated reports whether the activation of the log has been proposed.
@@ -100,15 +106,20 @@ func (i Import) StoreKeys(page []byte, done func(ok bool)) {
 func (i Import) StoreAppends(appends []record.Append, done func(ok bool)) {
 	t := i.target
 	var steps []*importStep
-	for index := range appends {
-		stored := &appends[index]
-		if stored.BodyBytes <= fairlogv1.MaxChunkBytes {
-			steps = append(steps, newImportStep(stored.GetStoredSize(), func(batch groupstate.Batch) groupstate.Batch {
-				t.advanceEnd(stored)
-				return batch.AppendStored(t.logID, stored)
+	for len(appends) > 0 {
+		if small, cost := takeSmallAppends(appends); len(small) > 0 {
+			steps = append(steps, newImportStep(cost, func(batch groupstate.Batch) groupstate.Batch {
+				t.advanceEnd(&small[len(small)-1])
+				for index := range small {
+					batch = batch.AppendStored(t.logID, &small[index])
+				}
+				return batch
 			}))
+			appends = appends[len(small):]
 			continue
 		}
+		stored := &appends[0]
+		appends = appends[1:]
 		uploadID := t.term.next.allocateUploadID()
 		for data := range slices.Chunk(stored.Body, fairlogv1.MaxChunkBytes) {
 			steps = append(steps, newImportStep(len(data), func(batch groupstate.Batch) groupstate.Batch {
@@ -125,6 +136,19 @@ func (i Import) StoreAppends(appends []record.Append, done func(ok bool)) {
 	i.enqueueSteps(done, steps...)
 }
 
+// takeSmallAppends returns the first appends that make one step of about a chunk's size, and their cost without
+// the fixed cost of that step.
+func takeSmallAppends(appends []record.Append) (small []record.Append, cost int) {
+	for index := range appends {
+		stored := &appends[index]
+		if stored.BodyBytes > fairlogv1.MaxChunkBytes || index > 0 && cost+stored.GetStoredSize() > fairlogv1.MaxChunkBytes {
+			return appends[:index], cost
+		}
+		cost += stored.GetStoredSize() + min(index, 1)*fairlogv1.AppendCost
+	}
+	return appends, cost
+}
+
 // Activate ends the import from the sealed log source. ages is its leader's result of EncodeAges.
 func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)) {
 	t, term := i.target, i.target.term
@@ -132,6 +156,9 @@ func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)
 		term.takeReading()
 		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: term.clock.elapsed}
 		batch := term.next.batch.Trim(t.logID, source.Start).Activate(t.logID, source)
+		if source.Archive != nil {
+			batch = batch.AdoptArchive(t.logID, source)
+		}
 		if len(ages) == 0 || term.clock.origin == 0 {
 			return batch // The ages then count from the import.
 		}

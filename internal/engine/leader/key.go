@@ -35,7 +35,7 @@ func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse,
 				done(nil, failure)
 				return
 			}
-			t.loadKey(s.hasher.MakeKey(query.TenantID, query.Key), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+			t.loadKey(t.makeKey(query.Key), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
 				if failure != nil {
 					done(nil, failure)
 					return

@@ -3,7 +3,8 @@ package leader
 import "github.com/hollowmere/fairlog/internal/storage/keyindex"
 
 // lockTable has the one operation that may decide each key. An operation holds its key from the lookup until it
-// is applied or refused, which makes the lookup atomic with the proposal. A hash covers the tenant ID.
+// is applied or refused, which makes the lookup atomic with the proposal.
+// A restored tenant keeps its hashes, so they can equal those of another tenant.
 //
 // The hashes are keyed and uniform, so they select a bucket directly. A bucket is a list through operation.nextLock.
 type lockTable struct {
@@ -16,19 +17,19 @@ const bucketsPerLock = 8
 func newLockTable() lockTable { return lockTable{buckets: make([]*operation, bucketsPerLock)} }
 
 // findLink returns the link that points to the holder of hash, or the nil link at the end of its bucket.
-func (l *lockTable) findLink(hash keyindex.Hash) **operation {
+func (l *lockTable) findLink(t *tenant, hash keyindex.Hash) **operation {
 	link := &l.buckets[hash[0]&uint64(len(l.buckets)-1)]
-	for *link != nil && (*link).key.Hash != hash {
+	for *link != nil && ((*link).key.Hash != hash || (*link).tenant != t) {
 		link = &(*link).nextLock
 	}
 	return link
 }
 
-func (l *lockTable) findHolder(hash keyindex.Hash) *operation { return *l.findLink(hash) }
+func (l *lockTable) findHolder(t *tenant, hash keyindex.Hash) *operation { return *l.findLink(t, hash) }
 
 // addHolder locks op's key, which must be free.
 func (l *lockTable) addHolder(op *operation) {
-	*l.findLink(op.key.Hash) = op
+	*l.findLink(op.tenant, op.key.Hash) = op
 	l.count++
 	if l.count*bucketsPerLock > len(l.buckets) {
 		l.resize(2 * len(l.buckets))
@@ -36,7 +37,7 @@ func (l *lockTable) addHolder(op *operation) {
 }
 
 func (l *lockTable) removeHolder(op *operation) {
-	*l.findLink(op.key.Hash) = op.nextLock
+	*l.findLink(op.tenant, op.key.Hash) = op.nextLock
 	op.nextLock = nil
 	l.count--
 }
@@ -55,7 +56,7 @@ func (l *lockTable) resize(bucketCount int) {
 		for op != nil {
 			next := op.nextLock
 			op.nextLock = nil
-			*l.findLink(op.key.Hash) = op
+			*l.findLink(op.tenant, op.key.Hash) = op
 			op = next
 		}
 	}

@@ -104,6 +104,9 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 		op.refuse(failure)
 		return
 	}
+	if t.keyHasher != nil { // The key was hashed before its tenant was known.
+		op.key = t.makeKey(op.getRawKey())
+	}
 	op.routePipeline(t.logID)
 	op.tenant, op.stage = t, stageChecking
 	t.term.pending.add(op)
@@ -129,7 +132,7 @@ func (op *operation) leavePending(next stage) {
 // lockKey makes op the holder of its key and checks the key, or else queues op behind the holder.
 func (op *operation) lockKey() {
 	t := op.tenant
-	holder := t.term.locks.findHolder(op.key.Hash)
+	holder := t.term.locks.findHolder(t, op.key.Hash)
 	switch {
 	case op.stage != stageChecking:
 	case t.closed != nil:

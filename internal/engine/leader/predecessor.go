@@ -19,8 +19,8 @@ func (op *operation) checkPredecessor() {
 		op.enqueue()
 		return
 	}
-	key := t.set.hasher.MakeKey(t.record.Id, op.request.AfterKey)
-	if predecessor := t.term.locks.findHolder(key.Hash); predecessor != nil && predecessor != op {
+	key := t.makeKey(op.request.AfterKey)
+	if predecessor := t.term.locks.findHolder(t, key.Hash); predecessor != nil && predecessor != op {
 		switch {
 		case op.request.AfterRequestID != 0 && !op.namesAttempt(predecessor.request):
 			// That attempt can be a later one of op's own pipeline, which waits for op.

@@ -84,9 +84,11 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 		t.confirmReads(func(failure *fairlogv1.Failure) {
 			if failure != nil {
 				done(nodeapi.ReadResult{}, failure)
-				return
+			} else if request.SinceTime != 0 {
+				t.readSince(request, done)
+			} else {
+				t.readApplied(request, done)
 			}
-			t.readApplied(request, done)
 		})
 	})
 }
@@ -94,6 +96,10 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	s, log := t.set, t.getApplied()
 	result := nodeapi.ReadResult{StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetLogEpoch(t.record)}
+	if request.SinceTime != 0 {
+		request.Offset = max(request.Offset, log.Start.Offset)
+		result.Offset = request.Offset
+	}
 	if failure := t.checkPosition(request.LogEpoch, request.Offset); failure != nil {
 		done(result, failure)
 		return
@@ -106,10 +112,15 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 		done(result, nil)
 		return
 	}
+	if request.Offset < log.GetLocalStart().Offset {
+		t.readArchived(request, result, done)
+		return
+	}
 	s.logs.ReadAppends(t.logID, request.Offset, log.EndOffset, request.MaxBytes, t.record.Weight, func(appends []record.Append, err error) {
 		failure := t.checkStorageResult(err)
-		if t.closed == nil && errors.Is(err, logstore.ErrTrimmed) {
-			failure = refuseOffset(request.Offset, t.getApplied())
+		if t.closed == nil && errors.Is(err, logstore.ErrTrimmed) && request.Offset < t.getApplied().GetLocalStart().Offset {
+			t.readApplied(request, done) // A trim or an eviction has overtaken the read.
+			return
 		}
 		if failure == nil {
 			result.Appends = appends

@@ -94,6 +94,7 @@ func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
 		P99Ms: float64(t.usage.meter.FindRecentP99().Microseconds()) / 1000, QueuedBytes: uint64(t.pendingBytes),
 		Throttled: conditions.Throttled, RefusalCounts: t.usage.meter.GetRefusals().GetByName(),
 		MissedTarget: conditions.MissedTarget, OverQuota: conditions.OverQuota,
+		ArchivedOffset: log.GetArchive().Uploaded.End.Offset, LocalStartOffset: log.GetLocalStart().Offset,
 		ShareRate: uint64(t.share.GetShareRate(now)),
 	}
 }

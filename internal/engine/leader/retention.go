@@ -35,7 +35,10 @@ func (s *Set) Trim(request nodeapi.TrimRequest, done func(startOffset uint64, fa
 
 // trimTo drops the whole appends that limit selects. settings, if not nil, is the record whose retention gave limit.
 func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenant, done func(*fairlogv1.Failure)) {
-	t.set.logs.FindBoundary(t.logID, limit, func(start logstore.Boundary, err error) {
+	t.findBoundary(limit, func(start, blockEnd logstore.Boundary, failure *fairlogv1.Failure) {
+		if settings != nil {
+			t.retention.settings, t.retention.start, t.retention.blockEnd = settings, start, blockEnd
+		}
 		proposeTrim := func(failure *fairlogv1.Failure) {
 			term := t.term
 			if failure = cmp.Or(failure, term.CheckCommitting()); failure != nil || start.Offset <= t.getApplied().Start.Offset {
@@ -44,7 +47,7 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 			}
 			term.AddCommands(groupstate.Batch{}.Trim(t.logID, start), done)
 		}
-		if failure := t.checkStorageResult(err); failure == nil && settings != nil && start.Offset > t.getApplied().Start.Offset {
+		if failure == nil && settings != nil && start.Offset > t.getApplied().Start.Offset {
 			t.confirmSettings(settings, proposeTrim)
 		} else {
 			proposeTrim(failure)
@@ -122,12 +125,22 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 	}
 }
 
+// retentionState has the result of the last search for what a tenant's retention deletes.
+type retentionState struct {
+	isTrimming bool
+	settings   *metadatapb.Tenant
+	// blockEnd is set if start is in the archive. Retention then advances by whole blocks, since each search downloads one.
+	start, blockEnd logstore.Boundary
+}
+
 func (t *tenant) applyRetention(log *groupstate.Log) {
 	ageNs, sizeBytes := metadata.GetRetention(t.record)
 	limit := t.computeRetentionLimit(ageNs, sizeBytes)
-	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !t.trimming {
-		t.trimming = true
-		t.trimTo(limit, t.record, func(*fairlogv1.Failure) { t.trimming = false })
+	r := &t.retention
+	isWithinBlock := r.settings == t.record && log.Start.Offset >= r.start.Offset && !limit.SelectsAllBelow(r.blockEnd)
+	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !r.isTrimming && !isWithinBlock {
+		r.isTrimming = true
+		t.trimTo(limit, t.record, func(*fairlogv1.Failure) { r.isTrimming = false })
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
 )
 
@@ -57,6 +58,8 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 		s.routes.deferred[record.GroupId] = append(deferred, deferredRequest{deadline: s.loop.Now() + deferTimeout, tenantID: tenantID, serve: serve})
 	case term == nil:
 		serve(nil, s.RefuseAsNotLeader(record.GroupId))
+	case metadata.IsRestoring(record):
+		serve(nil, refuseAsRestoring(record))
 	default:
 		t := term.getTenant(record, record.LogId)
 		if t.phase != groupstate.Active {

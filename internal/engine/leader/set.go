@@ -50,6 +50,7 @@ type Config struct {
 	Logs      *logstore.Store
 	Keys      *keyindex.Index
 	Hasher    keyindex.Hasher
+	Archive   Archive
 	Random    *rand.Rand
 }
 
@@ -64,6 +65,7 @@ type Set struct {
 	logs      *logstore.Store
 	keys      *keyindex.Index
 	hasher    keyindex.Hasher
+	archive   Archive
 	random    *rand.Rand
 	isStopped bool
 
@@ -86,6 +88,7 @@ func NewSet(config Config) *Set {
 		nodeID: config.NodeID, host: config.Host, loop: config.Loop, clock: config.Clock, metadata: config.Metadata,
 		scheduler: config.Scheduler, logs: config.Logs, keys: config.Keys, hasher: config.Hasher, random: config.Random,
 		routes:  routeTable{deferred: map[uint32][]deferredRequest{}},
+		archive: config.Archive,
 		uploads: uploadSet{byRequest: map[*nodeapi.Append]*operation{}},
 	}
 }

@@ -8,8 +8,10 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -22,7 +24,8 @@ type tenant struct {
 	share  *admission.Tenant
 	closed *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
 
-	applied *groupstate.Log // Cache of getApplied.
+	applied   *groupstate.Log        // Cache of getApplied.
+	keyHasher *keyindex.TenantHasher // Set for a restored tenant.
 
 	// The log as it will be once all proposals are applied.
 	exists    bool
@@ -36,9 +39,11 @@ type tenant struct {
 	fenceLimit admission.Bucket
 	queryCount int       // Unanswered reads, lookups and trims.
 	watchers   list.List // Of func(), each of which waits for the log to grow.
-	trimming   bool
-	isLargest  bool // Among the first to be refused when space is low.
+	isLargest  bool      // Among the first to be refused when space is low.
 	usage      tenantUsage
+
+	isRestoring bool // A step of a restore is in progress.
+	retention   retentionState
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.
@@ -46,7 +51,7 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	t := term.tenantsByLog[logID]
 	share := admission.Share{Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate}
 	if t == nil {
-		t = &tenant{set: term.set, term: term, logID: logID, share: term.credits.AddTenant(share)}
+		t = &tenant{set: term.set, term: term, logID: logID, share: term.credits.AddTenant(share), keyHasher: metadata.NewKeyHasher(record)}
 		t.usage.meter = term.set.statistics.recorder.NewMeter(record.Id)
 		if log := term.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
@@ -77,6 +82,9 @@ func (t *tenant) ensureLog() {
 	if !t.exists {
 		t.exists = true
 		t.term.next.batch = t.term.next.batch.CreateLog(t.logID, t.record.Id, t.phase)
+		if t.keyHasher != nil {
+			t.term.next.batch = t.term.next.batch.SetKeyHasher(t.logID, t.keyHasher)
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 // Sink stores what a copy fetches. Each method calls done when it can take more, with false
 // to end the copy.
 type Sink interface {
-	// SkipTo records that the source has trimmed the appends below start.
+	// SkipTo records that the source has trimmed or archived the appends below start.
 	SkipTo(start logstore.Boundary, done func(ok bool))
 	// StoreAppends stores consecutive appends, whose stored form is data.
 	StoreAppends(data []byte, appends []record.Append, done func(ok bool))
@@ -62,7 +62,7 @@ func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.
 	request.GroupId, request.ReplicaId, request.LogId = c.GroupID, c.ReplicaID, c.LogID
 	handleResponse := func(response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
-		switch source := groupstate.DecodeLog(&reader); {
+		switch source := groupstate.DecodePeerLog(&reader); {
 		case response.Failure.GetReason() == fairlogv1.Reason_THROTTLED:
 			c.Loop.After(response.Failure.RetryAfter.AsDuration(), func() { c.fetch(request, handle) })
 		case response.Failure != nil || reader.Err() != nil:
@@ -98,8 +98,8 @@ func (c *logCopy) skipTo(start logstore.Boundary) {
 
 // copyRecords starts or continues the copy.
 func (c *logCopy) copyRecords() {
-	if c.Offset < c.Target.Start.Offset {
-		c.skipTo(c.Target.Start)
+	if c.Offset < c.Target.GetLocalStart().Offset {
+		c.skipTo(c.Target.GetLocalStart())
 		return
 	}
 	if c.Offset >= c.Target.EndOffset {
@@ -108,8 +108,8 @@ func (c *logCopy) copyRecords() {
 	}
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, Offset: c.Offset, EndOffset: c.Target.EndOffset}
 	c.fetch(request, func(source *groupstate.Log, response *peerpb.Response) {
-		if c.Offset < source.Start.Offset {
-			c.skipTo(source.Start)
+		if c.Offset < source.GetLocalStart().Offset {
+			c.skipTo(source.GetLocalStart())
 			return
 		}
 		appends, err := record.SplitVerified(response.Data)

@@ -36,7 +36,7 @@ func (s *incomingSnapshot) copyInterleaved() {
 	c := &interleavedCopy{pageWriter: pageWriter{snapshot: s}}
 	for _, logID := range s.state.ListLogIDs() {
 		target, offset := s.state.Logs[logID], s.group.Store.Logs.GetEndOffset(logID)
-		c.ranges = append(c.ranges, logstore.Range{LogID: logID, Offset: max(offset, target.Start.Offset), EndOffset: target.EndOffset})
+		c.ranges = append(c.ranges, logstore.Range{LogID: logID, Offset: max(offset, target.GetLocalStart().Offset), EndOffset: target.EndOffset})
 	}
 	c.advance()
 }

@@ -69,7 +69,7 @@ func (s *incomingSnapshot) freeTrimmed() {
 	for _, logID := range s.group.member.GetState().ListLogIDs() {
 		offset := logs.GetEndOffset(logID)
 		if log := s.state.Logs[logID]; log != nil {
-			offset = log.Start.Offset
+			offset = log.GetLocalStart().Offset
 		}
 		logs.Trim(logID, offset)
 	}

@@ -51,7 +51,7 @@ func (g *Group) serveLog(request *peerpb.Request, respond Responder) {
 		case err != nil && !errors.Is(err, logstore.ErrTrimmed):
 			respond(nil, g.refuseAsUnavailable("could not read log %d: %v", request.LogId, err))
 		default:
-			response.Log = log.Encode(nil)
+			response.Log = log.EncodeForPeer()
 			respond(response, nil)
 		}
 	}
@@ -79,7 +79,7 @@ func (g *Group) serveInterleaved(request *peerpb.Request, respond Responder) {
 	}
 	for index, r := range ranges {
 		if log := g.member.GetState().Logs[r.LogID]; log != nil {
-			ranges[index].Offset = max(r.Offset, log.Start.Offset)
+			ranges[index].Offset = max(r.Offset, log.GetLocalStart().Offset)
 		} else {
 			ranges[index].EndOffset = 0
 		}

@@ -49,6 +49,7 @@ type State struct {
 	tombstones      []*metadatapb.Tombstone // Copied on write.
 	revokedTokenIDs *btree.BTreeG[string]
 	shares          shareTable
+	archiveState
 }
 
 // NewState returns an empty State at version 0.
@@ -73,6 +74,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.movingTenants, s.shares = nil, shareTable{}
 	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
+	s.archiveState = archiveState{cluster.ArchiveId, cluster.IdReservation, cluster.Erasures}
 	s.setGroups(cluster.Groups)
 	for _, tenant := range cluster.Tenants {
 		s.insertTenant(tenant)
@@ -93,6 +95,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		Version: s.version.Load(), Term: s.term.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
+		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures,
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
@@ -121,7 +124,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_UpdateTenant:
 		return s.updateTenant(operation.UpdateTenant)
 	case *metadatapb.Command_DeleteTenant:
-		return s.deleteTenant(operation.DeleteTenant)
+		return s.deleteTenant(operation.DeleteTenant, version, command.Time)
 	case *metadatapb.Command_CompleteDeletions:
 		s.completeDeletions(operation.CompleteDeletions.TenantIds)
 		return nil
@@ -153,6 +156,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return s.recoverGroups(operation.RecoverGroups)
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)
+	case *metadatapb.Command_StartArchive, *metadatapb.Command_StartRestore, *metadatapb.Command_FinishRestore,
+		*metadatapb.Command_ConfirmErasure:
+		return s.applyArchiveCommand(command)
 	default:
 		panic("metadata: ValidateCommand accepted an operation that Apply does not handle")
 	}

@@ -23,6 +23,7 @@ func (s *State) DescribeTenant(tenant *metadatapb.Tenant) *fairlogv1.Tenant {
 		KeyRetention:   durationpb.New(time.Duration(tenant.KeyRetentionNs)),
 		MaxKeyAge:      durationpb.New(time.Duration(tenant.MaxKeyAgeNs)),
 		Hold:           tenant.Hold,
+		Restoring:      IsRestoring(tenant),
 	}
 }
 
@@ -178,7 +179,7 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 	return nil
 }
 
-func (s *State) deleteTenant(request *fairlogv1.DeleteTenantRequest) *fairlogv1.Failure {
+func (s *State) deleteTenant(request *fairlogv1.DeleteTenantRequest, version uint64, unixNano int64) *fairlogv1.Failure {
 	tenant, failure := s.findTenant(request.Name)
 	isOtherTenant := failure == nil && request.TenantId != 0 && request.TenantId != tenant.Id
 	if isOtherTenant && s.HasFormatVersion(FormatVersion2) {
@@ -188,6 +189,7 @@ func (s *State) deleteTenant(request *fairlogv1.DeleteTenantRequest) *fairlogv1.
 	if failure = cmp.Or(failure, CheckHold(tenant)); failure == nil {
 		s.removeTenant(tenant)
 		s.addTombstone(tenant)
+		s.addDeletion(tenant, version, unixNano)
 	}
 	return failure
 }
@@ -200,6 +202,9 @@ func (s *State) moveTenant(request *fairlogv1.MoveTenantRequest) *fairlogv1.Fail
 	}
 	if request.GroupId == cmp.Or(tenant.TargetGroupId, tenant.GroupId) {
 		return nil
+	}
+	if IsRestoring(tenant) {
+		return newPreconditionFailure("the restore of tenant %q has not finished", tenant.Name)
 	}
 	if tenant.TargetGroupId != 0 {
 		return newPreconditionFailure("tenant %q is already moving to group %d", tenant.Name, tenant.TargetGroupId)

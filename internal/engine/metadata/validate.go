@@ -83,6 +83,14 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateRecoverGroups(operation.RecoverGroups)
 	case *metadatapb.Command_FinishRecovery:
 		return validateFinishRecovery(operation.FinishRecovery)
+	case *metadatapb.Command_StartArchive:
+		return validateName("archive_id", operation.StartArchive.GetArchiveId())
+	case *metadatapb.Command_StartRestore:
+		return validateStartRestore(operation.StartRestore)
+	case *metadatapb.Command_FinishRestore:
+		return validateNonzero("tenant_id", operation.FinishRestore.GetTenantId())
+	case *metadatapb.Command_ConfirmErasure:
+		return validateRange("node_id", operation.ConfirmErasure.GetNodeId(), ArchiveNodeID, MaxNodeID)
 	default:
 		return newArgumentFailure("the metadata command has no known operation")
 	}

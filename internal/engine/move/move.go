@@ -108,7 +108,7 @@ func (m *move) runRound() {
 	request := &peerpb.Request{Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal}
 	host.CallLeader(request, loop.Now()+prepareTimeout, func(_ uint32, response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
-		source := groupstate.DecodeLog(&reader)
+		source := groupstate.DecodePeerLog(&reader)
 		if response.Failure != nil || reader.Err() != nil {
 			m.retryRound()
 			return

@@ -225,7 +225,7 @@ func (g *group) InstallSnapshot(encoded []byte) {
 func (g *group) replaceState(state *groupstate.State) {
 	for _, logID := range append(g.copies.ListCopiedLogs(), g.state.ListLogIDs()...) {
 		if log := state.Logs[logID]; log != nil {
-			g.node.store.Logs.Trim(logID, log.Start.Offset)
+			g.node.store.Logs.Trim(logID, log.GetLocalStart().Offset)
 		} else {
 			g.node.indexes.DropLog(logID)
 		}

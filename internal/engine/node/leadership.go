@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/move"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-// leadership is a leader.Term with the node's other work for that term: transfer, membership and moves.
+// leadership is a leader.Term with the node's other work for that term: transfer, membership, moves and archiving.
 // It is the Term's leader.Group.
 type leadership struct {
 	*leader.Term
@@ -20,6 +21,7 @@ type leadership struct {
 	startedAt time.Duration
 
 	moves    *move.Set
+	archiver *archiver.Group
 	transfer *transfer
 	settling bool
 }
@@ -30,6 +32,7 @@ func (g *group) startLeadership() {
 	l.Term = n.StartTerm(g.id, g.replica, l, g.state)
 	l.SetSpaceLevel(g.findSpaceLevel())
 	l.moves = move.NewSet(g.id, l.Term, n.loop, n.metadata, n)
+	l.archiver = n.archiver.StartGroup(g.id, l.term, l.Term, g.state)
 	g.leadership = l
 	n.balance.changedAt = l.startedAt
 	n.logger.Debug("leading", "group", g.id, "term", l.term)
@@ -44,6 +47,7 @@ func (l *leadership) end() {
 		successorNodeID = metadata.GetNodeID(l.transfer.targetID)
 		l.endTransfer(nil)
 	}
+	l.archiver.End()
 	l.End(successorNodeID)
 }
 
@@ -84,6 +88,7 @@ func (l *leadership) tick(now time.Duration) {
 	l.tickTransfer(now)
 	l.reconcileMembers()
 	n.metadataCache.ConfirmDeletions(l.group.id, l.Term)
+	l.archiver.Tick(now)
 	if n.isTickDue(2, l.group.id) {
 		l.moves.StartListed()
 		l.group.copies.AbandonScatteredReplays(n.loop.Now())

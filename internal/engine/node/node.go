@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
@@ -35,7 +36,7 @@ const (
 	ticksPerSecond = int(time.Second / tickPeriod)
 )
 
-// Config holds what a node is built from. Every field but Observer is required.
+// Config holds what a node is built from. Every field but Archive and Observer is required.
 type Config struct {
 	NodeID     uint32
 	Loop       eventloop.Loop
@@ -46,6 +47,7 @@ type Config struct {
 	Random     *rand.Rand
 	Logger     *slog.Logger
 	Admission  admission.Policy
+	Archive    archiver.Options
 	Continuity *continuity.Mark // Resumed for this boot of Store.
 	// AssumeNoRollback lets a majority clear a disk that may be an old copy. See journal/restart-rule.md.
 	AssumeNoRollback bool
@@ -96,7 +98,9 @@ type Node struct {
 	persistence   persistence
 	balance       balancer
 
-	copies *logcopy.Service
+	copies   *logcopy.Service
+	archiver *archiver.Service
+	erasure  erasureWatch
 }
 
 var _ nodeapi.Engine = (*Node)(nil)
@@ -121,9 +125,13 @@ func New(config Config) (*Node, error) {
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.metadataCache.ApplyCommand,
 	}
 	n.clock = clock.New(n.loop)
+	n.archiver = archiver.NewService(archiver.Config{
+		Options: config.Archive, NodeID: n.id, Host: n, Loop: n.loop, Store: n.store, Metadata: n.metadata,
+		HashSecret: config.HashSecret, Random: n.random, Logger: n.logger,
+	})
 	n.leaders = leader.NewSet(leader.Config{
 		NodeID: n.id, Host: n, Loop: n.loop, Clock: n.clock, Metadata: n.metadata, Scheduler: n.scheduler,
-		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: n.indexes.Hasher, Random: n.random,
+		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: n.indexes.Hasher, Archive: n.archiver, Random: n.random,
 	})
 	n.clearance = clearance.NewSet(clearance.Config{
 		NodeID: n.id, Host: clearanceHost{n}, Witnesses: n.marks, Mark: config.Continuity, Metadata: n.metadata,
@@ -206,6 +214,8 @@ func (n *Node) runTick() {
 	}
 	n.TickUploads(now)
 	n.copies.Tick()
+	n.archiver.Tick(now)
+	n.tickErasure()
 	n.scheduler.SetLatencyTarget(n.metadata.GetLatencyTarget())
 	n.scheduler.Tick(now, n.findNeighborFairRate(now))
 	n.tickBalance(now)

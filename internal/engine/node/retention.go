@@ -21,7 +21,7 @@ func (n *Node) findLargeLogBytes() uint64 {
 	var totalBytes, maxBytes, logCount uint64
 	for _, g := range n.groups {
 		for _, log := range g.state.Logs {
-			sizeBytes := log.EndByte - log.Start.Byte
+			sizeBytes := log.GetLocalBytes()
 			totalBytes, maxBytes, logCount = totalBytes+sizeBytes, max(maxBytes, sizeBytes), logCount+1
 		}
 	}

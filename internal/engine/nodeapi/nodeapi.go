@@ -18,6 +18,8 @@ import (
 // Engine. The caller has authorized and validated each request. A Failure may be shared between
 // requests, and must not be modified.
 type Engine interface {
+	Restorer
+
 	// PrepareAppend does the work for an append that needs no state of the loop. It alone is safe for concurrent
 	// use. Calling it before SubmitAppends is optional, and changes no result.
 	PrepareAppend(request *Append)
@@ -151,10 +153,11 @@ type KeyQuery struct {
 
 // ReadRequest asks for the appends from the one that contains Offset.
 type ReadRequest struct {
-	TenantID uint64
-	LogEpoch uint64 // Of Offset; 0 for the current one.
-	Offset   uint64
-	MaxBytes int // Of stored appends. Only the first append can exceed it.
+	TenantID  uint64
+	LogEpoch  uint64 // Of Offset; 0 for the current one.
+	Offset    uint64
+	SinceTime int64 // If not 0, it replaces Offset by the first append with at least this commit time.
+	MaxBytes  int   // Of stored appends. Only the first append can exceed it.
 	// Tailing skips the read barrier where the result has records. They are committed, but may not be the newest.
 	Tailing bool
 }
@@ -162,6 +165,8 @@ type ReadRequest struct {
 // ReadResult has consecutive whole appends. The first can start below the requested offset.
 type ReadResult struct {
 	Appends     []record.Append
+	Offset      uint64 // The result of ReadRequest.SinceTime.
+	LoadedBytes int    // What the read has decoded from the archive.
 	StartOffset uint64
 	EndOffset   uint64
 	LogEpoch    uint64

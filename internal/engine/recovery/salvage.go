@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -42,13 +43,13 @@ func (s *Salvage) Run(done func(error)) {
 	var unfinishedIDs []uint64
 	for _, tenant := range s.Tenants {
 		log, isCopied := s.State.Logs[tenant.LogId], slices.Contains(s.CopiedLogIDs, tenant.LogId)
-		if log == nil && !isCopied {
+		if log == nil && !isCopied || metadata.IsRestoring(tenant) { // An unfinished restore starts again.
 			continue
 		}
 		if log == nil {
-			log = &groupstate.Log{TenantID: tenant.Id}
+			log = &groupstate.Log{TenantID: tenant.Id, KeyHasher: metadata.NewKeyHasher(tenant)}
 		}
-		if isCopied || log.Phase != groupstate.Active || s.Indexes.Logs.GetStartOffset(tenant.LogId) != log.Start.Offset {
+		if isCopied || log.Phase != groupstate.Active || s.Indexes.Logs.GetStartOffset(tenant.LogId) != log.GetLocalStart().Offset {
 			unfinishedIDs = append(unfinishedIDs, tenant.LogId)
 		}
 		logs[tenant.LogId] = log
@@ -92,7 +93,12 @@ func (l *logSalvage) adoptStart() {
 			l.done(err)
 			return
 		}
-		if start.Offset > l.log.Start.Offset {
+		switch archive := l.log.GetArchive(); {
+		case start.Offset <= l.log.GetLocalStart().Offset:
+		case start.Offset <= archive.Chained.End.Offset:
+			archive.LocalStart = start
+			l.log.Archive = &archive
+		default:
 			l.log.Start = start
 		}
 		if start.Offset > l.log.EndOffset {
@@ -122,7 +128,7 @@ func (l *logSalvage) adoptRecords() {
 			stored := &appends[index]
 			l.log.EndOffset, l.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(stored.GetStoredSize())
 			l.State.AdvanceTime(&l.log, stored.CommitTime)
-			l.Indexes.PutKey(l.id, l.Indexes.Hasher.MakeKey(l.log.TenantID, stored.Key), stored)
+			l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
 		}
 		l.adoptRecords()
 	})
@@ -147,6 +153,7 @@ func (l *logSalvage) fenceLaterKeys(cursor []byte) {
 			l.fenceLaterKeys(nextCursor)
 		default:
 			l.log.Phase = groupstate.Active
+			l.log.RecordFence(l.log.LastTime)
 			l.State.Logs[l.id] = &l.log
 			l.done(nil)
 		}

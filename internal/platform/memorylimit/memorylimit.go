@@ -32,6 +32,7 @@ type Plan struct {
 	RequestBytes     int // Requests from their arrival until their result, and responses until they are sent.
 	ReplicationBytes int // Entries that are not yet durable in the WAL, and frames queued for peers.
 	CacheBytes       int // The WAL's cache, the offset index, read-ahead and compaction.
+	ArchiveBytes     int // Objects that are being uploaded, and blocks that are being read.
 	KeyIndexBytes    int // Takes all that the other parts leave.
 }
 
@@ -50,6 +51,13 @@ func NewPlan(totalBytes int) Plan {
 	plan.KeyIndexBytes = totalBytes/16*13 -
 		plan.ConnectionBytes - plan.CallBytes - plan.RequestBytes - plan.ReplicationBytes - plan.CacheBytes
 	return plan
+}
+
+// WithArchive returns the plan of a node with an archive, which gets a fifth of RequestBytes.
+func (p Plan) WithArchive() Plan {
+	p.ArchiveBytes = p.RequestBytes / 5
+	p.RequestBytes -= p.ArchiveBytes
+	return p
 }
 
 // FindAvailableBytes returns the memory limit of the process's cgroup, or else the machine's memory.

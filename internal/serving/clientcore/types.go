@@ -88,6 +88,8 @@ type ReadRequest struct {
 	Position Position
 	// Offset replaces Position for random access to the log that has the name now.
 	Offset uint64
+	// Since replaces both by the first retained record that was committed at this time or later.
+	Since time.Time
 	// MaxBytes is exceeded only by a single append. The default is 1 MiB, and the maximum 16 MiB.
 	MaxBytes int
 	// Retry, if set, replaces the client's policy.

@@ -25,7 +25,13 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, err
 		Tenant: request.Tenant, TenantId: position.TenantID, LogEpoch: position.LogEpoch, Offset: position.Offset,
 		MaxBytes: clampMaxBytes(request.MaxBytes),
 	}
+	if !request.Since.IsZero() {
+		message.Since = timestamppb.New(request.Since)
+	}
 	response, err := c.sendRead(ctx, message, request.Retry)
+	if err == nil && message.Since != nil && response.LogEpoch == 0 {
+		err = newArgumentError("the node has format version 1, and ignores Since")
+	}
 	if err != nil {
 		return ReadResult{}, err
 	}

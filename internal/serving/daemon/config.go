@@ -35,6 +35,11 @@ type Config struct {
 
 	MemoryLimitBytes uint64
 
+	// ArchiveURL bounds the local disk use and gives the cluster a backup. It is empty by default, because it needs a bucket
+	// that all nodes share. Set it for any log that is to last. See journal/archive.md.
+	ArchiveURL                       string
+	ArchiveInterval, ArchiveLocalAge time.Duration
+
 	Admission       admission.Policy
 	MaxConnections  int
 	MaxCalls        int
@@ -50,7 +55,13 @@ type Config struct {
 }
 
 // PlanMemory divides MemoryLimitBytes among the node's components.
-func (c *Config) PlanMemory() memorylimit.Plan { return memorylimit.NewPlan(int(c.MemoryLimitBytes)) }
+func (c *Config) PlanMemory() memorylimit.Plan {
+	plan := memorylimit.NewPlan(int(c.MemoryLimitBytes))
+	if c.ArchiveURL != "" {
+		return plan.WithArchive()
+	}
+	return plan
+}
 
 // Validate names the first flag whose value is missing, invalid or unsafe.
 func (c *Config) Validate() error {
@@ -67,6 +78,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--max-connections is %d and --max-calls is %d: expected at least 1", c.MaxConnections, c.MaxCalls)
 	case c.MemoryLimitBytes < memorylimit.MinBytes || c.MemoryLimitBytes > math.MaxInt:
 		return fmt.Errorf("--memory-limit is %d bytes: expected %d MiB to 8 EiB", c.MemoryLimitBytes, memorylimit.MinBytes>>20)
+	case c.ArchiveURL != "" && (c.ArchiveInterval < minArchiveInterval || c.ArchiveInterval > maxArchiveInterval):
+		return fmt.Errorf("--archive-interval is %v: expected %v to %v", c.ArchiveInterval, minArchiveInterval, maxArchiveInterval)
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout is %v: expected a positive duration", c.ShutdownTimeout)
 	case c.ScrubPeriod != 0 && c.ScrubPeriod < time.Second:
@@ -91,6 +104,9 @@ func (c *Config) Validate() error {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("--join has %q: expected HOST:PORT", address)
 		}
+	}
+	if _, err := c.getArchiveOptions(); err != nil {
+		return err
 	}
 	return c.validateRuntimeDirectory()
 }

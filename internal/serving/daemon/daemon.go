@@ -48,6 +48,7 @@ type daemon struct {
 	key          clusterkey.Key
 	certificates *certs.Store // Nil without TLS.
 	faulty       *vfs.Faulty  // Nil without fault injection.
+	bucketFaults bucketFaults
 	loop         *eventloop.Runner
 	metadata     *metadata.State
 	store        *storage.Store
@@ -234,6 +235,8 @@ func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
 		FsyncDelay: request.FsyncDelay.AsDuration(), FsyncStall: request.FsyncStall, DiskStall: request.DiskStall,
 		BandwidthBytes: request.DiskBandwidth, FsyncError: request.FsyncError, DiskFull: request.DiskFull,
 	})
+	d.bucketFaults.isDown.Store(request.ArchiveOutage)
+	d.bucketFaults.isUnreliable.Store(request.ArchiveErrors)
 	d.loop.InjectClockOffset(request.ClockOffset.AsDuration())
 	d.transport.SetPartition(request.Partition, request.PartitionNodeIds)
 }

@@ -6,10 +6,17 @@ import (
 
 // newEngine replays the WAL and returns the node's engine.
 func (d *daemon) newEngine() (*node.Node, error) {
+	archive, err := d.config.getArchiveOptions()
+	if err != nil {
+		return nil, err
+	}
+	if archive.Bucket != nil && d.config.EnableFaultInjection {
+		archive.Bucket = d.bucketFaults.wrapBucket(archive.Bucket)
+	}
 	return node.New(node.Config{
 		NodeID: d.config.NodeID, Loop: d.loop, Store: d.store, Transport: d.transport, Metadata: d.metadata,
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
-		Admission: d.config.Admission, OnFatal: d.reportFatal,
+		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
 	})
 }

@@ -70,6 +70,10 @@ func (s *Server) describeCommand(command *metadatapb.Command) []auditEntry {
 	for _, request := range command.GetCreateTenants().GetTenants() {
 		entries = append(entries, s.describeRequest("create_tenant", request))
 	}
+	if restored := command.GetStartRestore().GetTenant(); restored != nil { // Its origin has a secret.
+		source := auditValues{"archive_id": restored.Origin.ArchiveId, "archived_tenant_id": restored.Origin.TenantId}
+		entries = append(entries, auditEntry{operation: "start_restore", tenant: restored.Name, newValues: source})
+	}
 	if entries != nil {
 		return entries
 	}

@@ -38,6 +38,7 @@ func (s *Server) proposeCommand(ctx context.Context, command *metadatapb.Command
 	}
 	_ = s.syncMetadata(ctx) // If this fails, the audit log's old values may be stale.
 	entries := s.describeCommand(command)
+	command.Time = s.options.GetClusterTime().UnixNano()
 	failure := s.metadata.CheckCommandFields(command)
 	if failure == nil {
 		failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.ProposeMetadata(command, done) })

@@ -57,6 +57,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		"POST /v1/tenants/{name}/check-deletion":     adaptMethod(cluster.CheckDeletion),
 		"GET /v1/tenants/{tenant}/usage":             adaptMethod(cluster.GetUsageHistory),
 		"GET /v1/usage":                              adaptMethod(cluster.GetUsageHistory),
+		"GET /v1/deletions":                          adaptMethod(cluster.ListDeletions),
 		"POST /v1/tokens":                            adaptMethod(cluster.CreateToken),
 		"DELETE /v1/tokens/{token_id}":               adaptMethod(cluster.RevokeToken),
 		"GET /v1/status":                             adaptMethod(cluster.GetStatus),

@@ -62,6 +62,7 @@ func (c reportCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	metrics.addNode(report)
 	metrics.addDisk(report.Disk)
+	metrics.addArchive(report.Archive)
 	metrics.addReplicas(report)
 	metrics.addExpiries(report)
 	for _, window := range report.Windows {
@@ -168,6 +169,19 @@ func (m metricWriter) addDisk(disk *fairlogv1.DiskReport) {
 	m.addGauge("damaged_appends", "Stored appends that fail verification and wait for another replica's copy.", float64(disk.GetDamagedAppendCount()))
 	m.addCounter("repaired_appends_total", "Damaged appends replaced by another replica's copy.", float64(disk.GetRepairedAppendCount()))
 	m.addCounter("scrubbed_bytes_total", "Bytes verified by the background scrub.", float64(disk.GetScrubbedBytes()))
+}
+
+func (m metricWriter) addArchive(archive *fairlogv1.ArchiveReport) {
+	if archive == nil {
+		return
+	}
+	m.addGauge("archive_lag_seconds", "Age of the oldest change of this node's groups that the archive lacks.", archive.LagSeconds)
+	m.addGauge("archive_interval_seconds", "This node's --archive-interval.", archive.IntervalSeconds)
+	m.addGauge("archive_pending_bytes", "Stored appends of this node's groups that the archive lacks.", float64(archive.UnarchivedBytes))
+	m.addCounter("archive_errors_total", "Failed operations of the archive.", float64(archive.ErrorCount))
+	m.addCounter("archive_uploads_total", "Uploaded packs and segments.", float64(archive.UploadedObjectCount))
+	m.addCounter("archive_uploaded_bytes_total", "Size of those objects.", float64(archive.UploadedBytes))
+	m.addCounter("archive_downloaded_bytes_total", "Bytes downloaded for reads of archived records.", float64(archive.DownloadedBytes))
 }
 
 func (m metricWriter) addReplicas(report *fairlogv1.NodeReport) {

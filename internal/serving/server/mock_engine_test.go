@@ -25,6 +25,7 @@ type mockCluster struct {
 
 // mockEngine is an in-memory nodeapi.Engine. Its metadata changes only when it proposes or syncs.
 type mockEngine struct {
+	nodeapi.Restorer
 	*mockCluster
 	nodeID         uint32
 	metadata       *metadata.State

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
@@ -80,6 +81,14 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 	if failure != nil {
 		return nil, failure
 	}
+	if request.Since != nil && (request.Offset != 0 || !request.Since.IsValid()) {
+		return nil, newInvalidArgument("since is %v and offset is %d: expected a valid time and no offset", request.Since, request.Offset)
+	}
+	if request.Since != nil { // A leader with format version 1 would ignore it.
+		if failure := s.metadata.CheckFormatVersion(metadata.FormatVersion2, "since"); failure != nil {
+			return nil, failure
+		}
+	}
 	request.TenantId = tenant.Id
 	request.MaxBytes = limitReadBytes(request.MaxBytes)
 	return s.readPage(ctx, request, false)
@@ -122,6 +131,9 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
 		MaxBytes: int(request.MaxBytes), Tailing: tailing,
 	}
+	if request.Since != nil {
+		query.SinceTime = max(int64(request.Since.AsTime().Sub(time.Unix(0, 0))), 1) // Sub saturates.
+	}
 	if failure := startRead(ctx, target.account, gate.Reads); failure != nil {
 		return 0, failure
 	}
@@ -130,10 +142,10 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	if failure != nil {
 		return 0, failure
 	}
-	target.account.ChargeWork(time.Duration(len(result.Appends)) * gate.ReadAppendWork)
+	target.account.ChargeWork(time.Duration(len(result.Appends))*gate.ReadAppendWork + time.Duration(result.LoadedBytes)*gate.ByteWork)
 	sizeBytes := limitResponse(&result, query.MaxBytes)
 	if target.tryReserve(sizeBytes) {
-		target.ReadResponse = buildReadResponse(result, query.Offset)
+		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
 		target.TenantId, target.LogEpoch = query.TenantID, result.LogEpoch
 	}
 	return sizeBytes, nil

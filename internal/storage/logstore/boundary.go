@@ -15,13 +15,14 @@ type BoundaryLimit struct {
 	CommitTime   int64
 }
 
-// selectsAllBelow is a sufficient condition, and monotonic in b.
-func (l BoundaryLimit) selectsAllBelow(b Boundary) bool {
+// SelectsAllBelow is a sufficient condition, and monotonic in b.
+func (l BoundaryLimit) SelectsAllBelow(b Boundary) bool {
 	return b.Offset <= l.Offset || b.Byte <= l.Byte || b.PreviousCommitTime < l.CommitTime
 }
 
-func (l BoundaryLimit) selectsAppend(start, end Boundary) bool {
-	return start.Byte < l.Byte || l.selectsAllBelow(end)
+// SelectsAppend reports whether l selects the append from start to end.
+func (l BoundaryLimit) SelectsAppend(start, end Boundary) bool {
+	return start.Byte < l.Byte || l.SelectsAllBelow(end)
 }
 
 type boundaryRequest struct {
@@ -51,10 +52,10 @@ func (s *Store) FindBoundary(logID uint64, limit BoundaryLimit, done func(Bounda
 	limit.Offset = max(limit.Offset, log.startOffset)
 	request := &boundaryRequest{log: log, snapshot: log.logState, limit: limit, done: done}
 	switch {
-	case limit.selectsAllBelow(log.end):
+	case limit.SelectsAllBelow(log.end):
 		request.start, request.end = log.end, log.end
-	case log.retainedEnd.Offset > log.retainedStart.Offset && limit.selectsAllBelow(log.retainedStart) &&
-		!limit.selectsAppend(log.retainedStart, log.retainedEnd):
+	case log.retainedEnd.Offset > log.retainedStart.Offset && limit.SelectsAllBelow(log.retainedStart) &&
+		!limit.SelectsAppend(log.retainedStart, log.retainedEnd):
 		request.start, request.end = log.retainedStart, log.retainedEnd
 	case len(s.boundaries.requests) >= maxQueuedBoundaryCount:
 		request.err = ErrBusy
@@ -103,8 +104,8 @@ func (s *Store) startBoundaryJob() {
 
 func (r *boundaryRequest) findBoundary(files *fileCache, tables []*table) {
 	entries := cursor{files: files, incarnation: r.snapshot.incarnation, tables: tables, log: &r.snapshot}
-	found, err := entries.seekBlock(r.limit.selectsAllBelow)
-	for found && err == nil && r.limit.selectsAppend(entries.entry.start, entries.entry.end) {
+	found, err := entries.seekBlock(r.limit.SelectsAllBelow)
+	for found && err == nil && r.limit.SelectsAppend(entries.entry.start, entries.entry.end) {
 		found, err = entries.advance()
 	}
 	switch {

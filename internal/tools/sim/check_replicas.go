@@ -93,7 +93,7 @@ func (r *replicaScan) scanRecords(offset, endOffset uint64) {
 	if log == nil {
 		return
 	}
-	if offset = max(offset, log.Start.Offset); offset >= endOffset {
+	if offset = max(offset, log.GetLocalStart().Offset); offset >= endOffset {
 		r.scanKeys(r.tenant.appends[:r.tenant.findAppendIndex(endOffset)])
 		return
 	}
@@ -106,6 +106,10 @@ func (r *replicaScan) scanRecords(offset, endOffset uint64) {
 		s.checkAppends(checkReplicas, r.tenant, offset, appends)
 		r.scanRecords(appends[len(appends)-1].GetEndOffset(), endOffset)
 	})
+}
+
+func (a *storedAppend) getKeyValue() keyindex.Value {
+	return keyindex.Value{CommitTime: a.CommitTime, FirstOffset: a.FirstOffset, Digest: a.Digest, RecordCount: a.RecordCount}
 }
 
 func (r *replicaScan) scanKeys(appends []*storedAppend) {
@@ -122,7 +126,7 @@ func (r *replicaScan) scanKeys(appends []*storedAppend) {
 			if r.getLog() == nil || r.checkError(err) {
 				return
 			}
-			expected := keyindex.Value{CommitTime: stored.CommitTime, FirstOffset: stored.FirstOffset, Digest: stored.Digest, RecordCount: stored.RecordCount}
+			expected := stored.getKeyValue()
 			if actual != expected && !s.mayBeExpired(t, k) {
 				s.fail(checkReplicas, "node %d has found=%v and %+v for key %s of tenant %d, expected %+v", r.process.machine.id, found, actual, k.name, t.id, expected)
 			}

@@ -101,6 +101,9 @@ func (s *simulation) finishRun() {
 		}
 		s.healFaults()
 	}
+	if s.hasArchive() {
+		s.compareArchive()
+	}
 	// A replica with latent damage discovers it here, and is rebuilt.
 	for isEqual := false; !isEqual; isEqual = s.compareReplicas() {
 		s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)

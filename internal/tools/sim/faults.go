@@ -79,6 +79,7 @@ func (s *simulation) injectFaults(duration time.Duration) {
 	if !s.drawChance(rollbackOnlyChance) {
 		faults = append(faults, s.listFaults()...)
 	}
+	faults = append(faults, s.listBucketFaults()...)
 	for len(enabled) == 0 {
 		for _, f := range faults {
 			for range f.weight * drawElement(s.random, 0, 0, 1, 1, 3) {
@@ -122,6 +123,7 @@ func (s *simulation) healFaults() {
 func (s *simulation) endFaults() {
 	s.injector.generation++
 	s.injector.trigger = nil
+	s.bucket.bucketFaults = bucketFaults{}
 	s.healNetwork()
 	s.correctBriefSkews()
 	for _, m := range s.listMachines() {

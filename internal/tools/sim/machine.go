@@ -82,6 +82,7 @@ func (m *machine) startProcess() {
 		m.checkDiskID(p.store.GetDiskID())
 		m.hasBooted = true
 		p.engine, err = node.New(node.Config{
+			Archive:          s.getArchiveOptions(),
 			AssumeNoRollback: s.settings.assumesNoRollback,
 			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,

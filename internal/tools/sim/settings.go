@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -14,7 +15,8 @@ var zones = []string{"a", "b", "c"}
 // settings are the sizes and rates of one run.
 type settings struct {
 	nodeCount, groupCount, tenantCount int
-	storage                            storage.Options // Only its sizes and intervals are set.
+	storage                            storage.Options  // Only its sizes and intervals are set.
+	archive                            archiver.Options // Without the bucket. The zero value is no archive.
 	assumesNoRollback                  bool
 
 	networkDelay  time.Duration // One way, between half and all of this.

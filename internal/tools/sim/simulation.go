@@ -69,6 +69,9 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	random := newRandom(seed)
 	s := newSimulation(random, drawSettings(random), trace)
+	if seed%archiveSeedPeriod == 0 {
+		s.settings.archive = drawArchiveOptions(random)
+	}
 	err := s.runScenario(s.runRandomScenario)
 	return Result{Fingerprint: s.fingerprint.Sum64(), Counts: s.counts}, err
 }
@@ -87,6 +90,7 @@ type simulation struct {
 	idleTime time.Duration // Skipped by every clock, but not by now.
 	machines []*machine    // Indexed by node ID - 1.
 	network  network
+	bucket   bucket
 	jobs     jobPool
 	metadata *metadata.State // The newest of any node.
 	model    model
@@ -136,6 +140,9 @@ func (s *simulation) startCluster() {
 		s.after(s.drawDuration(0, 100*time.Millisecond), m.startProcess)
 	}
 	s.repeat(auditPeriod, s.checkBounds)
+	if s.hasArchive() {
+		s.repeat(archiveAuditPeriod, s.auditArchive)
+	}
 }
 
 func (s *simulation) runRandomScenario() {

@@ -164,6 +164,9 @@ func (s *simulation) runRead(t *tenant, done func()) {
 		r.machine = drawElement(s.random, s.machines...)
 	}
 	request := nodeapi.ReadRequest{Offset: offset, MaxBytes: drawElement(s.random, 1, 500, 5000, 100000)}
+	if index := t.findAppendIndex(offset); offset%4 == 1 && index < len(t.appends) {
+		request.Offset, request.SinceTime = 0, t.appends[index].CommitTime+int64(offset/4%2)
+	}
 	s.sendRead(r, t, request, func(nodeapi.ReadResult, *fairlogv1.Failure) { done() })
 }
 

@@ -110,7 +110,9 @@ type Part struct {
 	// Consecutive stored appends.
 	AppendBlocks []*Block `protobuf:"bytes,8,rep,name=append_blocks,json=appendBlocks,proto3" json:"append_blocks,omitempty"`
 	// Pages of the key index, with fences and with the keys of the appends that are left out.
-	KeyBlocks     []*Block `protobuf:"bytes,9,rep,name=key_blocks,json=keyBlocks,proto3" json:"key_blocks,omitempty"`
+	KeyBlocks []*Block `protobuf:"bytes,9,rep,name=key_blocks,json=keyBlocks,proto3" json:"key_blocks,omitempty"`
+	// Some of those keys follow in later parts.
+	LacksKeys     bool `protobuf:"varint,10,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Part) GetKeyBlocks() []*Block {
 		return x.KeyBlocks
 	}
 	return nil
+}
+
+func (x *Part) GetLacksKeys() bool {
+	if x != nil {
+		return x.LacksKeys
+	}
+	return false
 }
 
 // Block is one Zstandard frame.
@@ -513,7 +522,7 @@ const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05parts\x18\x02 \x03(\v2\x15.fairlog.archive.PartR\x05parts\x12+\n" +
 	"\x05links\x18\x03 \x03(\v2\x15.fairlog.archive.LinkR\x05links\x122\n" +
-	"\acatalog\x18\x04 \x01(\v2\x18.fairlog.archive.CatalogR\acatalog\"\xc6\x02\n" +
+	"\acatalog\x18\x04 \x01(\v2\x18.fairlog.archive.CatalogR\acatalog\"\xe5\x02\n" +
 	"\x04Part\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x02 \x01(\x04R\blogEpoch\x12\x10\n" +
@@ -525,7 +534,10 @@ const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
 	"\rlast_key_time\x18\a \x01(\x03R\vlastKeyTime\x12;\n" +
 	"\rappend_blocks\x18\b \x03(\v2\x16.fairlog.archive.BlockR\fappendBlocks\x125\n" +
 	"\n" +
-	"key_blocks\x18\t \x03(\v2\x16.fairlog.archive.BlockR\tkeyBlocks\"\xa0\x01\n" +
+	"key_blocks\x18\t \x03(\v2\x16.fairlog.archive.BlockR\tkeyBlocks\x12\x1d\n" +
+	"\n" +
+	"lacks_keys\x18\n" +
+	" \x01(\bR\tlacksKeys\"\xa0\x01\n" +
 	"\x05Block\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +

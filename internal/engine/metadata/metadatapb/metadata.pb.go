@@ -1701,10 +1701,12 @@ func (x *Origin) GetLimitRate() uint64 {
 
 // IDReservation keeps the IDs from first_id to below end_id for the tenants of the first archive that was restored.
 type IDReservation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ArchiveId     string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	FirstId       uint64                 `protobuf:"varint,2,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	EndId         uint64                 `protobuf:"varint,3,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ArchiveId string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	FirstId   uint64                 `protobuf:"varint,2,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	EndId     uint64                 `protobuf:"varint,3,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
+	// The IDs that restored tenants have kept, and that have been deleted since.
+	DeletedIds    []uint64 `protobuf:"varint,4,rep,packed,name=deleted_ids,json=deletedIds,proto3" json:"deleted_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,6 +1760,13 @@ func (x *IDReservation) GetEndId() uint64 {
 		return x.EndId
 	}
 	return 0
+}
+
+func (x *IDReservation) GetDeletedIds() []uint64 {
+	if x != nil {
+		return x.DeletedIds
+	}
+	return nil
 }
 
 // StartRestore creates a tenant with the settings and epochs of an archived one.
@@ -2336,12 +2345,14 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ehash_tenant_id\x18\x04 \x01(\x04R\fhashTenantId\x12\x1c\n" +
 	"\trestoring\x18\x05 \x01(\bR\trestoring\x12\x1d\n" +
 	"\n" +
-	"limit_rate\x18\x06 \x01(\x04R\tlimitRate\"`\n" +
+	"limit_rate\x18\x06 \x01(\x04R\tlimitRate\"\x81\x01\n" +
 	"\rIDReservation\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12\x15\n" +
-	"\x06end_id\x18\x03 \x01(\x04R\x05endId\"Y\n" +
+	"\x06end_id\x18\x03 \x01(\x04R\x05endId\x12\x1f\n" +
+	"\vdeleted_ids\x18\x04 \x03(\x04R\n" +
+	"deletedIds\"Y\n" +
 	"\fStartRestore\x120\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x18.fairlog.metadata.TenantR\x06tenant\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"K\n" +

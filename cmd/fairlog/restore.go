@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/platform/gctuner"
+	"github.com/hollowmere/fairlog/internal/serving/restore"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+)
+
+func init() { rootCommand.AddCommand(newRestoreCommand()) }
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore [TENANT...]",
+		Short: "Restore all tenants of an archive, or the named ones, into this cluster",
+		Long: `Restore reads the bucket, and creates each tenant with its records, offsets, commit times, keys,
+fences and settings. A tenant serves as soon as it is complete. Repeat an interrupted restore to continue it.`,
+		Example: `  fairlog restore --archive-url s3://ledger-archive/production
+  fairlog restore payments --archive-url file:///mnt/archive`,
+	}
+	address := command.Flags().String("archive-url", "", "the --archive-url of the cluster that wrote the archive (required)")
+	archiveID := command.Flags().String("archive-id", "", "the archive to use, if several clusters have written to that URL")
+	_ = command.MarkFlagRequired("archive-url")
+	command.RunE = runWithClient(func(connection *client.Client, names []string) error {
+		gctuner.Start(readGarbageBytes, readGarbageBytes)
+		bucket, err := objectstore.Open(*address)
+		if err != nil {
+			return newUsageError("--archive-url: %w", err)
+		}
+		source, err := restore.OpenSource(bucket, *archiveID)
+		if err != nil {
+			return err
+		}
+		run := &restore.Restore{Source: source, Client: connection, StallTimeout: globalFlags.timeout}
+		stopProgress := startProgress(func() string {
+			return fmt.Sprintf("restored %d of %d tenants, %s", run.FinishedCount.Load(), run.TenantCount.Load(), humanize.Bytes(run.SentBytes.Load()))
+		})
+		results, err := run.Run(command.Context(), names)
+		stopProgress()
+		if err != nil {
+			return err
+		}
+		return printRestoreResults(command, source.ID, results)
+	})
+	return command
+}
+
+func printRestoreResults(command *cobra.Command, archiveID string, results []restore.Result) error {
+	err := printTable(command, map[string]any{"archiveId": archiveID, "tenants": results}, func(table io.Writer) {
+		fmt.Fprintln(table, "NAME\tID\tEND OFFSET\tRESULT")
+		for _, result := range results {
+			outcome := "restored"
+			if result.Error != "" {
+				outcome = escapeText(result.Error)
+			} else if result.TenantID != result.ArchivedTenantID {
+				outcome = fmt.Sprintf("restored; positions with its earlier ID %d are refused", result.ArchivedTenantID)
+			}
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", escapeText(result.Name), result.TenantID, result.EndOffset, outcome)
+		}
+	})
+	var failed []restore.Result
+	for _, result := range results {
+		if result.Error != "" {
+			failed = append(failed, result)
+		}
+	}
+	if len(failed) > 0 {
+		return fmt.Errorf("%d of %s could not be restored, first %q: %s",
+			len(failed), formatCount(len(results), "tenant"), failed[0].Name, escapeText(failed[0].Error))
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+)
+
+const (
+	tenantsDirectory = "tenants/"
+	// A segment links to the last linkFanout segments whose sequence numbers are multiples of each power of linkFanout.
+	// So a search reads one manifest for each of those powers.
+	linkFanout = 16
+	// sequencePrefixBytes is the length of the epoch and the sequence number in a segment's name.
+	sequencePrefixBytes = 16 + 1 + 16
+)
+
+func getTenantDirectory(tenantID uint64) string {
+	return fmt.Sprintf("%s%d/", tenantsDirectory, tenantID)
+}
+
+// getSegmentBaseName inverts the numbers, so that a listing starts with the newest segment.
+func getSegmentBaseName(id groupstate.SegmentID) string {
+	return fmt.Sprintf("%016x-%016x-%d-%016x", ^id.LogEpoch, ^id.Sequence, id.Term, id.Nonce)
+}
+
+func getSegmentID(link *archivepb.Link) groupstate.SegmentID {
+	return groupstate.SegmentID{LogEpoch: link.LogEpoch, Sequence: link.Sequence, Term: link.Term, Nonce: link.Nonce}
+}
+
+// Chain is the segments of one tenant, up to Head.
+type Chain struct {
+	Archive  *Archive
+	TenantID uint64
+	Head     groupstate.SegmentID
+}
+
+// segment is the manifest of a segment.
+type segment struct {
+	Part
+	links []*archivepb.Link
+}
+
+func (s segment) getLink() *archivepb.Link { return s.links[len(s.links)-1] }
+
+func (a *Archive) loadSegment(name string) (segment, error) {
+	manifest, isCached := a.manifests.Get(name)
+	if !isCached {
+		var err error
+		if manifest, err = a.ReadManifest(name); err != nil {
+			return segment{}, err
+		}
+		if len(manifest.Parts) != 1 || len(manifest.Links) == 0 {
+			return segment{}, newCorruptError(name, "is not a segment")
+		}
+		a.manifests.Add(name, manifest)
+	}
+	return segment{Part{manifest.Parts[0], name}, manifest.Links}, nil
+}
+
+func (c Chain) getName(id groupstate.SegmentID) string {
+	return getTenantDirectory(c.TenantID) + getSegmentBaseName(id)
+}
+
+// findSegment returns the first segment that satisfies isReached, or else the head. isReached is monotonic along the
+// chain, and false for the segments that have been deleted.
+func (c Chain) findSegment(isReached func(*archivepb.Link) bool) (segment, error) {
+	for id := c.Head; ; {
+		found, err := c.Archive.loadSegment(c.getName(id))
+		index := slices.IndexFunc(found.links, isReached)
+		if index < 0 || found.links[index].Sequence >= id.Sequence {
+			return found, err
+		}
+		id = getSegmentID(found.links[index])
+	}
+}
+
+// FindBlocks returns the first block with an append that limit may not select, and the later blocks of its segment.
+// limit must select the trimmed appends, and not the whole chain.
+func (c Chain) FindBlocks(limit logstore.BoundaryLimit) ([]Block, error) {
+	found, err := c.findSegment(func(link *archivepb.Link) bool { return !limit.SelectsAllBelow(DecodeBoundary(link.End)) })
+	if err != nil {
+		return nil, err
+	}
+	blocks := slices.DeleteFunc(found.ListAppendBlocks(), func(b Block) bool { return limit.SelectsAllBelow(DecodeBoundary(b.End)) })
+	if len(blocks) == 0 {
+		return nil, newCorruptError(found.ObjectName, "has no append after %+v", limit)
+	}
+	return blocks, nil
+}
+
+func isLinked(sequence, fromSequence uint64) bool {
+	reach := uint64(linkFanout)
+	for sequence%reach == 0 && reach <= sequence {
+		reach *= linkFanout
+	}
+	return fromSequence-sequence <= reach
+}
+
+// PutSegment stores b, which has the blocks of part, as the segment id after c's head. end is the end of part.
+func (c Chain) PutSegment(id groupstate.SegmentID, b *Builder, part *archivepb.Part, end logstore.Boundary) (sizeBytes int, err error) {
+	manifest := &archivepb.Manifest{Name: c.getName(id), Parts: []*archivepb.Part{part}}
+	added := &archivepb.Link{
+		LogEpoch: id.LogEpoch, Sequence: id.Sequence, Term: id.Term, Nonce: id.Nonce, End: encodeBoundary(end),
+		LastTime: max(end.PreviousCommitTime, part.LastKeyTime),
+	}
+	if c.Head.Sequence != 0 {
+		previous, err := c.Archive.loadSegment(c.getName(c.Head))
+		if err != nil {
+			return 0, err
+		}
+		for _, link := range previous.links {
+			if added.LastTime = max(added.LastTime, link.LastTime); isLinked(link.Sequence, id.Sequence) {
+				manifest.Links = append(manifest.Links, link)
+			}
+		}
+	}
+	manifest.Links = append(manifest.Links, added)
+	return c.Archive.PutObject(b, manifest)
+}
+
+// findFirstNeeded returns the first segment that may have a record or a key which the head's state retains.
+func (c Chain) findFirstNeeded() (segment, error) {
+	head, err := c.Archive.loadSegment(c.getName(c.Head))
+	if err != nil {
+		return segment{}, err
+	}
+	log := head.DecodeLog()
+	return c.findSegment(func(link *archivepb.Link) bool {
+		return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.KeyHorizon
+	})
+}
+
+// DeleteExpired deletes the segments whose records are trimmed and whose keys have expired, and returns the sequence
+// number of the first other one. firstSequence is an earlier result, or 0.
+func (c Chain) DeleteExpired(firstSequence uint64) (uint64, error) {
+	first, err := c.findFirstNeeded()
+	if err != nil || first.getLink().Sequence <= max(firstSequence, 1) {
+		return firstSequence, err
+	}
+	id, directory := getSegmentID(first.getLink()), c.Archive.root+getTenantDirectory(c.TenantID)
+	if err := objectstore.DeleteAfter(c.Archive.bucket, directory, getSegmentBaseName(id)); err != nil {
+		return firstSequence, err
+	}
+	return id.Sequence, nil
+}
+
+// FindChain returns the longest chain of tenant in the bucket, and the part of its head, which is the zero value if
+// there is no segment. No entry may name that head, but it has only committed appends, and its predecessors were named.
+func (a *Archive) FindChain(tenant *metadatapb.Tenant) (chain Chain, head Part, err error) {
+	chain = Chain{Archive: a, TenantID: tenant.Id}
+	directory, headPrefix := getTenantDirectory(tenant.Id), ""
+	for names, err := range objectstore.IteratePages(a.bucket, a.root+directory, "") {
+		if err != nil {
+			return chain, head, err
+		}
+		for _, name := range names {
+			prefix := name[:min(len(name), sequencePrefixBytes)]
+			if cmp.Or(headPrefix, prefix) != prefix {
+				return chain, head, nil
+			}
+			candidate, err := a.loadSegment(directory + name)
+			if err != nil {
+				return chain, head, err
+			}
+			if !candidate.IsDiscarded(tenant) && (headPrefix == "" || compareParts(candidate.Part, head) > 0) {
+				chain.Head, head, headPrefix = getSegmentID(candidate.getLink()), candidate.Part, prefix
+			}
+		}
+	}
+	return chain, head, nil
+}

@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// History is all that the bucket holds of one tenant.
+type History struct {
+	// Log and Ages describe the log that the blocks make. Log.EndByte is not set.
+	Log  groupstate.Log
+	Ages []byte
+
+	chain  Chain
+	packed []Part // What follows the chain, in order.
+}
+
+// FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
+// a pack that has been deleted since is then covered by the chain.
+func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*History, error) {
+	chain, head, err := a.FindChain(tenant)
+	if err != nil {
+		return nil, err
+	}
+	h := &History{chain: chain, packed: slices.DeleteFunc(slices.Clone(packed), func(part Part) bool {
+		return part.IsDiscarded(tenant) || head.GetProgress().Covers(part.DecodeLog())
+	})}
+	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
+	h.includePart(head)
+	lastKeyTime := head.GetLastKeyTime()
+	for _, part := range h.packed {
+		if part.PreviousOffset > h.Log.EndOffset {
+			return nil, newCorruptError(part.ObjectName, "continues tenant %q at offset %d, but the earlier objects end at offset %d",
+				tenant.Name, part.PreviousOffset, h.Log.EndOffset)
+		}
+		h.includePart(part)
+		lastKeyTime = max(lastKeyTime, part.LastKeyTime)
+	}
+	// An export can have fences that are newer than its part. Later commit times must exceed theirs.
+	h.Log.EndOffset, h.Log.LastTime = max(h.Log.EndOffset, h.Log.Start.Offset), max(h.Log.LastTime, lastKeyTime)
+	return h, nil
+}
+
+func (h *History) includePart(part Part) {
+	log := part.DecodeLog()
+	if log.LastTime >= h.Log.LastTime && log.KeyHorizon >= h.Log.KeyHorizon {
+		h.Ages = part.GetAges()
+	}
+	h.Log = groupstate.Log{
+		Start: groupstate.SelectLater(h.Log.Start, log.Start), EndOffset: max(h.Log.EndOffset, log.EndOffset),
+		FirstTime: cmp.Or(log.FirstTime, h.Log.FirstTime), LastTime: max(h.Log.LastTime, log.LastTime),
+		KeyHorizon: max(h.Log.KeyHorizon, log.KeyHorizon),
+	}
+}
+
+// iterateParts yields the parts in order. It ends after an error.
+func (h *History) iterateParts(yield func(Part, error) bool) {
+	if h.chain.Head.Sequence != 0 {
+		current, err := h.chain.findFirstNeeded()
+		for {
+			if !yield(current.Part, err) || err != nil {
+				return
+			}
+			sequence := current.getLink().Sequence
+			if sequence >= h.chain.Head.Sequence {
+				break
+			}
+			current, err = h.chain.findSegment(func(link *archivepb.Link) bool { return link.Sequence > sequence })
+		}
+	}
+	for _, part := range h.packed {
+		if !yield(part, nil) {
+			return
+		}
+	}
+}
+
+// IterateBlocks yields every block of keys, whose Start is nil, and in order the blocks with the appends from offset on.
+// Those blocks can overlap. They include trimmed appends whose keys have not expired, with gaps.
+func (h *History) IterateBlocks(offset uint64) iter.Seq2[Block, error] {
+	return func(yield func(Block, error) bool) {
+		for part, err := range h.iterateParts {
+			if err != nil {
+				yield(Block{}, err)
+				return
+			}
+			for _, block := range slices.Concat(part.listBlocks(part.KeyBlocks), part.ListAppendBlocks()) {
+				if block.Start.GetOffset() > max(offset, h.Log.Start.Offset) {
+					err = newCorruptError(part.ObjectName, "continues at offset %d, expected %d", block.Start.Offset, offset)
+				}
+				if isNew := block.Start == nil || block.End.GetOffset() > offset; isNew && !yield(block, err) || err != nil {
+					return
+				}
+				offset = max(offset, block.End.GetOffset())
+			}
+		}
+	}
+}

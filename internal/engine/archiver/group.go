@@ -1,0 +1,224 @@
+package archiver
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// archivedKeyBytes is about the size of a key in a page.
+const archivedKeyBytes = 32
+
+// Term is this node's term as the leader of a group.
+type Term interface {
+	AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure))
+	CheckCommitting() *fairlogv1.Failure
+	ConfirmReads(done func(*fairlogv1.Failure))
+	EncodeAges(log *groupstate.Log) []byte
+	GetElapsed() int64
+	GetSpaceLevel() storage.SpaceLevel
+	// IsArchivable reports whether a log is the current one of its tenant, and nothing that ends it has been proposed.
+	IsArchivable(logID uint64) bool
+}
+
+// Group archives the logs of one group during one leader term.
+type Group struct {
+	service    *Service
+	id         uint32
+	termNumber uint64
+	term       Term
+	state      *groupstate.State // Applied.
+	hasEnded   bool
+
+	trackers    map[uint64]*tracker // By log ID.
+	scannedAt   int64               // The elapsed clock at the last scan, or 0.
+	nextScanAt  time.Duration
+	nextRoundAt time.Duration
+
+	packs       packCollector
+	coordinator *coordinator // Set in the metadata group.
+}
+
+// objectKind selects one of the two ways in which a log is uploaded.
+type objectKind int
+
+const (
+	kindPack objectKind = iota
+	kindSegment
+	kindCount
+)
+
+func (k objectKind) getProgress(log *groupstate.Log) groupstate.Progress {
+	if k == kindPack {
+		return log.GetArchive().Uploaded
+	}
+	return log.GetArchive().Chained
+}
+
+// estimatePendingBytes returns the size of what the objects of kind k lack of log.
+func (k objectKind) estimatePendingBytes(log *groupstate.Log) int {
+	end := k.getProgress(log).End
+	start := groupstate.SelectLater(end, log.Start)
+	return int(log.EndByte - start.Byte + min((start.Offset-end.Offset)*archivedKeyBytes, start.Byte-end.Byte))
+}
+
+// tracker is the leader's knowledge of one log's uploads.
+type tracker struct {
+	logID uint64
+	log   *groupstate.Log
+	// firstSequence is that of the first segment that has not been deleted, or 0 if it is unknown.
+	firstSequence uint64
+
+	// By objectKind:
+	isQueued, isUploading [kindCount]bool
+	// coveredAt is a value of the elapsed clock up to which every change is uploaded, or 0 if none is known.
+	coveredAt [kindCount]int64
+	exports   [kindCount]*keyExport // Continues in the next object.
+}
+
+// StartGroup begins to archive a group, whose leader this node is in termNumber.
+func (s *Service) StartGroup(groupID uint32, termNumber uint64, term Term, state *groupstate.State) *Group {
+	g := &Group{service: s, id: groupID, termNumber: termNumber, term: term, state: state, trackers: map[uint64]*tracker{}}
+	if groupID == metadata.GroupID {
+		g.coordinator = &coordinator{Service: s, group: g, currentAt: s.config.Loop.Now()}
+	}
+	s.groups = append(s.groups, g)
+	return g
+}
+
+// End must precede the end of the Term. Uploads in progress continue, but no entry names them.
+func (g *Group) End() {
+	s := g.service
+	g.hasEnded = true
+	s.groups = slices.DeleteFunc(s.groups, func(other *Group) bool { return other == g })
+	s.uploads.removeGroup(g)
+}
+
+// Tick starts the work that is due.
+func (g *Group) Tick(now time.Duration) {
+	s := g.service
+	if s.config.Bucket == nil || now < g.nextScanAt || g.term.CheckCommitting() != nil {
+		return
+	}
+	g.nextScanAt = now + s.config.Interval/scansPerInterval
+	if g.coordinator != nil {
+		g.coordinator.startDueWork(now)
+		return
+	}
+	isRound := now >= g.nextRoundAt
+	if isRound {
+		g.nextRoundAt = now + eventloop.AddJitter(s.config.Random, s.config.Interval)
+	}
+	g.scanLogs(isRound)
+	if isRound && s.isAvailable {
+		g.collectPacks(now)
+	}
+	s.startUploads()
+}
+
+func (g *Group) isArchivable(t *tracker) bool { return !g.hasEnded && g.term.IsArchivable(t.logID) }
+
+// scanLogs queues the segments that are due. In a round it also queues a pack, and drops old local copies.
+func (g *Group) scanLogs(isRound bool) {
+	s, elapsed := g.service, g.term.GetElapsed()
+	maps.DeleteFunc(g.trackers, func(logID uint64, t *tracker) bool { return g.state.Logs[logID] != t.log })
+	var packed []*tracker
+	for _, logID := range g.state.ListLogIDs() {
+		t := g.trackers[logID]
+		if t == nil {
+			t = &tracker{logID: logID, log: g.state.Logs[logID], coveredAt: [kindCount]int64{g.scannedAt, g.scannedAt}}
+			g.trackers[logID] = t
+		}
+		for kind := range kindCount {
+			if !t.hasPending(kind) {
+				t.coveredAt[kind] = elapsed
+			}
+		}
+		if g.isSegmentDue(t, elapsed) && g.isArchivable(t) {
+			s.uploads.addRequest(g, kindSegment, t)
+		}
+		if !isRound {
+			continue
+		}
+		if t.hasPending(kindPack) && kindPack.estimatePendingBytes(t.log) < s.getObjectBytes() {
+			packed = append(packed, t)
+		}
+		g.evictArchived(t, elapsed)
+	}
+	s.uploads.addRequest(g, kindPack, packed...)
+	g.scannedAt = elapsed
+}
+
+// hasPending reports whether the objects of kind lack a change of an active log.
+func (t *tracker) hasPending(kind objectKind) bool {
+	return t.log.Phase == groupstate.Active && !kind.getProgress(t.log).Covers(t.log)
+}
+
+// getPendingAge returns an upper bound of the age of the oldest such change.
+func (t *tracker) getPendingAge(kind objectKind, elapsed int64) time.Duration {
+	progress := kind.getProgress(t.log)
+	coveredTime := progress.KeyTime
+	if progress.End.Offset < t.log.EndOffset {
+		coveredTime = progress.End.PreviousCommitTime
+	}
+	return time.Duration(elapsed - max(t.coveredAt[kind], t.log.Timeline.FindElapsed(max(coveredTime, t.log.FirstTime))))
+}
+
+// isSegmentDue weighs the price of a request against local space: the less a log has, the longer it waits.
+func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
+	fullness := float64(kindSegment.estimatePendingBytes(t.log)) / float64(g.service.getObjectBytes())
+	if fullness >= 1 || !t.hasPending(kindSegment) {
+		return fullness >= 1
+	}
+	intervalCount := float64(t.getPendingAge(kindSegment, elapsed)) / float64(g.service.config.Interval)
+	return fullness*intervalCount >= 1 || intervalCount >= maxSegmentDelayIntervals || t.coveredAt[kindSegment] < g.packs.flushedAt
+}
+
+// evictArchived drops the replicas' copies of the appends that are in the chain and older than Options.LocalAge.
+func (g *Group) evictArchived(t *tracker, elapsed int64) {
+	end := t.log.GetArchive().Chained.End
+	if end.Offset <= t.log.GetLocalStart().Offset {
+		return
+	}
+	limit := logstore.BoundaryLimit{CommitTime: t.log.Timeline.FindCommitTime(elapsed - int64(g.service.config.LocalAge))}
+	if g.term.GetSpaceLevel() != storage.SpaceAvailable || limit.SelectsAllBelow(end) {
+		g.evictTo(t, end)
+		return
+	}
+	g.service.config.Store.Logs.FindBoundary(t.logID, limit, func(localStart logstore.Boundary, err error) {
+		if err == nil && localStart.Offset <= end.Offset {
+			g.evictTo(t, localStart)
+		}
+	})
+}
+
+func (g *Group) evictTo(t *tracker, localStart logstore.Boundary) {
+	if localStart.Offset > t.log.GetLocalStart().Offset && g.isArchivable(t) {
+		g.term.AddCommands(groupstate.Batch{}.Evict(t.logID, localStart), nil)
+	}
+}
+
+// measureLag returns the age of the oldest change that the bucket lacks, and the size of those changes.
+func (g *Group) measureLag() (lag time.Duration, sizeBytes uint64) {
+	if g.coordinator != nil {
+		return g.coordinator.measureLag(), 0
+	}
+	elapsed := g.term.GetElapsed()
+	for logID, log := range g.state.Logs {
+		t := g.trackers[logID]
+		if t == nil {
+			t = &tracker{log: log, coveredAt: [kindCount]int64{g.scannedAt}}
+		}
+		if t.hasPending(kindPack) {
+			lag, sizeBytes = max(lag, t.getPendingAge(kindPack, elapsed)), sizeBytes+uint64(kindPack.estimatePendingBytes(log))
+		}
+	}
+	return lag, sizeBytes
+}

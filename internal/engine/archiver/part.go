@@ -1,0 +1,169 @@
+package archiver
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+const (
+	// keyPageBytes keeps a page small enough for one command of a restore.
+	keyPageBytes = 64 << 10
+	// busyRetryDelay follows a read that found the disk's queue full.
+	busyRetryDelay = 50 * time.Millisecond
+)
+
+// keyExport selects the keys that the appends between two states of a log do not imply: fences, and the keys of the
+// appends that were trimmed before their upload.
+type keyExport struct {
+	from   groupstate.Progress
+	log    groupstate.Log // The later state.
+	ages   []byte
+	readAt int64 // The elapsed clock at that state.
+	cursor []byte
+}
+
+// findSinceTime returns the lowest commit time of those keys, if there can be any.
+func (e *keyExport) findSinceTime() (sinceTime int64, hasKeys bool) {
+	switch {
+	case e.log.Phase == groupstate.Importing: // Its keys arrive in any order, so they are all exported afterwards.
+		return 0, false
+	case e.from.KeyTime == 0:
+		return 0, true
+	case e.log.Start.Offset > e.from.End.Offset:
+		return min(e.from.End.PreviousCommitTime, e.from.KeyTime), true
+	default:
+		return e.from.KeyTime + 1, e.log.GetArchive().FenceTime > e.from.KeyTime
+	}
+}
+
+func (e *keyExport) isSelected(_ keyindex.Hash, value keyindex.Value) bool {
+	if value.RecordCount == 0 {
+		return value.CommitTime > e.from.KeyTime
+	}
+	return value.FirstOffset < e.log.Start.Offset && (value.FirstOffset >= e.from.End.Offset || e.from.KeyTime == 0)
+}
+
+// part copies one log's keys, and then its appends, into an upload, as far as they fit.
+type part struct {
+	keyExport
+	upload   *upload
+	tracker  *tracker
+	head     groupstate.SegmentID
+	progress groupstate.Progress
+	manifest *archivepb.Part
+}
+
+func (u *upload) newPart(t *tracker) *part {
+	from := u.kind.getProgress(t.log)
+	p := &part{upload: u, tracker: t, head: t.log.GetArchive().Head, progress: from}
+	if unfinished := t.exports[u.kind]; unfinished != nil && unfinished.from == from {
+		p.keyExport = *unfinished
+	} else {
+		p.keyExport = keyExport{from: from, log: *t.log, ages: u.group.term.EncodeAges(t.log), readAt: u.startedAt}
+	}
+	p.manifest = &archivepb.Part{
+		TenantId: p.log.TenantID, LogEpoch: metadata.GetLogEpoch(u.config.Metadata.GetTenant(p.log.TenantID)),
+		Ages: p.ages, PreviousOffset: from.End.Offset,
+	}
+	_, p.manifest.LacksKeys = p.findSinceTime()
+	return p
+}
+
+func (p *part) copyKeys() {
+	u := p.upload
+	if !p.manifest.LacksKeys {
+		p.progress.End, p.progress.StartOffset = groupstate.SelectLater(p.from.End, p.log.Start), p.log.Start.Offset
+		if p.log.Phase != groupstate.Importing {
+			p.progress.KeyTime = p.log.LastTime
+		}
+		p.copyAppends()
+		return
+	}
+	if u.getFreeBytes() <= 0 || !u.group.isArchivable(p.tracker) {
+		p.finish(nil)
+		return
+	}
+	sinceTime, _ := p.findSinceTime()
+	u.config.Store.Keys.Export(p.tracker.logID, sinceTime, p.cursor, min(keyPageBytes, u.getObjectBytes()), p.addKeys)
+}
+
+func (p *part) addKeys(page, nextCursor []byte, err error) {
+	u := p.upload
+	if err != nil {
+		p.finish(err)
+		return
+	}
+	u.config.Loop.Go(func() {
+		var lastTime int64
+		if page, lastTime, err = keyindex.FilterPage(page, p.isSelected); page != nil {
+			u.builder.AddKeys(p.manifest, page, lastTime)
+		}
+	}, func() {
+		if err != nil {
+			p.finish(err)
+			return
+		}
+		u.contentBytes, p.cursor, p.manifest.LacksKeys = u.contentBytes+len(page), nextCursor, nextCursor != nil
+		p.copyKeys()
+	})
+}
+
+func (p *part) copyAppends() {
+	u, start := p.upload, p.progress.End
+	if start.Offset >= p.log.EndOffset || u.getFreeBytes() <= 0 {
+		p.finish(nil)
+		return
+	}
+	maxBytes := min(archive.BlockBytes, u.getFreeBytes())
+	u.config.Store.Logs.ReadForCopy(p.tracker.logID, start.Offset, p.log.EndOffset, maxBytes, func(data []byte, err error) {
+		switch {
+		case errors.Is(err, logstore.ErrBusy):
+			u.config.Loop.After(busyRetryDelay, p.copyAppends)
+		case len(data) == 0:
+			p.finish(err)
+		default:
+			end := start
+			u.config.Loop.Go(func() { end, err = u.builder.AddAppends(p.manifest, start, data) }, func() {
+				if p.progress.End, u.contentBytes = end, u.contentBytes+len(data); err != nil {
+					p.finish(err)
+				} else {
+					p.copyAppends()
+				}
+			})
+		}
+	})
+}
+
+// finish ends the part with what it has. One log's unreadable append does not keep the others out of the bucket.
+func (p *part) finish(err error) {
+	u := p.upload
+	if u.config.Host.CheckStorageError(err) != nil && !errors.Is(err, logstore.ErrTrimmed) {
+		u.recordError(fmt.Errorf("read tenant %d for its upload: %w", p.log.TenantID, err))
+	}
+	p.log.KeyHorizon = p.tracker.log.KeyHorizon // The export lacks the keys that have expired meanwhile.
+	if !p.manifest.LacksKeys {
+		p.progress.KeyHorizon = p.log.KeyHorizon
+	}
+	p.manifest.Log, p.manifest.EndOffset = p.log.Encode(nil), p.progress.End.Offset
+	u.config.Loop.Go(func() { u.builder.FlushAppends(p.manifest) }, u.startNextPart)
+}
+
+func (p *part) isComplete() bool { return p.progress.Covers(&p.log) }
+
+func (p *part) recordCommit() {
+	t, kind := p.tracker, p.upload.kind
+	if t.exports[kind] = nil; p.manifest.LacksKeys {
+		t.exports[kind] = new(p.keyExport)
+	}
+	if p.isComplete() {
+		t.coveredAt[kind], t.coveredAt[kindPack] = max(t.coveredAt[kind], p.readAt), max(t.coveredAt[kindPack], p.readAt)
+	}
+}

@@ -1,0 +1,206 @@
+package archiver
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	// readTimeout bounds a read, and is the time after which an idle reader's blocks are freed.
+	readTimeout = 5 * time.Second
+	// maxTenantReadCount bounds a tenant's unanswered reads.
+	maxTenantReadCount = 256
+	// A read of at least minReadAheadBytes loads the next readAheadBlockCount blocks, if there is room.
+	minReadAheadBytes   = 256 << 10
+	readAheadBlockCount = 12
+)
+
+var (
+	errNoBucket = errors.New("the cluster has an archive, but the node has no --archive-url")
+	errTimeout  = fmt.Errorf("the archive did not answer within %v", readTimeout)
+)
+
+// cachedBlock is a block of appends that is in memory or on its way.
+type cachedBlock struct {
+	archive.Block
+	appends []record.Append // Nil until it has arrived.
+	waiters []func(error)
+	isUsed  bool
+}
+
+// contains reports whether the block has the first append that limit may not select.
+func (b *cachedBlock) contains(limit logstore.BoundaryLimit) bool {
+	return limit.SelectsAllBelow(archive.DecodeBoundary(b.Start)) && !limit.SelectsAllBelow(archive.DecodeBoundary(b.End))
+}
+
+// ReadAppends passes done the appends of log's chain from the one that contains offset. It stops before maxBytes or
+// at the end of a block, but returns at least one. loadedBytes is the size of that block at its first use.
+func (s *Service) ReadAppends(
+	log *groupstate.Log, offset uint64, maxBytes int, done func(appends []record.Append, loadedBytes int, err error),
+) {
+	s.findBlock(log, logstore.BoundaryLimit{Offset: offset}, func(r *reader, block *cachedBlock, err error) {
+		if err != nil {
+			done(nil, 0, err)
+			return
+		}
+		appends := block.appends[sort.Search(len(block.appends), func(index int) bool { return block.appends[index].GetEndOffset() > offset }):]
+		if appends[0].FirstOffset > offset {
+			done(nil, 0, fmt.Errorf("%w: object %s lacks offset %d", archive.ErrCorrupt, block.ObjectName, offset))
+			return
+		}
+		fittingCount := sort.Search(len(appends), func(index int) bool {
+			return int(appends[index].FirstByte-appends[0].FirstByte)+appends[index].GetStoredSize() > maxBytes
+		})
+		loadedBytes := 0
+		if !block.isUsed {
+			block.isUsed, loadedBytes = true, block.GetStoredBytes()
+			r.dropBlocks(func(other *cachedBlock) bool { return other.isUsed && other.End.Offset == block.Start.Offset })
+		}
+		if maxBytes >= minReadAheadBytes {
+			r.readAhead(block)
+		}
+		done(appends[:max(fittingCount, 1)], loadedBytes, nil)
+	})
+}
+
+// FindBoundary is logstore.Store.FindBoundary for a limit that selects only a part of log's chain. blockEnd is the
+// next boundary that a search in another block can return.
+func (s *Service) FindBoundary(log *groupstate.Log, limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, err error)) {
+	limit.Offset = max(limit.Offset, log.Start.Offset)
+	s.findBlock(log, limit, func(_ *reader, block *cachedBlock, err error) {
+		if err != nil {
+			done(logstore.Boundary{}, logstore.Boundary{}, err)
+			return
+		}
+		found := archive.DecodeBoundary(block.Start)
+		for index := range block.appends {
+			end := archive.AdvanceBoundary(found, &block.appends[index])
+			if !limit.SelectsAppend(found, end) {
+				break
+			}
+			found = end
+		}
+		done(found, archive.DecodeBoundary(block.End), nil)
+	})
+}
+
+// findBlock passes done, in a later event, the loaded block with the first append that limit may not select.
+func (s *Service) findBlock(log *groupstate.Log, limit logstore.BoundaryLimit, done func(*reader, *cachedBlock, error)) {
+	r, loop := s.getReader(log), s.config.Loop
+	if s.getArchive() == nil || len(r.requests) >= maxTenantReadCount {
+		err := logstore.ErrBusy
+		if s.archive == nil {
+			err = errNoBucket
+		}
+		loop.Post(func() { done(r, nil, err) })
+		return
+	}
+	request := &readRequest{deadline: loop.Now() + readTimeout, done: done}
+	r.requests = append(r.requests, request)
+	if block := r.findCached(limit); block != nil {
+		r.awaitBlock(request, block)
+		return
+	}
+	r.locateBlocks(limit, request, func(blocks []archive.Block, err error) {
+		if err != nil {
+			r.answerRequest(request, nil, err)
+		} else {
+			r.awaitBlock(request, r.loadBlock(blocks[0]))
+		}
+	})
+}
+
+// readRequest is a call that waits for a block.
+type readRequest struct {
+	deadline time.Duration
+	done     func(*reader, *cachedBlock, error) // Nil once it has been called.
+}
+
+func (r *reader) answerRequest(request *readRequest, block *cachedBlock, err error) {
+	if done := request.done; done != nil {
+		request.done, r.requests = nil, slices.DeleteFunc(r.requests, func(other *readRequest) bool { return other == request })
+		r.service.config.Loop.Post(func() { done(r, block, err) })
+	}
+}
+
+func (r *reader) awaitBlock(request *readRequest, block *cachedBlock) {
+	if block.appends != nil {
+		r.answerRequest(request, block, nil)
+	} else {
+		block.waiters = append(block.waiters, func(err error) { r.answerRequest(request, block, err) })
+	}
+}
+
+func (r *reader) findCached(limit logstore.BoundaryLimit) *cachedBlock {
+	if index := slices.IndexFunc(r.blocks, func(block *cachedBlock) bool { return block.contains(limit) }); index >= 0 {
+		return r.blocks[index]
+	}
+	return nil
+}
+
+// locateBlocks calls Chain.FindBlocks in a job, unless request, which may be nil, is answered first.
+func (r *reader) locateBlocks(limit logstore.BoundaryLimit, request *readRequest, done func([]archive.Block, error)) {
+	chain := archive.Chain{Archive: r.service.archive, TenantID: r.log.TenantID, Head: r.log.GetArchive().Head}
+	var blocks []archive.Block
+	r.jobs = append(r.jobs, readJob{
+		request: request,
+		work:    func() (err error) { blocks, err = chain.FindBlocks(limit); return err },
+		done:    func(err error) { done(blocks, err) },
+	})
+	r.service.startReadJobs()
+}
+
+// loadBlock returns the cached form of located. If there is none, its download precedes the reader's other jobs.
+func (r *reader) loadBlock(located archive.Block) *cachedBlock {
+	s := r.service
+	if block := r.findCached(logstore.BoundaryLimit{Offset: located.Start.GetOffset()}); block != nil {
+		return block
+	}
+	block := &cachedBlock{Block: located}
+	r.addBlock(block)
+	var appends []record.Append
+	r.downloads = append(r.downloads, readJob{
+		sizeBytes: located.GetStoredBytes(),
+		work:      func() (err error) { _, appends, err = s.archive.ReadAppends(located); return err },
+		done: func(err error) {
+			if block.appends, s.downloadedBytes = appends, s.downloadedBytes+uint64(located.SizeBytes); err != nil {
+				r.dropBlocks(func(other *cachedBlock) bool { return other == block })
+			}
+			for _, notify := range block.waiters {
+				notify(err)
+			}
+			block.waiters = nil
+		},
+	})
+	s.startReadJobs()
+	return block
+}
+
+// readAhead loads the blocks after current that only the chain has.
+func (r *reader) readAhead(current *cachedBlock) {
+	limit, missingCount := logstore.BoundaryLimit{}, readAheadBlockCount+1
+	for block := current; block != nil; block = r.findCached(limit) {
+		limit.Offset, missingCount = block.End.Offset, missingCount-1
+	}
+	isArchived := limit.Offset >= r.log.Start.Offset && limit.Offset < r.log.GetLocalStart().Offset
+	if r.isReadingAhead || missingCount <= 0 || !isArchived || !r.hasRoomForBlock() {
+		return
+	}
+	r.isReadingAhead = true
+	r.locateBlocks(limit, nil, func(blocks []archive.Block, _ error) {
+		r.isReadingAhead = false
+		for _, located := range blocks[:min(len(blocks), missingCount)] {
+			if r.hasRoomForBlock() {
+				r.loadBlock(located)
+			}
+		}
+	})
+}

@@ -1,0 +1,146 @@
+package archiver
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+)
+
+// maxReadJobCount bounds the requests that a node's reads have in flight.
+const maxReadJobCount = 32
+
+// readSet divides a node's read jobs and cached blocks among tenants. A tenant gets more of either only while it has
+// less than remains free, so it never has more than half, and a tenant that has none does not wait for the others.
+type readSet struct {
+	readers      []*reader // In the order of their turns.
+	runningCount int
+	blockBytes   int // Of the cached blocks, and of those on their way.
+}
+
+// reader has the archived reads of one log.
+type reader struct {
+	service  *Service
+	log      *groupstate.Log
+	usedAt   time.Duration
+	requests []*readRequest // Unanswered, oldest first.
+
+	downloads, jobs []readJob // Waiting.
+	runningCount    int
+	isReadingAhead  bool
+
+	blocks     []*cachedBlock // Oldest first.
+	blockBytes int
+}
+
+type readJob struct {
+	request   *readRequest // If set, the job is dropped once that is answered.
+	sizeBytes int          // Of a download.
+	work      func() error
+	done      func(error)
+}
+
+func (s *Service) getReader(log *groupstate.Log) *reader {
+	index := slices.IndexFunc(s.reads.readers, func(r *reader) bool { return r.log == log })
+	if index < 0 {
+		index, s.reads.readers = 0, slices.Insert(s.reads.readers, 0, &reader{service: s, log: log})
+	}
+	r := s.reads.readers[index]
+	r.usedAt = s.config.Loop.Now()
+	return r
+}
+
+func (s *Service) getFreeBlockBytes() int { return s.config.MemoryBytes/8*3 - s.reads.blockBytes }
+
+func (r *reader) hasRoomForBlock() bool { return r.blockBytes < r.service.getFreeBlockBytes() }
+
+func isLoaded(block *cachedBlock) bool { return block.appends != nil }
+
+// addBlock makes room for block by dropping the oldest blocks of the readers that have the most.
+func (r *reader) addBlock(block *cachedBlock) {
+	s := r.service
+	r.blocks, r.blockBytes = append(r.blocks, block), r.blockBytes+block.GetStoredBytes()
+	s.reads.blockBytes += block.GetStoredBytes()
+	for s.getFreeBlockBytes() < 0 {
+		largest := slices.MaxFunc(s.reads.readers, func(a, b *reader) int { return cmp.Compare(a.getDroppableBytes(), b.getDroppableBytes()) })
+		index := slices.IndexFunc(largest.blocks, isLoaded)
+		if index < 0 {
+			return
+		}
+		oldest := largest.blocks[index]
+		largest.dropBlocks(func(other *cachedBlock) bool { return other == oldest })
+	}
+}
+
+// getDroppableBytes returns the size of the reader's blocks, if one of them can be dropped.
+func (r *reader) getDroppableBytes() int {
+	if !slices.ContainsFunc(r.blocks, isLoaded) {
+		return 0
+	}
+	return r.blockBytes
+}
+
+func (r *reader) dropBlocks(isSelected func(*cachedBlock) bool) {
+	r.service.reads.blockBytes -= r.blockBytes
+	r.blocks, r.blockBytes = slices.DeleteFunc(r.blocks, isSelected), 0
+	for _, block := range r.blocks {
+		r.blockBytes += block.GetStoredBytes()
+	}
+	r.service.reads.blockBytes += r.blockBytes
+}
+
+// takeJob removes and returns the reader's next job, if it may start.
+func (r *reader) takeJob() (job readJob, mayStart bool) {
+	set, queue := &r.service.reads, &r.downloads
+	if len(r.downloads) == 0 {
+		queue = &r.jobs
+	}
+	if len(*queue) == 0 || r.runningCount >= maxReadJobCount-set.runningCount {
+		return job, false
+	}
+	job, (*queue)[0], *queue = (*queue)[0], readJob{}, (*queue)[1:]
+	return job, true
+}
+
+// startReadJobs starts jobs of the readers in turn.
+func (s *Service) startReadJobs() {
+	set := &s.reads
+	for index := 0; index < len(set.readers) && set.runningCount < maxReadJobCount; {
+		r := set.readers[index]
+		job, mayStart := r.takeJob()
+		if !mayStart {
+			index++
+			continue
+		}
+		set.readers = append(slices.Delete(set.readers, index, index+1), r)
+		weight := 1 + job.sizeBytes*maxReadJobCount/s.config.MemoryBytes // A block of a large append counts as several.
+		r.runningCount, set.runningCount = r.runningCount+weight, set.runningCount+weight
+		var err error
+		s.config.Loop.Go(func() { err = job.work() }, func() {
+			r.runningCount, set.runningCount, r.usedAt = r.runningCount-weight, set.runningCount-weight, s.config.Loop.Now()
+			if err != nil {
+				s.recordError(err)
+			}
+			job.done(err)
+			s.startReadJobs()
+		})
+	}
+}
+
+// expireReaders answers the reads whose deadline has passed, and removes idle readers.
+func (s *Service) expireReaders(now time.Duration) {
+	isIdle := func(r *reader) bool {
+		return now > r.usedAt+readTimeout && r.runningCount+len(r.jobs)+len(r.downloads) == 0
+	}
+	for _, r := range s.reads.readers {
+		for len(r.requests) > 0 && now >= r.requests[0].deadline {
+			r.answerRequest(r.requests[0], nil, errTimeout)
+			r.jobs = slices.DeleteFunc(r.jobs, func(job readJob) bool { return job.request != nil && job.request.done == nil })
+		}
+		if isIdle(r) {
+			r.dropBlocks(isLoaded)
+		}
+	}
+	s.reads.readers = slices.DeleteFunc(s.reads.readers, isIdle)
+}

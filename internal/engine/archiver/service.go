@@ -1,0 +1,181 @@
+// Package archiver copies the logs of the groups that a node leads to the cluster's archive, drops the local copies,
+// and reads archived records back. No commit waits for it.
+//
+// Once in each interval a Group uploads all its changes as one pack, which bounds the lag at a fixed cost. A log gets a
+// segment of its own when enough has accumulated. A replica drops an append only after a committed entry names a
+// verified segment with it. See journal/archive.md.
+//
+// The package runs on the node's event loop, and accesses the bucket in jobs.
+package archiver
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+)
+
+// The defaults of Options.
+const (
+	DefaultInterval    = 15 * time.Second
+	DefaultLocalAge    = time.Minute
+	defaultMemoryBytes = 64 << 20
+)
+
+// Durations, in units of Options.Interval.
+const (
+	// maxSegmentDelayIntervals bounds the time until a change is in a segment, and so the life of a pack.
+	maxSegmentDelayIntervals = 240
+	// maxLagIntervals is the lag that is reported as a problem.
+	maxLagIntervals  = 8
+	scansPerInterval = 8
+)
+
+// Options configures archiving. A node without a Bucket archives nothing.
+type Options struct {
+	Bucket objectstore.Bucket
+	// Interval is the time between two packs of a group. 0 selects DefaultInterval.
+	Interval time.Duration
+	// LocalAge is the age up to which the replicas keep an archived append, unless space is low.
+	LocalAge time.Duration
+	// MemoryBytes is divided equally between uploads and reads. Default 64 MiB.
+	MemoryBytes int
+}
+
+// Host is what a Service needs from its node.
+type Host interface {
+	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
+	// CheckStorageError stops the node if err reports damage, and returns err.
+	CheckStorageError(err error) error
+}
+
+// Config holds what a Service is built from.
+type Config struct {
+	Options
+	NodeID     uint32
+	Host       Host
+	Loop       eventloop.Loop
+	Store      *storage.Store
+	Metadata   *metadata.State
+	HashSecret [16]byte
+	Random     *rand.Rand
+	Logger     *slog.Logger
+}
+
+// Service is the archiving of one node.
+type Service struct {
+	config  Config
+	archive *archive.Archive // Nil until the metadata names it.
+	groups  []*Group
+	uploads uploadQueue
+	reads   readSet
+
+	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.
+	isAvailable bool
+	isProbing   bool
+	failedAt    time.Duration
+	lastError   error
+
+	errorCount, uploadedBytes, uploadedObjectCount, downloadedBytes uint64
+}
+
+// NewService returns a Service without groups.
+func NewService(config Config) *Service {
+	config.Interval, config.MemoryBytes = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	return &Service{config: config}
+}
+
+// getObjectBytes returns the size at which an object takes no more appends.
+func (s *Service) getObjectBytes() int { return s.config.MemoryBytes / 8 }
+
+// getArchive returns the cluster's archive, or nil if it has none or this node has no bucket.
+func (s *Service) getArchive() *archive.Archive {
+	if s.archive == nil && s.config.Bucket != nil {
+		if id := s.config.Metadata.GetArchiveID(); id != "" {
+			s.archive = archive.Open(s.config.Bucket, id, s.config.MemoryBytes/8/archive.ManifestMemoryBytes)
+		}
+	}
+	return s.archive
+}
+
+// Tick checks a bucket that has failed, and frees the blocks of idle readers.
+func (s *Service) Tick(now time.Duration) {
+	s.expireReaders(now)
+	isRetryDue := s.lastError == nil || now >= s.failedAt+s.config.Interval/4
+	if s.isAvailable || s.isProbing || !isRetryDue || s.getArchive() == nil {
+		return
+	}
+	s.isProbing = true
+	s.runJob(s.archive.CheckCreated, func(err error) {
+		s.isProbing, s.isAvailable = false, err == nil
+		s.startUploads()
+	})
+}
+
+// runJob runs work, which accesses the bucket. After an error, uploads pause until the bucket answers again.
+func (s *Service) runJob(work func() error, done func(error)) {
+	var err error
+	s.config.Loop.Go(func() { err = work() }, func() {
+		if err != nil {
+			s.recordError(err)
+			s.isAvailable = false
+		}
+		done(err)
+	})
+}
+
+func (s *Service) recordError(err error) {
+	if s.getError() == nil {
+		s.config.Logger.Warn("an operation of the archive has failed", "error", err)
+	}
+	s.errorCount, s.lastError, s.failedAt = s.errorCount+1, err, s.config.Loop.Now()
+}
+
+func (s *Service) getError() error {
+	if s.isAvailable && s.config.Loop.Now() >= s.failedAt+s.config.Interval {
+		return nil
+	}
+	return s.lastError
+}
+
+// FillReport sets report.Archive, and adds the archive's problems.
+func (s *Service) FillReport(report *fairlogv1.NodeReport) {
+	if s.config.Bucket == nil && s.config.Metadata.GetArchiveID() == "" {
+		return
+	}
+	report.Archive = &fairlogv1.ArchiveReport{
+		ErrorCount: s.errorCount, UploadedBytes: s.uploadedBytes, UploadedObjectCount: s.uploadedObjectCount,
+		DownloadedBytes: s.downloadedBytes, IntervalSeconds: s.config.Interval.Seconds(),
+	}
+	var lag time.Duration
+	for _, g := range s.groups {
+		groupLag, sizeBytes := g.measureLag()
+		lag, report.Archive.UnarchivedBytes = max(lag, groupLag), report.Archive.UnarchivedBytes+sizeBytes
+	}
+	report.Archive.LagSeconds = lag.Seconds()
+	addProblem := func(kind, severity, format string, arguments ...any) {
+		message := fmt.Sprintf("Node %d %s.", s.config.NodeID, fmt.Sprintf(format, arguments...))
+		report.Problems = append(report.Problems, &fairlogv1.Problem{Kind: kind, Severity: severity, Message: message})
+	}
+	err := s.getError()
+	if s.config.Bucket == nil {
+		err = errNoBucket
+	}
+	if err != nil {
+		report.Archive.Error = fmt.Sprintf("%.1000q", err.Error())
+		addProblem("archive_failing", "warning", "cannot use the archive: %s", report.Archive.Error)
+	}
+	if lag > maxLagIntervals*s.config.Interval {
+		addProblem("archive_lagging", "critical", "leads groups whose last %v are not archived. Their records stay on the disks meanwhile",
+			lag.Round(time.Second))
+	}
+}

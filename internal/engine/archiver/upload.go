@@ -1,0 +1,212 @@
+package archiver
+
+import (
+	"slices"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+)
+
+// maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
+const maxUploadCount = 16
+
+// uploadQueue has a node's uploads. Packs start first, since they decide the lag, and segments in turn.
+type uploadQueue struct {
+	waiting       [kindCount][]*upload
+	runningCount  int
+	reservedBytes int
+}
+
+// upload builds one object, stores it, and proposes the entry that names it.
+type upload struct {
+	*Service
+	group    *Group
+	kind     objectKind
+	trackers []*tracker // A segment has one.
+
+	startedAt     int64 // On the group's elapsed clock.
+	reservedBytes int
+	contentBytes  int // Before compression.
+	builder       archive.Builder
+	parts         []*part
+	startedCount  int // Of parts.
+}
+
+// addRequest queues an object for those of trackers that have none queued.
+func (q *uploadQueue) addRequest(g *Group, kind objectKind, trackers ...*tracker) {
+	trackers = slices.DeleteFunc(trackers, func(t *tracker) bool { return t.isQueued[kind] })
+	if len(trackers) == 0 || g.hasEnded {
+		return
+	}
+	for _, t := range trackers {
+		t.isQueued[kind] = true
+	}
+	q.waiting[kind] = append(q.waiting[kind], &upload{Service: g.service, group: g, kind: kind, trackers: trackers})
+}
+
+func (q *uploadQueue) removeGroup(g *Group) {
+	for kind := range q.waiting {
+		q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(u *upload) bool { return u.group == g })
+	}
+}
+
+func (s *Service) hasRoomForUpload() bool {
+	return s.uploads.runningCount < maxUploadCount && s.uploads.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2
+}
+
+func (s *Service) startUploads() {
+	for kind := range s.uploads.waiting {
+		for waiting := &s.uploads.waiting[kind]; len(*waiting) > 0 && s.isAvailable && s.hasRoomForUpload(); {
+			next := (*waiting)[0]
+			(*waiting)[0], *waiting = nil, (*waiting)[1:]
+			next.start()
+		}
+	}
+}
+
+func (u *upload) start() {
+	g := u.group
+	u.startedAt = g.term.GetElapsed()
+	needsKeys := false
+	for _, t := range u.trackers {
+		t.isQueued[u.kind] = false
+		isDue := u.kind == kindPack && t.hasPending(kindPack) || u.kind == kindSegment && g.isSegmentDue(t, u.startedAt)
+		if !isDue || t.isUploading[u.kind] || !g.isArchivable(t) {
+			continue
+		}
+		p := u.newPart(t)
+		t.isUploading[u.kind], u.parts, needsKeys = true, append(u.parts, p), needsKeys || p.manifest.LacksKeys
+		u.reservedBytes = min(u.reservedBytes+u.kind.estimatePendingBytes(t.log), u.getObjectBytes())
+	}
+	if len(u.parts) == 0 {
+		return
+	}
+	u.uploads.runningCount++
+	u.uploads.reservedBytes += u.reservedBytes
+	u.config.Loop.Go(func() { u.builder.Reserve(u.reservedBytes) }, func() {
+		if needsKeys { // An export has only the keys that a checkpoint has flushed.
+			u.config.Store.RequestCheckpoint(u.startNextPart)
+		} else {
+			u.startNextPart()
+		}
+	})
+}
+
+func (u *upload) getFreeBytes() int { return u.getObjectBytes() - u.contentBytes }
+
+func (u *upload) startNextPart() {
+	switch {
+	case u.group.hasEnded:
+		u.finish(false)
+	case u.startedCount < len(u.parts) && u.getFreeBytes() > 0:
+		u.startedCount++
+		u.parts[u.startedCount-1].copyKeys()
+	default:
+		u.storeObject()
+	}
+}
+
+// listUsefulParts returns the finished parts that have made progress.
+func (u *upload) listUsefulParts() []*part {
+	return slices.DeleteFunc(slices.Clone(u.parts[:u.startedCount]), func(p *part) bool {
+		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0
+		return isEmpty || !u.group.isArchivable(p.tracker)
+	})
+}
+
+func (u *upload) storeObject() {
+	g, parts := u.group, u.listUsefulParts()
+	if len(parts) == 0 {
+		u.finish(false)
+		return
+	}
+	first := parts[0]
+	chain := archive.Chain{Archive: u.archive, TenantID: first.log.TenantID, Head: first.tracker.log.GetArchive().Head}
+	if u.kind == kindSegment && chain.Head != first.head { // An earlier proposal has committed after its timeout.
+		u.finish(false)
+		return
+	}
+	id := groupstate.SegmentID{
+		LogEpoch: first.manifest.LogEpoch, Sequence: chain.Head.Sequence + 1, Term: g.termNumber, Nonce: u.config.Random.Uint64(),
+	}
+	var sizeBytes int
+	u.runJob(func() (err error) {
+		if u.kind == kindSegment {
+			sizeBytes, err = chain.PutSegment(id, &u.builder, first.manifest, first.progress.End)
+			return err
+		}
+		manifest := &archivepb.Manifest{Name: archive.GetPackName(g.id, id.Term, id.Nonce)}
+		for _, p := range parts {
+			manifest.Parts = append(manifest.Parts, p.manifest)
+		}
+		sizeBytes, err = u.archive.PutObject(&u.builder, manifest)
+		return err
+	}, func(err error) {
+		g.packs.mayExist = g.packs.mayExist || u.kind == kindPack
+		if err != nil {
+			u.finish(false)
+			return
+		}
+		u.uploadedBytes, u.uploadedObjectCount = u.uploadedBytes+uint64(sizeBytes), u.uploadedObjectCount+1
+		u.commitObject(id)
+	})
+}
+
+func (u *upload) commitObject(id groupstate.SegmentID) {
+	parts := u.listUsefulParts()
+	if len(parts) == 0 || u.group.term.CheckCommitting() != nil {
+		u.finish(false)
+		return
+	}
+	var commands groupstate.Batch
+	for _, p := range parts {
+		if u.kind == kindSegment {
+			commands = commands.AddSegment(p.tracker.logID, id, p.progress)
+		} else {
+			commands = commands.AddPack(p.tracker.logID, p.progress)
+		}
+	}
+	u.group.term.AddCommands(commands, func(failure *fairlogv1.Failure) {
+		first := parts[0].tracker
+		isCommitted := failure == nil && (u.kind == kindPack || first.log.GetArchive().Head == id)
+		for _, p := range parts {
+			if isCommitted {
+				p.recordCommit()
+			}
+		}
+		if isCommitted && u.kind == kindSegment && parts[0].progress.KeyHorizon > 0 {
+			u.deleteExpired(first)
+		} else {
+			u.config.Loop.Post(func() { u.finish(isCommitted) })
+		}
+	})
+}
+
+func (u *upload) deleteExpired(t *tracker) {
+	chain, sequence := archive.Chain{Archive: u.archive, TenantID: t.log.TenantID, Head: t.log.GetArchive().Head}, t.firstSequence
+	u.runJob(func() (err error) {
+		sequence, err = chain.DeleteExpired(sequence)
+		return err
+	}, func(error) {
+		t.firstSequence = sequence
+		u.finish(true)
+	})
+}
+
+// finish frees the upload's memory, and queues what it has left out. After a failure, a later scan does that.
+func (u *upload) finish(isCommitted bool) {
+	u.uploads.runningCount--
+	u.uploads.reservedBytes -= u.reservedBytes
+	var remaining []*tracker
+	for _, p := range u.parts {
+		p.tracker.isUploading[u.kind] = false
+		isLeftOut := u.kind == kindSegment || !p.isComplete() && u.getFreeBytes() <= 0
+		if isCommitted && isLeftOut || !u.isAvailable {
+			remaining = append(remaining, p.tracker)
+		}
+	}
+	u.uploads.addRequest(u.group, u.kind, remaining...)
+	u.startUploads()
+}

@@ -1,0 +1,79 @@
+package leader
+
+import (
+	"errors"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// Archive reads the appends that the replicas have dropped. Each method calls done in a later event.
+type Archive interface {
+	// ReadAppends returns at least the append that contains offset. loadedBytes is what the call had to decode.
+	ReadAppends(log *groupstate.Log, offset uint64, maxBytes int, done func(appends []record.Append, loadedBytes int, err error))
+	// FindBoundary also returns the end of the block that it had to download.
+	FindBoundary(log *groupstate.Log, limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, err error))
+}
+
+// GetElapsed returns the group's elapsed clock.
+func (term *Term) GetElapsed() int64 { return term.getElapsed() }
+
+// IsArchivable reports whether a log is the current one of its tenant, and nothing that ends it has been proposed.
+func (term *Term) IsArchivable(logID uint64) bool {
+	record := term.set.metadata.GetTenantByLog(logID)
+	return record.GetLogId() == logID && term.state.Logs[logID] != nil && term.getTenant(record, logID).phase != groupstate.Sealed
+}
+
+// endsInArchive reports whether the first retained append that limit does not select may be only in the archive.
+func endsInArchive(log *groupstate.Log, limit logstore.BoundaryLimit) bool {
+	localStart := log.GetLocalStart()
+	return log.Start.Offset < localStart.Offset && !limit.SelectsAllBelow(localStart)
+}
+
+func (t *tenant) checkArchiveResult(err error) *fairlogv1.Failure {
+	if err == nil || t.closed != nil || errors.Is(err, logstore.ErrBusy) {
+		return t.checkStorageResult(err)
+	}
+	// The cause names the bucket, so only the node's log and the status have it.
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read the archive", t.set.nodeID).WithRetryAfter(time.Second)
+}
+
+// findBoundary is logstore.Store.FindBoundary for the whole log. A search of the archive also returns the end of its block.
+func (t *tenant) findBoundary(limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, failure *fairlogv1.Failure)) {
+	if endsInArchive(t.getApplied(), limit) {
+		t.set.archive.FindBoundary(t.getApplied(), limit, func(found, blockEnd logstore.Boundary, err error) {
+			done(groupstate.SelectLater(t.getApplied().Start, found), blockEnd, t.checkArchiveResult(err))
+		})
+		return
+	}
+	t.set.logs.FindBoundary(t.logID, limit, func(found logstore.Boundary, err error) {
+		if endsInArchive(t.getApplied(), limit) { // An eviction has raised the result.
+			t.findBoundary(limit, done)
+			return
+		}
+		done(groupstate.SelectLater(t.getApplied().GetLocalStart(), found), logstore.Boundary{}, t.checkStorageResult(err))
+	})
+}
+
+// readSince reads from the first append that was committed at request.SinceTime or later.
+func (t *tenant) readSince(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+	t.findBoundary(logstore.BoundaryLimit{CommitTime: request.SinceTime}, func(found, _ logstore.Boundary, failure *fairlogv1.Failure) {
+		if failure != nil {
+			done(nodeapi.ReadResult{}, failure)
+			return
+		}
+		request.Offset = found.Offset
+		t.readApplied(request, done)
+	})
+}
+
+func (t *tenant) readArchived(request nodeapi.ReadRequest, result nodeapi.ReadResult, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+	t.set.archive.ReadAppends(t.getApplied(), request.Offset, request.MaxBytes, func(appends []record.Append, loadedBytes int, err error) {
+		result.Appends, result.LoadedBytes = appends, loadedBytes
+		done(result, t.checkArchiveResult(err))
+	})
+}

@@ -1,0 +1,120 @@
+package leader
+
+import (
+	"cmp"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+func (t *tenant) makeKey(raw []byte) keyindex.Key {
+	if t.keyHasher != nil {
+		return t.keyHasher.MakeKey(raw)
+	}
+	return t.set.hasher.MakeKey(t.record.Id, raw)
+}
+
+// getRawKey returns the idempotency key that op decides.
+func (op *operation) getRawKey() []byte {
+	if op.request != nil {
+		return op.request.Key
+	}
+	return op.resolve.query.Key
+}
+
+func refuseAsRestoring(record *metadatapb.Tenant) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the restore of tenant %q has not finished", record.Name).
+		WithRetryAfter(time.Second)
+}
+
+// RestoreLog implements nodeapi.Restorer.
+func (s *Set) RestoreLog(step nodeapi.RestoreStep, done func(nodeapi.RestoreResult, *fairlogv1.Failure)) {
+	target, failure := s.openRestore(step.TenantID)
+	if failure != nil {
+		done(nodeapi.RestoreResult{}, failure)
+		return
+	}
+	t, isAnswered := target.target, false
+	answer := func(failure *fairlogv1.Failure) {
+		if !isAnswered {
+			isAnswered, t.isRestoring = true, false
+			done(nodeapi.RestoreResult{EndOffset: t.endOffset, IsFilled: target.IsActivated()}, cmp.Or(t.closed, failure))
+		}
+	}
+	// An Import does not report the end of its Term.
+	watcher := t.watchers.PushBack(func() { answer(nil) })
+	finish := func(failure *fairlogv1.Failure) {
+		t.watchers.Remove(watcher)
+		answer(failure)
+	}
+	t.isRestoring = true
+	target.runRestoreStep(step, finish)
+}
+
+func (s *Set) openRestore(tenantID uint64) (Import, *fairlogv1.Failure) {
+	record := s.metadata.GetTenant(tenantID)
+	if record == nil {
+		return Import{}, refuseAsUnknownTenant(tenantID)
+	}
+	switch term := s.findTerm(record.GroupId); {
+	case term == nil:
+		return Import{}, s.RefuseAsNotLeader(record.GroupId)
+	case !metadata.IsRestoring(record) || term.getTenant(record, record.LogId).isRestoring:
+		return Import{}, newRestoreConflict("another call is restoring tenant %q", record.Name)
+	case term.spaceLevel != storage.SpaceAvailable:
+		return Import{}, fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are too full for a restore", term.groupID)
+	default:
+		return term.openImport(record, record.LogId), term.CheckCommitting()
+	}
+}
+
+func newRestoreConflict(format string, arguments ...any) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, format, arguments...).WithRetryAfter(time.Second)
+}
+
+func (i Import) runRestoreStep(step nodeapi.RestoreStep, done func(*fairlogv1.Failure)) {
+	t := i.target
+	continueWith := func(next func()) func(bool) {
+		return func(isCommitted bool) {
+			if isCommitted {
+				next()
+			} else {
+				done(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "group %d has not committed a step of the restore", t.term.groupID))
+			}
+		}
+	}
+	succeed := continueWith(func() { done(nil) })
+	end := logstore.Boundary{Offset: t.endOffset, Byte: t.endByte}
+	start := end
+	if len(step.Appends) > 0 {
+		first := &step.Appends[0]
+		start = logstore.Boundary{Offset: first.FirstOffset, Byte: first.FirstByte, PreviousCommitTime: first.CommitTime}
+	} else if step.Log != nil {
+		start = step.Log.Start
+	}
+	switch {
+	case i.IsActivated() || len(step.Appends)+len(step.KeyPage) == 0 && step.Log == nil:
+		t.term.ConfirmProposals(done)
+	case start.Offset > end.Offset && start.Byte > end.Byte:
+		i.SkipTo(start, continueWith(func() { i.runRestoreStep(step, done) }))
+	case len(step.KeyPage) > 0:
+		i.StoreKeys(step.KeyPage, succeed)
+	case step.Log == nil && start.Offset == end.Offset && start.Byte == end.Byte:
+		i.StoreAppends(step.Appends, succeed)
+	case step.Log != nil && step.Log.EndOffset == end.Offset && isBetween(start, t.getApplied().Start, end):
+		i.Activate(step.Log, step.Ages, succeed)
+	default:
+		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the request does not match tenant %q, which has the offsets %d to %d",
+			t.record.Name, t.getApplied().Start.Offset, end.Offset))
+	}
+}
+
+func isBetween(b, first, last logstore.Boundary) bool {
+	return b.Offset >= first.Offset && b.Offset <= last.Offset && b.Byte >= first.Byte && b.Byte <= last.Byte
+}

@@ -1,0 +1,30 @@
+package nodeapi
+
+import (
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// Restorer fills the logs of restored tenants. The rules of Engine apply to it.
+type Restorer interface {
+	// RestoreLog commits one step, as bulk work of the tenant. It refuses a step while another is in progress.
+	RestoreLog(step RestoreStep, done func(RestoreResult, *fairlogv1.Failure))
+}
+
+// RestoreStep has at most one of Appends, KeyPage and Log. With none it only asks for the result.
+type RestoreStep struct {
+	TenantID uint64
+	// Appends are consecutive. If they start above the log's end, all earlier appends count as trimmed.
+	Appends []record.Append
+	KeyPage []byte
+	// Log and Ages describe the finished log.
+	Log  *groupstate.Log
+	Ages []byte
+}
+
+// RestoreResult is the committed state of a log after a step.
+type RestoreResult struct {
+	EndOffset uint64
+	IsFilled  bool // A step with Log has been committed.
+}

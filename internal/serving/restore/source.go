@@ -1,0 +1,136 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+)
+
+const (
+	// manifestRequestCount is the number of concurrent requests for manifests.
+	manifestRequestCount = 32
+	cachedManifestCount  = 4096
+)
+
+// Source is an archive with its newest catalog.
+type Source struct {
+	ID      string
+	Catalog *archivepb.Catalog
+	archive *archive.Archive
+}
+
+// OpenSource returns the archive with id, or the only archive in bucket that has tenants if id is empty.
+func OpenSource(bucket objectstore.Bucket, id string) (*Source, error) {
+	ids, err := archive.ListIDs(bucket)
+	if err != nil {
+		return nil, err
+	}
+	var sources []*Source
+	for _, listedID := range ids {
+		if id != "" && listedID != id {
+			continue
+		}
+		source := &Source{ID: listedID, archive: archive.Open(bucket, listedID, cachedManifestCount)}
+		if source.Catalog, err = source.archive.ReadCatalog(); err != nil {
+			return nil, err
+		}
+		if len(source.Catalog.GetTenants()) > 0 {
+			sources = append(sources, source)
+		}
+	}
+	switch {
+	case len(sources) == 1:
+		return sources[0], nil
+	case id != "":
+		return nil, fmt.Errorf("the bucket has no archive %q with tenants", id)
+	case len(sources) == 0:
+		return nil, errors.New("the bucket has no archive with tenants")
+	}
+	var descriptions strings.Builder
+	for _, source := range sources {
+		fmt.Fprintf(&descriptions, "\n  %s: %d tenants, listed at %s", source.ID, len(source.Catalog.Tenants),
+			time.Unix(0, source.Catalog.Time).UTC().Format(time.RFC3339))
+	}
+	return nil, fmt.Errorf("the bucket has the archives of %d clusters; select one with --archive-id:%s", len(sources), &descriptions)
+}
+
+// archivedTenant is a tenant of the catalog, with its parts in packs.
+type archivedTenant struct {
+	*metadatapb.Tenant
+	chained groupstate.Progress
+	packed  []archive.Part
+}
+
+// runConcurrently calls work for the items, until one call fails.
+func runConcurrently[Item any](ctx context.Context, limit int, items []Item, work func(Item) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for _, item := range items {
+		if groupContext.Err() == nil {
+			group.Go(func() error { return work(item) })
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// loadTenants returns the tenants with names, or all if names is empty.
+func (s *Source) loadTenants(ctx context.Context, names []string) ([]*archivedTenant, error) {
+	var tenants []*archivedTenant
+	tenantsByID := map[uint64]*archivedTenant{}
+	for _, tenant := range s.Catalog.Tenants {
+		if len(names) == 0 || slices.Contains(names, tenant.Name) {
+			tenantsByID[tenant.Id] = &archivedTenant{Tenant: tenant}
+			tenants = append(tenants, tenantsByID[tenant.Id])
+		}
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(tenants, func(tenant *archivedTenant) bool { return tenant.Name == name }) {
+			return nil, fmt.Errorf("archive %s has no tenant %q", s.ID, name)
+		}
+	}
+	// Most parts of the packs are in the chains too, and all of them might not fit in memory.
+	err := runConcurrently(ctx, manifestRequestCount, tenants, func(tenant *archivedTenant) error {
+		_, head, _ := s.archive.FindChain(tenant.Tenant) // The tenant's restore reports the error.
+		tenant.chained = head.GetProgress()
+		return nil
+	})
+	packNames, listErr := s.archive.ListAllPacks()
+	if err := cmp.Or(err, listErr); err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	return tenants, runConcurrently(ctx, manifestRequestCount, packNames, func(name string) error {
+		parts, err := s.archive.ReadParts(name)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, part := range parts {
+			if tenant := tenantsByID[part.TenantId]; tenant != nil && !tenant.chained.Covers(part.DecodeLog()) {
+				tenant.packed = append(tenant.packed, part)
+			}
+		}
+		return err
+	})
+}
+
+// encodeEntry returns the catalog's entry of tenant, with the origin that the restored tenant gets.
+func (s *Source) encodeEntry(tenant *metadatapb.Tenant) ([]byte, error) {
+	entry := tenant.CloneVT()
+	entry.Origin = &metadatapb.Origin{ArchiveId: s.ID, TenantId: tenant.Id, HashSecret: s.Catalog.HashSecret, HashTenantId: tenant.Id}
+	if earlier := tenant.Origin; earlier != nil {
+		entry.Origin.HashSecret, entry.Origin.HashTenantId = earlier.HashSecret, earlier.HashTenantId
+	}
+	return entry.MarshalVT()
+}

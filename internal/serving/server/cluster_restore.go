@@ -1,0 +1,201 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	// maxEnvelopeBytes and maxStoredAppendBytes exceed those sizes of any valid append.
+	maxEnvelopeBytes     = 2 * fairlogv1.MaxHeaderBytes
+	maxStoredAppendBytes = maxEnvelopeBytes + fairlogv1.MaxPayloadBytes + fairlogv1.MaxRecordCount*maxLengthPrefixBytes
+)
+
+func (s clusterService) ListDeletions(ctx context.Context, request *fairlogv1.ListDeletionsRequest) (*fairlogv1.ListDeletionsResponse, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	version, err := strconv.ParseUint("0"+request.PageToken, 10, 64)
+	if err != nil {
+		return nil, newStatusError(newInvalidArgument("page_token is %.32q, expected a next_page_token", request.PageToken))
+	}
+	_ = s.syncMetadata(ctx) // Without a metadata quorum, the list comes from this node's copy.
+	response := new(fairlogv1.ListDeletionsResponse)
+	if response.Deletions, version = s.metadata.ListDeletions(request.Name, version, maxPageSize); version != 0 {
+		response.NextPageToken = strconv.FormatUint(version, 10)
+	}
+	return response, nil
+}
+
+func (s clusterService) RestoreTenant(ctx context.Context, request *fairlogv1.RestoreTenantRequest) (*fairlogv1.Tenant, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	start := &metadatapb.StartRestore{Tenant: new(metadatapb.Tenant), NextId: request.NextId}
+	if len(request.Tenant) > maxJSONBytes || start.Tenant.UnmarshalVT(request.Tenant) != nil {
+		return nil, newStatusError(newInvalidArgument("tenant has %d bytes that are not an entry of a catalog", len(request.Tenant)))
+	}
+	return s.changeTenant(ctx, start.Tenant.Name, &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}})
+}
+
+// restoreStream is one RestoreLog call.
+type restoreStream struct {
+	server   *Server
+	ctx      context.Context
+	tenantID uint64
+	result   nodeapi.RestoreResult // Of the last step.
+
+	partialAppend []byte
+	reservedBytes int // Of gate.BulkBytes.
+}
+
+func (s clusterService) RestoreLog(call fairlogv1.ClusterService_RestoreLogServer) error {
+	if failure := requireAdmin(call.Context()); failure != nil {
+		return newStatusError(failure)
+	}
+	r := &restoreStream{server: s.Server, ctx: call.Context()}
+	defer r.reserveMemory(0)
+	for isFirst := true; !r.result.IsFilled; isFirst = false {
+		request, err := call.Recv()
+		if err != nil {
+			return err
+		}
+		handle := r.handleRequest
+		if isFirst {
+			handle = r.openLog
+		}
+		failure := handle(request)
+		if failure == nil && r.result.IsFilled {
+			failure = r.finishRestore()
+		}
+		if failure != nil {
+			return newStatusError(failure)
+		}
+		if isFirst || r.result.IsFilled {
+			if err := call.Send(&fairlogv1.RestoreLogResponse{EndOffset: r.result.EndOffset, Complete: r.result.IsFilled}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// reserveMemory replaces the stream's reservation.
+func (r *restoreStream) reserveMemory(sizeBytes int) (failure *fairlogv1.Failure) {
+	account := getCaller(r.ctx).account
+	if r.reservedBytes != sizeBytes && r.reservedBytes > 0 {
+		account.Release(gate.BulkBytes, r.reservedBytes)
+		r.reservedBytes = 0
+	}
+	if r.reservedBytes != sizeBytes {
+		if failure = account.Acquire(r.ctx, gate.BulkBytes, sizeBytes); failure == nil {
+			r.reservedBytes = sizeBytes
+		}
+	}
+	return failure
+}
+
+func (r *restoreStream) openLog(request *fairlogv1.RestoreLogRequest) *fairlogv1.Failure {
+	if failure := r.server.syncMetadata(r.ctx); failure != nil {
+		return failure
+	}
+	r.tenantID = request.TenantId
+	switch tenant := r.server.metadata.GetTenant(r.tenantID); {
+	case tenant.GetOrigin() == nil:
+		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant_id %d is not that of a restored tenant", r.tenantID)
+	case !metadata.IsRestoring(tenant):
+		r.result = nodeapi.RestoreResult{EndOffset: tenant.Epochs[len(tenant.Epochs)-1].StartOffset, IsFilled: true}
+		return nil
+	}
+	return r.runStep(nodeapi.RestoreStep{})
+}
+
+func (r *restoreStream) runStep(step nodeapi.RestoreStep) (failure *fairlogv1.Failure) {
+	if failure = r.server.checkStream(getCaller(r.ctx)); failure != nil {
+		return failure
+	}
+	step.TenantID = r.tenantID
+	r.result, failure = callEngine(r.ctx, r.server, func(done func(nodeapi.RestoreResult, *fairlogv1.Failure)) {
+		r.server.engine.RestoreLog(step, done)
+	})
+	return failure
+}
+
+func (r *restoreStream) handleRequest(request *fairlogv1.RestoreLogRequest) *fairlogv1.Failure {
+	switch {
+	case len(request.Appends) > 0:
+		return r.addAppends(request.Appends)
+	case len(r.partialAppend) > 0:
+		return newInvalidArgument("appends ended %d bytes into an append", len(r.partialAppend))
+	case len(request.KeyPage) > 0:
+		if len(request.KeyPage) > fairlogv1.MaxChunkBytes || keyindex.ValidatePage(request.KeyPage) != nil {
+			return newInvalidArgument("key_page has %d bytes that are not a page of keys", len(request.KeyPage))
+		}
+		return r.runStep(nodeapi.RestoreStep{KeyPage: request.KeyPage})
+	}
+	reader := codec.NewReader(request.Log)
+	log := groupstate.DecodeLog(&reader)
+	if reader.Err() != nil || !groupstate.AreAgesValid(request.Ages) {
+		return newInvalidArgument("log or ages is malformed")
+	}
+	return r.runStep(nodeapi.RestoreStep{Log: log, Ages: request.Ages})
+}
+
+// addAppends stores the appends that data completes.
+func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
+	if len(r.partialAppend) > 0 {
+		data = append(r.partialAppend, data...)
+	}
+	var appends []record.Append
+	neededBytes := maxRequestBytes
+	for len(data) > 0 {
+		stored, envelopeBytes, err := record.DecodeEnvelope(data)
+		if err != nil && len(data) < maxEnvelopeBytes {
+			break
+		}
+		sizeBytes := envelopeBytes + int(stored.BodyBytes)
+		isWellFormed := err == nil && sizeBytes == stored.GetStoredSize() && stored.BodyBytes > 0 && stored.CommitTime > 0
+		isWithinLimits := sizeBytes <= maxStoredAppendBytes && envelopeBytes <= maxEnvelopeBytes && stored.RecordCount <= fairlogv1.MaxRecordCount
+		if !isWellFormed || !isWithinLimits || len(appends) > 0 && !isSuccessor(&stored, &appends[len(appends)-1]) {
+			return newInvalidArgument("append %d after offset %d is malformed or not consecutive", len(appends), r.result.EndOffset)
+		}
+		if neededBytes = max(neededBytes, sizeBytes); sizeBytes > len(data) {
+			break
+		}
+		stored.Body, data = data[envelopeBytes:sizeBytes], data[sizeBytes:]
+		if failure := newBodyVerifier(stored.RecordCount, stored.BodyBytes, stored.Digest).addChunk(stored.Body); failure != nil {
+			return failure
+		}
+		appends = append(appends, stored)
+	}
+	r.partialAppend = data
+	if failure := r.reserveMemory(neededBytes); failure != nil || len(appends) == 0 {
+		return failure
+	}
+	return r.runStep(nodeapi.RestoreStep{Appends: appends})
+}
+
+func isSuccessor(stored, previous *record.Append) bool {
+	return stored.FirstOffset == previous.GetEndOffset() && stored.FirstByte == previous.FirstByte+uint64(previous.GetStoredSize())
+}
+
+func (r *restoreStream) finishRestore() *fairlogv1.Failure {
+	if !metadata.IsRestoring(r.server.metadata.GetTenant(r.tenantID)) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+	defer cancel()
+	finish := &metadatapb.FinishRestore{TenantId: r.tenantID, EndOffset: r.result.EndOffset}
+	return r.server.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_FinishRestore{FinishRestore: finish}})
+}

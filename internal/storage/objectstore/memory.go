@@ -1,0 +1,68 @@
+package objectstore
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Memory is a Bucket for tests. The zero value is empty.
+type Memory struct {
+	objects sync.Map // Of []byte, by name.
+}
+
+// Put implements Bucket.
+func (m *Memory) Put(name string, data []byte) error {
+	m.objects.Store(name, bytes.Clone(data))
+	return nil
+}
+
+func (m *Memory) findObject(name string) ([]byte, error) {
+	if data, found := m.objects.Load(name); found {
+		return data.([]byte), nil
+	}
+	return nil, fmt.Errorf("get %s: %w", name, ErrNotFound)
+}
+
+// Get implements Bucket.
+func (m *Memory) Get(name string, position int64, sizeBytes int) ([]byte, error) {
+	data, err := m.findObject(name)
+	if err != nil {
+		return nil, err
+	}
+	if int(position)+sizeBytes > len(data) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return bytes.Clone(data[position:][:sizeBytes]), nil
+}
+
+// GetSuffix implements Bucket.
+func (m *Memory) GetSuffix(name string, sizeBytes int) ([]byte, error) {
+	data, err := m.findObject(name)
+	return bytes.Clone(data[max(len(data)-sizeBytes, 0):]), err
+}
+
+// List implements Bucket.
+func (m *Memory) List(directory, after string, limit int) (names []string, err error) {
+	for path := range m.objects.Range {
+		if rest, isInside := strings.CutPrefix(path.(string), directory); isInside {
+			if name := strings.SplitAfterN(rest, "/", 2)[0]; name > after {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), limit)], nil
+}
+
+// Delete implements Bucket.
+func (m *Memory) Delete(names ...string) error {
+	for _, name := range names {
+		m.objects.Delete(name)
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+)
+
+const (
+	// The clusters of the seeds that are multiples of archiveSeedPeriod have an archive.
+	archiveSeedPeriod = 3
+	// maxLateUploadDelay exceeds the time for which an erasure waits for uploads, at any drawn interval.
+	maxLateUploadDelay = 5 * time.Second
+)
+
+// bucket is the object storage that all nodes share. Its methods run in jobs.
+type bucket struct {
+	objectstore.Memory
+	bucketFaults
+	simulation *simulation
+	stepCount  int // Each request has a step before its effect and one after it.
+}
+
+type bucketFaults struct {
+	isDown      bool
+	faultChance float64
+	extraDelay  time.Duration
+	// trigger, if set, is called with the machine that takes step number triggerStep.
+	trigger     func(m *machine)
+	triggerStep int
+}
+
+// drawArchiveOptions makes objects small and frequent. The bucket is set at each boot.
+func drawArchiveOptions(random *rand.Rand) archiver.Options {
+	return archiver.Options{
+		Interval:    drawElement(random, 50*time.Millisecond, 150*time.Millisecond, 500*time.Millisecond),
+		LocalAge:    drawElement(random, 0, 0, time.Second),
+		MemoryBytes: drawElement(random, 16<<10, 128<<10, 4<<20),
+	}
+}
+
+func (s *simulation) hasArchive() bool { return s.settings.archive.Interval != 0 }
+
+func (s *simulation) getArchiveOptions() archiver.Options {
+	options := s.settings.archive
+	if s.hasArchive() {
+		s.bucket.simulation = s
+		options.Bucket = objectstore.Faulty{
+			Bucket: &s.bucket, DrawFault: s.bucket.drawFault,
+			RunLater: func(put func()) { s.after(s.drawDuration(0, maxLateUploadDelay), put) },
+		}
+	}
+	return options
+}
+
+// takeStep lets one network delay pass, and reports whether the calling process is still alive.
+func (b *bucket) takeStep() bool {
+	s := b.simulation
+	if s.jobs.current == nil { // A late upload.
+		return true
+	}
+	m := s.jobs.current.process.machine
+	if b.stepCount++; b.trigger != nil && b.stepCount >= b.triggerStep {
+		inject, generation := b.trigger, s.injector.generation
+		b.trigger = nil
+		s.after(0, func() {
+			if s.injector.generation == generation && m.process != nil {
+				s.recordEvent("fault: triggered by the archive", m.id)
+				inject(m)
+			}
+		})
+	}
+	return m.disk.sleep(s.drawDuration(time.Millisecond, 5*time.Millisecond+b.extraDelay))
+}
+
+func (b *bucket) drawFault() objectstore.Fault {
+	switch s := b.simulation; {
+	case !b.takeStep():
+		return drawElement(s.random, objectstore.LostRequest, objectstore.LostResponse)
+	case b.isDown:
+		return objectstore.LostRequest
+	case s.drawChance(b.faultChance):
+		return objectstore.Fault(s.random.IntN(int(objectstore.FaultCount)))
+	default:
+		return objectstore.NoFault
+	}
+}
+
+// Put sometimes loses an object that it acknowledges, which only the verification reveals.
+func (b *bucket) Put(name string, data []byte) error {
+	if !b.simulation.drawChance(b.faultChance / 4) {
+		mustSucceed(b.Memory.Put(name, data))
+	}
+	b.takeStep()
+	return nil
+}
+
+// Get sometimes flips a bit of its response.
+func (b *bucket) Get(name string, position int64, sizeBytes int) ([]byte, error) {
+	data, err := b.Memory.Get(name, position, sizeBytes)
+	if s := b.simulation; err == nil && s.drawChance(b.faultChance/4) {
+		data[s.random.IntN(len(data))] ^= 1
+	}
+	b.takeStep()
+	return data, err
+}
+
+func (s *simulation) listBucketFaults() []fault {
+	if !s.hasArchive() {
+		return nil
+	}
+	b := &s.bucket
+	return []fault{
+		{"bucket outage", 2, alwaysPossible(func(*machine) {
+			b.isDown = true
+			s.scheduleRepair(func() { b.isDown = false })
+		})},
+		{"unreliable bucket", 4, alwaysPossible(func(*machine) {
+			b.faultChance = drawElement(s.random, 0.05, 0.3)
+			s.scheduleRepair(func() { b.faultChance = 0 })
+		})},
+		{"slow bucket", 3, alwaysPossible(func(*machine) {
+			b.extraDelay = drawElement(s.random, 100*time.Millisecond, 2*time.Second)
+			s.scheduleRepair(func() { b.extraDelay = 0 })
+		})},
+		{"armed bucket trigger", 8, alwaysPossible(func(*machine) {
+			b.triggerStep = b.stepCount + 1 + s.random.IntN(12)
+			b.trigger = drawElement(s.random, s.isolateNode, func(m *machine) { m.process.crash(true) }, func(m *machine) { s.pauseNode(m) },
+				func(m *machine) { s.transferRandomLeader(m) }, func(m *machine) { s.moveRandomTenant(m) })
+		})},
+	}
+}

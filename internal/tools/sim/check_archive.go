@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+const (
+	checkArchive Check = "archive"
+
+	archiveAuditPeriod = 2 * time.Second
+	// archiveTimeout exceeds the longest life of a pack, at any drawn interval.
+	archiveTimeout = 150 * time.Second
+)
+
+// bucketView reads the bucket without faults or delays.
+type bucketView struct {
+	*simulation
+	archive *archive.Archive
+	packed  map[uint64][]archive.Part // By tenant ID.
+}
+
+func (s *simulation) openBucketView() *bucketView {
+	v := &bucketView{s, archive.Open(&s.bucket.Memory, s.metadata.GetArchiveID(), 1<<10), map[uint64][]archive.Part{}}
+	names, err := v.archive.ListAllPacks()
+	v.requireReadable(err)
+	for _, name := range names {
+		parts, err := v.archive.ReadParts(name)
+		v.requireReadable(err)
+		for _, part := range parts {
+			v.packed[part.TenantId] = append(v.packed[part.TenantId], part)
+		}
+	}
+	return v
+}
+
+func (v *bucketView) requireReadable(err error) {
+	if err != nil {
+		v.fail(checkArchive, "%v", err)
+	}
+}
+
+// listReplicaLogs returns the applied state of a tenant's log on each running node.
+func (s *simulation) listReplicaLogs(record *metadatapb.Tenant) (logs []*groupstate.Log) {
+	for _, m := range s.listMachines() {
+		if !m.process.isServing() || m.isForeign {
+			continue
+		}
+		if state := m.process.engine.GetGroupState(record.GetGroupId()); state != nil && state.Logs[record.GetLogId()] != nil {
+			logs = append(logs, state.Logs[record.LogId])
+		}
+	}
+	return logs
+}
+
+// restoreTenant reads what a restore would, compares the appends with the model, and returns the log and its keys.
+func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash]keyindex.Value) {
+	history, err := v.archive.FindHistory(v.metadata.GetTenant(t.id), v.packed[t.id])
+	v.requireReadable(err)
+	keys, endOffset := map[keyindex.Hash]keyindex.Value{}, history.Log.Start.Offset
+	addKey := func(hash keyindex.Hash, value keyindex.Value) bool {
+		if value.CommitTime > history.Log.LastTime || value.FirstOffset+uint64(value.RecordCount) > history.Log.EndOffset {
+			v.fail(checkArchive, "the bucket has the key %+v of tenant %d, beyond its log %+v", value, t.id, history.Log)
+		}
+		if value.CommitTime > keys[hash].CommitTime {
+			keys[hash] = value
+		}
+		return false
+	}
+	for block, err := range history.IterateBlocks(0) {
+		if v.requireReadable(err); block.Start == nil {
+			page, err := v.archive.ReadBlock(block)
+			v.requireReadable(err)
+			_, _, err = keyindex.FilterPage(page, addKey)
+			v.requireReadable(err)
+			continue
+		}
+		_, appends, err := v.archive.ReadAppends(block)
+		v.requireReadable(err)
+		v.checkAppends(checkArchive, t, block.Start.Offset, appends)
+		for _, stored := range t.appends[t.findAppendIndex(block.Start.Offset):][:len(appends)] {
+			addKey(t.hashKey(stored.attempt.write.key), stored.getKeyValue())
+		}
+		endOffset = max(endOffset, block.End.Offset)
+	}
+	if endOffset != history.Log.EndOffset {
+		v.fail(checkArchive, "the blocks of tenant %d end at offset %d, expected %d", t.id, endOffset, history.Log.EndOffset)
+	}
+	return history.Log, keys
+}
+
+func (t *tenant) hashKey(k *key) keyindex.Hash {
+	return keyindex.NewHasher(hashSecret).MakeKey(t.id, k.name).Hash
+}
+
+// auditArchive verifies that the bucket has all that any replica takes it to have.
+func (s *simulation) auditArchive() {
+	v := s.openBucketView()
+	for _, t := range s.listLiveTenants() {
+		logs := s.listReplicaLogs(s.metadata.GetTenant(t.id))
+		if len(logs) == 0 || t.hasLostAppends {
+			continue
+		}
+		restored, _ := v.restoreTenant(t)
+		for _, log := range logs {
+			if uploaded := log.GetArchive().Uploaded; restored.EndOffset < uploaded.End.Offset || restored.LastTime < uploaded.KeyTime {
+				s.fail(checkArchive, "a restore of tenant %d gives %+v, but a replica has recorded %+v", t.id, restored, uploaded)
+			}
+			if localStart := log.GetLocalStart().Offset; localStart > max(log.Start.Offset, restored.Start.Offset) {
+				chain := archive.Chain{Archive: v.archive, TenantID: t.id, Head: log.Archive.Head}
+				_, err := chain.FindBlocks(logstore.BoundaryLimit{Offset: localStart - 1})
+				v.requireReadable(err)
+			}
+		}
+	}
+}
+
+// compareArchive waits until the bucket is current, and verifies that a restore would give the model's logs and keys.
+func (s *simulation) compareArchive() {
+	s.advance(maxLateUploadDelay)
+	s.waitUntil(checkArchive, archiveTimeout, func() string {
+		s.advance(s.settings.archive.Interval)
+		return s.findUnarchivedChange()
+	})
+	s.auditArchive()
+	v := s.openBucketView()
+	catalog, err := v.archive.ReadCatalog()
+	v.requireReadable(err)
+	isEqual := func(a, b *metadatapb.Tenant) bool { return a.String() == b.String() }
+	if expected := s.metadata.Snapshot().Tenants; !slices.EqualFunc(catalog.GetTenants(), expected, isEqual) {
+		s.fail(checkArchive, "the catalog has the tenants %v, expected %v", catalog.GetTenants(), expected)
+	}
+	for _, t := range s.listLiveTenants() {
+		log, keys := v.restoreTenant(t)
+		if log.EndOffset != t.endOffset || log.Start.Offset < t.observedStart {
+			s.fail(checkArchive, "a restore of tenant %d gives %+v, expected offsets %d to %d", t.id, log, t.observedStart, t.endOffset)
+		}
+		s.checkStartOffset(t, log.Start.Offset)
+		for _, k := range t.keys {
+			actual := keys[t.hashKey(k)]
+			isRestored := actual.RecordCount == 0 && (uint64(actual.CommitTime) >= k.fenceToken || t.hasLostAppends)
+			if k.stored != nil {
+				isRestored = actual == k.stored.getKeyValue()
+			}
+			if !isRestored && !s.mayBeExpired(t, k) {
+				s.fail(checkArchive, "a restore of tenant %d gives %+v for the key %+v", t.id, actual, k)
+			}
+		}
+	}
+}
+
+// findUnarchivedChange describes a change that the bucket lacks, or an object of a deleted tenant.
+func (s *simulation) findUnarchivedChange() string {
+	if obstacle := s.findUnfinishedWork(); obstacle != "" {
+		return obstacle
+	}
+	for _, group := range s.metadata.GetGroups() {
+		leader := s.findLeader(group.Id)
+		if leader == nil {
+			return fmt.Sprintf("group %d has no leader", group.Id)
+		}
+		if report := leader.process.engine.GetReport().Archive; report.LagSeconds > 0 || report.Error != "" {
+			return fmt.Sprintf("node %d reports {%v}", leader.id, report)
+		}
+	}
+	if unerased := s.metadata.ListUnerased(metadata.ArchiveNodeID); len(unerased) > 0 {
+		return fmt.Sprintf("the archive has not confirmed the erasure of %v", unerased)
+	}
+	v := s.openBucketView()
+	for _, t := range s.model.tenants {
+		if s.metadata.GetTenant(t.id) != nil || s.model.hasSoleVoters { // A recovery can lose a tenant, whose objects then stay.
+			continue
+		}
+		if chain, _, err := v.archive.FindChain(&metadatapb.Tenant{Id: t.id}); err != nil || chain.Head.Sequence != 0 || v.packed[t.id] != nil {
+			return fmt.Sprintf("the bucket has an object of the deleted tenant %d", t.id)
+		}
+	}
+	return ""
+}
