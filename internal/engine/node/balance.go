@@ -4,142 +4,139 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/balance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-const (
-	// slowHandoffTime is how long a disk is slow before its leaders hand off. They commit through
-	// their two followers meanwhile, so a short stall is not worth a transfer.
-	slowHandoffTime = 500 * time.Millisecond
-	// A node is given leaderships for balance once it has been fit for returnTime and ready for readyTime.
-	returnTime = 8 * time.Second
-	readyTime  = 2 * time.Second
-	// settleTime is the wait after a change of leaderships or a failed transfer, in which loads are measured anew.
-	settleTime = 1500 * time.Millisecond
-)
-
-// balancer decides when this node gives leaderships away: at once when it is unfit, within seconds
-// when it commits much slower than its peers, and slowly for balance.
+// balancer connects the node to package balance.
 type balancer struct {
-	fitAt     time.Duration // When the node was last fit to lead.
-	stableAt  time.Duration // From when it may be given leaderships for balance.
-	changedAt time.Duration
-	failedAt  time.Duration
-	// hasNewStablePeer makes all the peers of a node plan in their next tick. The first transfer that it receives ends its stability.
-	hasNewStablePeer bool
-
-	delays           delayMeter
-	slowness         placement.SlownessDetector
-	plannedTransfers []placement.Transfer
+	leaders balance.Leaders
+	view    balance.View // Of the last tick.
+	// hasSpaceAt is the last time at which the disk was not full.
+	hasSpaceAt time.Duration
 
 	shutdownDeadline time.Duration
 	shutdownDone     []func()
 }
 
+// isUnfitToLead reports whether this node lets the other voters campaign first.
 func (n *Node) isUnfitToLead() bool {
-	return n.self.Status.Stopping || n.store.WAL.GetSlowDuration() > slowHandoffTime || n.isDiskFallingBehind() ||
-		n.self.GetSpaceLevel() == storage.SpaceFull
-}
-
-func (n *Node) listLeaderships() []*leadership {
-	var leaderships []*leadership
-	for _, g := range n.groups {
-		if g.leadership != nil {
-			leaderships = append(leaderships, g.leadership)
-		}
-	}
-	return leaderships
+	return n.self.Status.Stopping || n.self.GetSpaceLevel() == storage.SpaceFull || n.balance.leaders.IsSlow(n.id)
 }
 
 func (n *Node) tickBalance(now time.Duration) {
-	b, status := &n.balance, n.self.Status
-	leaderships := n.listLeaderships()
-	status.Load, status.LeaderCount = 0, uint32(len(leaderships))
-	for _, l := range leaderships {
-		status.Load += uint64(l.GetPointRate(now))
-	}
-	isUnfit := n.isUnfitToLead()
-	if isUnfit {
-		b.stableAt = now + returnTime
-	} else {
-		b.fitAt = now
-	}
-	if n.isTickDue(ticksPerSecond/2, 0) && !n.isReady() || n.tickCount == 1 {
-		b.stableAt = max(b.stableAt, now+readyTime)
-	}
-	isSlow := n.tickDelays(now)
-	status.Stable = now > b.stableAt && now-b.changedAt > settleTime && !b.slowness.IsExcluded(now) &&
-		!n.store.Keys.IsWarmingUp()
-	hasFailed := b.failedAt > 0 && now-b.failedAt <= settleTime
-	switch {
-	case isUnfit || hasFailed:
-		b.plannedTransfers = nil
-	case len(b.plannedTransfers) > 0:
-	case isSlow:
-		b.plannedTransfers = placement.PlanEvacuation(n.describeGroups(now, leaderships, func(_ *leadership, p *peers.Peer) bool {
-			return getCommitDelay(p) > 0 && placement.IsMuchSlower(getCommitDelay(n.self), getCommitDelay(p))
-		}))
-	case (b.hasNewStablePeer || n.isTickDue(ticksPerSecond, n.id)) && now-b.changedAt > settleTime:
-		b.plannedTransfers = placement.PlanLeaderTransfers(describeLoad(n.self), n.describeGroups(now, leaderships, func(l *leadership, p *peers.Peer) bool {
-			return p.Status.Stable && now-l.startedAt > returnTime && !b.delays.isAcknowledgingLate(now, p)
-		}))
-	}
-	b.hasNewStablePeer = false
-	n.startPlannedTransfer(now)
-	if !hasFailed {
-		for _, l := range leaderships {
-			isLeaving := !slices.Contains(n.metadata.GetGroup(l.group.id).GetDesiredReplicas(), l.group.replica.GetID())
-			// A node with a slow disk cannot be in the successor's quorum, so the other follower must be fit too.
-			isUseful := !status.Slow || status.Stopping || l.group.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
-				p := n.getPeer(metadata.GetNodeID(replicaID))
-				follower := l.group.replica.GetFollower(replicaID)
-				// A stalled disk cannot supply a snapshot or old entries, so a follower that needs them is better off with another leader.
-				return !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull && follower != nil &&
-					(l.group.replica.IsCurrent(replicaID) || follower.IsReachable() && (follower.IsAwaitingSnapshot() || follower.IsFedFromDisk()))
-			})
-			if (isUnfit || isLeaving) && isUseful && l.transferToBest(nil) && !status.Stopping {
-				n.logger.Info("handing off leadership", "group", l.group.id, "slow_disk", status.Slow, "leaving", isLeaving)
-				if status.Slow {
-					b.slowness.Exclude(now)
-				}
-				break // One at a time, so that the elections do not queue behind each other.
-			}
-		}
-	}
-	n.finishShutdown(now, leaderships)
-}
-
-func describeLoad(p *peers.Peer) placement.NodeLoad {
-	return placement.NodeLoad{NodeID: p.ID, Load: p.Status.Load, LeaderCount: int(p.Status.LeaderCount)}
-}
-
-// describeGroups returns the load of each leadership, with the successors that satisfy isCandidate.
-func (n *Node) describeGroups(now time.Duration, leaderships []*leadership, isCandidate func(*leadership, *peers.Peer) bool) (groups []placement.GroupLoad) {
-	for _, l := range leaderships {
-		group := placement.GroupLoad{GroupID: l.group.id, Load: uint64(l.GetPointRate(now))}
-		for _, follower := range l.listSuccessors() {
-			if p := n.getPeer(metadata.GetNodeID(follower.ID)); isCandidate(l, p) {
-				group.Candidates = append(group.Candidates, describeLoad(p))
-			}
-		}
-		groups = append(groups, group)
-	}
-	return groups
-}
-
-// startPlannedTransfer starts one transfer in each tick, so that the elections do not queue behind each other.
-func (n *Node) startPlannedTransfer(now time.Duration) {
 	b := &n.balance
-	if len(b.plannedTransfers) == 0 {
-		return
+	if n.self.GetSpaceLevel() != storage.SpaceFull {
+		b.hasSpaceAt = now
 	}
-	next := b.plannedTransfers[0]
-	b.plannedTransfers = b.plannedTransfers[1:]
-	if g := n.groupsByID[next.GroupID]; g != nil && g.leadership != nil && g.leadership.transferToNode(next.NodeID, nil) {
-		n.logger.Info("handing off leadership for balance", "group", next.GroupID, "to", next.NodeID,
-			"slow_commits", b.slowness.IsExcluded(now), "commit_delay", getCommitDelay(n.self))
+	n.measureSelf(now)
+	n.updateView(now)
+	for _, transfer := range b.leaders.Tick(now, tickPeriod, &b.view) {
+		l := n.findLeadership(transfer.GroupID)
+		if l != nil && l.startTransfer(transfer.NodeID, nil) && !n.self.Status.Stopping {
+			n.logger.Info("handing off leadership", "group", transfer.GroupID, "to", transfer.NodeID,
+				"cause", transfer.Cause, "disk_delay", b.view.Self.DiskDelay, "commit_delay", b.view.Self.CommitDelay)
+		}
+	}
+	n.finishShutdown(now)
+}
+
+// findLeadership returns this node's leadership of a group, or nil.
+func (n *Node) findLeadership(groupID uint32) *leadership {
+	if g := n.groupsByID[groupID]; g != nil {
+		return g.leadership
+	}
+	return nil
+}
+
+// measureSelf sets the load and the delays in this node's status.
+func (n *Node) measureSelf(now time.Duration) {
+	var load, measuredLoad, weightedDelay float64
+	status := n.self.Status
+	status.LeaderCount = 0
+	for _, g := range n.groups {
+		if g.leadership == nil {
+			continue
+		}
+		rate := g.leadership.GetPointRate(now)
+		status.LeaderCount++
+		load += rate
+		if delay := g.leadership.findCommitDelay(now); delay > 0 {
+			measuredLoad += rate
+			weightedDelay += rate * float64(delay.Microseconds())
+		}
+	}
+	status.Load = uint64(load)
+	status.CommitDelayMicroseconds = uint64(weightedDelay / max(measuredLoad, 1))
+	status.DiskDelayMicroseconds = uint64(n.store.WAL.GetDelay().Microseconds())
+	status.Stable = !n.balance.leaders.IsExcluded(now) && n.isReady()
+}
+
+// getPathDelay returns the recent time from a proposal here to its acknowledgment by a node, or 0.
+func (n *Node) getPathDelay(now time.Duration, nodeID uint32) time.Duration {
+	return n.getPeer(nodeID).Window.GetDelaySince(now - balance.PlanPeriod)
+}
+
+// findCommitDelay returns the lowest path delay within which a quorum has recently acknowledged, or 0.
+func (l *leadership) findCommitDelay(now time.Duration) (lowest time.Duration) {
+	configuration := l.group.replica.GetConfiguration()
+	getDelay := func(replicaID uint64) time.Duration { return l.node.getPathDelay(now, metadata.GetNodeID(replicaID)) }
+	for _, voterID := range slices.Concat(configuration.Voters, configuration.OutgoingVoters) {
+		limit := getDelay(voterID)
+		isWithinLimit := func(replicaID uint64) bool { return getDelay(replicaID) > 0 && getDelay(replicaID) <= limit }
+		if (lowest == 0 || limit < lowest) && configuration.HasQuorum(isWithinLimit) {
+			lowest = limit
+		}
+	}
+	return lowest
+}
+
+func (n *Node) updateView(now time.Duration) {
+	view := &n.balance.view
+	view.Nodes, view.Groups = view.Nodes[:0], view.Groups[:0]
+	view.Self = n.addToView(now, view, n.id)
+	for _, g := range n.groups {
+		configuration := g.replica.GetConfiguration()
+		group := balance.Group{ID: g.id, Voters: make([]*balance.Node, 0, placement.ReplicaCount)}
+		for _, replicaID := range slices.Concat(configuration.Voters, configuration.OutgoingVoters) {
+			if voter := n.addToView(now, view, metadata.GetNodeID(replicaID)); !slices.Contains(group.Voters, voter) {
+				group.Voters = append(group.Voters, voter)
+			}
+		}
+		if l := g.leadership; l != nil && l.transfer == nil && now >= l.nextTransferAt {
+			group.Successors = l.listSuccessors(now, view)
+			group.IsLeaving = g.isLeaving(g.replica.GetID())
+			group.Load = uint64(l.GetPointRate(now))
+		}
+		view.Groups = append(view.Groups, group)
 	}
 }
+
+// addToView returns the description of a node, which it adds to view unless it is there.
+func (n *Node) addToView(now time.Duration, view *balance.View, nodeID uint32) *balance.Node {
+	if index := slices.IndexFunc(view.Nodes, func(node *balance.Node) bool { return node.NodeID == nodeID }); index >= 0 {
+		return view.Nodes[index]
+	}
+	node := &balance.Node{NodeLoad: placement.NodeLoad{NodeID: nodeID}}
+	view.Nodes = append(view.Nodes, node)
+	if p := n.getPeer(nodeID); p.IsHeard(now, maxStatusAge) {
+		node.Load, node.LeaderCount = p.Status.Load, int(p.Status.LeaderCount)
+		node.DiskDelay = time.Duration(p.Status.DiskDelayMicroseconds) * time.Microsecond
+		node.CommitDelay = time.Duration(p.Status.CommitDelayMicroseconds) * time.Microsecond
+		node.PathDelay = n.getPathDelay(now, nodeID)
+		node.IsAvailable = !p.Status.Stopping && p.GetSpaceLevel() != storage.SpaceFull
+		node.IsStable = p.Status.Stable
+		node.IsMisaddressed = p != n.self && n.transport.GetPeerState(nodeID).DialError != nil
+	}
+	return node
+}
+
+// isLeaving reports whether the metadata asks for the removal of a replica.
+func (g *group) isLeaving(replicaID uint64) bool {
+	return !slices.Contains(g.node.metadata.GetGroup(g.id).GetDesiredReplicas(), replicaID)
+}
+
+// RecordCommitDelay implements leader.Group. The path delays contain the same measurement.
+func (l *leadership) RecordCommitDelay(time.Duration, int) {}

@@ -11,6 +11,8 @@ import (
 func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {
 	n := h.Node
 	switch request.Method {
+	case peerpb.Request_PING:
+		respond(nil, nil)
 	case peerpb.Request_GET_METADATA:
 		n.metadataCache.ServeFetch(request, respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:

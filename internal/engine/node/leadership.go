@@ -15,37 +15,36 @@ import (
 // It is the Term's leader.Group.
 type leadership struct {
 	*leader.Term
-	node      *Node
-	group     *group
-	term      uint64
-	startedAt time.Duration
+	node  *Node
+	group *group
+	term  uint64
 
 	moves    *move.Set
 	archiver *archiver.Group
 	transfer *transfer
 	settling bool
+	// nextTransferAt is the earliest start of an automatic transfer, after one has failed.
+	nextTransferAt time.Duration
 }
 
 func (g *group) startLeadership() {
 	n := g.node
-	l := &leadership{node: n, group: g, term: g.replica.GetTerm(), startedAt: n.loop.Now()}
+	l := &leadership{node: n, group: g, term: g.replica.GetTerm()}
 	l.Term = n.StartTerm(g.id, g.replica, l, g.state)
 	l.SetSpaceLevel(g.findSpaceLevel())
 	l.moves = move.NewSet(g.id, l.Term, n.loop, n.metadata, n)
 	l.archiver = n.archiver.StartGroup(g.id, l.term, l.Term, g.state)
 	g.leadership = l
-	n.balance.changedAt = l.startedAt
 	n.logger.Debug("leading", "group", g.id, "term", l.term)
 }
 
 // end answers every request of the term.
 func (l *leadership) end() {
 	l.group.leadership = nil
-	l.node.balance.changedAt = l.node.loop.Now()
 	var successorNodeID uint32
 	if l.transfer != nil {
 		successorNodeID = metadata.GetNodeID(l.transfer.targetID)
-		l.endTransfer(nil)
+		l.endTransfer()
 	}
 	l.archiver.End()
 	l.End(successorNodeID)
@@ -81,7 +80,7 @@ func (l *leadership) AppendMembers(members []admission.Member) []admission.Membe
 func (l *leadership) tick(now time.Duration) {
 	n := l.node
 	l.SetSpaceLevel(l.group.findSpaceLevel())
-	if n.self.GetSpaceLevel() == storage.SpaceFull && now-n.balance.fitAt > time.Second {
+	if n.self.GetSpaceLevel() == storage.SpaceFull && now-n.balance.hasSpaceAt > time.Second {
 		l.SetSpaceLevel(storage.SpaceFull) // The leadership could not be handed off, and the reserve must last.
 	}
 	l.ExpireRequests(now)

@@ -177,7 +177,7 @@ func (l *leadership) reconcileMembers() {
 	}
 	l.ProposeEntry()
 	if r.ProposeNextChange(desired, groupstate.Batch(nil).RequireMetadata(n.metadata.GetVersion())) {
-		l.transferToBest(nil)
+		l.requireTransfer()
 	}
 }
 

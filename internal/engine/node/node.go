@@ -182,6 +182,7 @@ func (n *Node) finishBatch() {
 	n.store.WAL.Flush()
 	n.announceChanges(now)
 	n.peers.FlushOutboxes()
+	n.peers.ConfirmSpareBytes()
 }
 
 // releaseDurable sends the messages that were waiting for the WAL.

@@ -36,8 +36,9 @@ func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, 
 	}
 }
 
-// sendEntries sends each follower what its disk's send window allows. What does not fit stays an
-// index range, and is read from the WAL later, so memory does not depend on the lag.
+// sendEntries sends each follower what its disk's send window allows, and one that no commit waits for also only
+// what its link window allows. What does not fit stays an index range,
+// and is read from the WAL later, so memory does not depend on the lag.
 func (n *Node) sendEntries() {
 	for _, p := range n.peers.ListPeers() {
 		p.InFlightBytes, p.CatchUpBytes, p.DiskReaderCount = 0, 0, 0
@@ -59,6 +60,10 @@ func (n *Node) sendEntries() {
 		if isCatchUp && !p.Status.Slow && !isUrgent {
 			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.Window.GetSize())-p.CatchUpBytes)
 		}
+		isSpare := isCatchUp && !isUrgent || p.Status.Slow && g.hasFastQuorum()
+		if isSpare {
+			budgetBytes = min(budgetBytes, p.Link.GetFreeBytes())
+		}
 		if p.GetSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull) {
 			budgetBytes = 0
 		}
@@ -71,6 +76,16 @@ func (n *Node) sendEntries() {
 		if isCatchUp {
 			p.CatchUpBytes += sentBytes
 		}
+		if isSpare {
+			p.Link.AddSentBytes(sentBytes)
+		}
+	})
+}
+
+// hasFastQuorum reports whether the group commits without its slow disks.
+func (g *group) hasFastQuorum() bool {
+	return g.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+		return g.replica.IsCurrent(replicaID) && !g.node.getPeer(metadata.GetNodeID(replicaID)).Status.Slow
 	})
 }
 

@@ -24,11 +24,14 @@ func (n *Node) Shutdown(done func()) {
 	n.balance.shutdownDone = append(n.balance.shutdownDone, done)
 }
 
-func (n *Node) finishShutdown(now time.Duration, leaderships []*leadership) {
+func (n *Node) finishShutdown(now time.Duration) {
 	b := &n.balance
+	if len(b.shutdownDone) == 0 {
+		return
+	}
 	// A group whose followers are gone or stopping too has nobody to hand off to.
-	canHandOff := slices.ContainsFunc(leaderships, func(l *leadership) bool {
-		for _, follower := range l.group.replica.GetFollowers() {
+	canHandOff := slices.ContainsFunc(n.groups, func(g *group) bool {
+		for _, follower := range g.replica.GetFollowers() {
 			if follower.IsReachable() && !n.getPeer(metadata.GetNodeID(follower.ID)).Status.Stopping {
 				return true
 			}

@@ -22,23 +22,19 @@ func (h peerHost) CompleteStatus(status *peerpb.Status) {
 	status.ProbeClockNs = int64(h.scheduler.GetProbeClock(h.loop.Now()))
 }
 
-func (h peerHost) HandleStatus(p *peers.Peer, previous *peerpb.Status, change witness.Change) {
+func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change witness.Change) {
 	n, status := h.Node, p.Status
 	n.clock.ObservePeer(p.ID, status.UnixNano, status.ClusterUnixNano)
-	n.balance.hasNewStablePeer = n.balance.hasNewStablePeer || p.SharesGroup && status.Stable && !previous.Stable
-	n.applyStatus(n.loop.Now(), p)
+	n.applyStatus(p)
 	n.scheduler.RecordProbeClock(n.loop.Now(), time.Duration(status.ProbeClockNs))
 	n.metadataCache.FetchIfNewer(p.ID, status.MetadataVersion)
 	n.handleWitnessChange(p.ID, change)
 }
 
 // applyStatus passes the condition of a node's disk to its window.
-func (n *Node) applyStatus(now time.Duration, p *peers.Peer) {
+func (n *Node) applyStatus(p *peers.Peer) {
 	status := p.Status
 	p.Window.Slow = status.Slow
-	if status.Slow {
-		p.LastSlowAt = now
-	}
 	p.Window.Headroom = status.Headroom
 }
 
@@ -51,7 +47,7 @@ func (n *Node) announceChanges(now time.Duration) {
 	}
 	isVersionNew := version != status.MetadataVersion
 	status.Slow, status.MetadataVersion = isSlow, version
-	n.applyStatus(now, n.self)
+	n.applyStatus(n.self)
 	n.peers.AnnounceStatus(now, isVersionNew)
 }
 
@@ -68,10 +64,11 @@ func (n *Node) tickPeers(now time.Duration) {
 		}
 	}
 	status.SendWindowBytes = receiveWindowBytes / uint64(max(feederCount, 1))
-	n.applyStatus(now, n.self)
+	n.applyStatus(n.self)
 	n.peers.ContactGroupPeers(n.isTickDue(replica.HeartbeatTicks, 0))
 	if n.isTickDue(ticksPerSecond, n.id) || n.tickCount == 1 {
 		n.peers.ContactOtherNodes(now)
+		n.peers.MeasureLinks(now)
 	}
 }
 

@@ -7,95 +7,97 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/balance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/storage"
 )
 
+// Each step of a transfer has one of these timeouts, plus transfer.allowance.
 const (
-	// transferTimeout bounds how long a transfer holds admission until the target has every entry.
-	transferTimeout = 250 * time.Millisecond
-	// campaignTimeout bounds the rest. The order to campaign cannot be withdrawn, so an append that is
-	// admitted before the target's vote request arrives gets an unknown outcome. The sum of both
-	// timeouts and a tick is below the queue time of a point append.
+	// drainTimeout bounds the wait until every entry is committed, and durable on the target.
+	drainTimeout = 250 * time.Millisecond
+	// campaignTimeout bounds the wait for the target's vote request. The order to campaign cannot be withdrawn, so an
+	// append that is admitted before that request arrives gets an unknown outcome.
 	campaignTimeout = 650 * time.Millisecond
-	// minHealthyTime is how long a disk must have been fast before its replica is given a leadership.
-	minHealthyTime = 500 * time.Millisecond
-	// stalledFlushAge is above slowHandoffTime, so the usual handoff has been tried by then.
-	stalledFlushAge = time.Second
+	// transferTimeout bounds the wait of a transfer's caller, and the allowance. With a tick, it is below the queue
+	// time of a point append.
+	transferTimeout = drainTimeout + campaignTimeout
 )
 
 // transfer hands a leadership over: hold admission, wait until the target has every entry, then let it campaign.
 type transfer struct {
-	targetID uint64
-	deadline time.Duration
-	started  bool
-	done     func(*fairlogv1.Failure) // May be nil.
+	targetID  uint64
+	startedAt time.Duration
+	// allowance is twice the delay that the group's appends have anyway. A write can wait for a running flush.
+	allowance     time.Duration
+	deadline      time.Duration
+	isCampaigning bool
+	done          func(*fairlogv1.Failure) // May be nil.
 }
 
 // TransferLeader implements nodeapi.Engine.
 func (n *Node) TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure)) {
-	g := n.groupsByID[groupID]
-	switch {
-	case g == nil || g.leadership == nil || g.leadership.transfer != nil:
+	l := n.findLeadership(groupID)
+	if l == nil || l.transfer != nil {
 		done(n.RefuseAsNotLeader(groupID))
-	case nodeID == n.id:
+	} else if nodeID == n.id {
 		done(nil)
-	case nodeID == 0 && g.leadership.transferToBest(done):
-	case nodeID != 0 && g.leadership.transferToNode(nodeID, done):
-	default:
-		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "group %d has no such healthy voter that is caught up", groupID))
+	} else if hasStarted := l.startTransfer(nodeID, done); !hasStarted {
+		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"group %d has no such voter that is running, is caught up and has disk space", groupID))
 	}
 }
 
-func (n *Node) isDiskStalled() bool { return n.store.WAL.GetHealth().OldestFlushAge >= stalledFlushAge }
-
-// listSuccessors returns the followers that could lead now.
-func (l *leadership) listSuccessors() []*replica.Follower {
-	n, r := l.node, l.group.replica
-	now := n.loop.Now()
-	desired := n.metadata.GetGroup(l.group.id).GetDesiredReplicas()
-	return slices.DeleteFunc(slices.Clone(r.GetFollowers()), func(follower *replica.Follower) bool {
-		p := n.getPeer(metadata.GetNodeID(follower.ID))
-		isHealthy := p.IsHeard(now, maxStatusAge) && !p.Status.Slow && !p.Status.Stopping && p.GetSpaceLevel() != storage.SpaceFull &&
-			(p.LastSlowAt == 0 || now-p.LastSlowAt > minHealthyTime || n.self.Status.Stopping)
-		// A stalled disk also hands off to a replica that is being removed, since the other follower may need entries from it.
-		isAcceptable := slices.Contains(desired, follower.ID) || n.isDiskStalled()
-		return !isHealthy || !r.IsCurrent(follower.ID) || !slices.Contains(r.GetConfiguration().Voters, follower.ID) ||
-			!isAcceptable || l.GetCredits().GetLag(now, follower.GetDurableIndex()) > transferTimeout/4
-	})
+// isSuccessor reports whether follower could lead once it has synced what it has been sent.
+func (l *leadership) isSuccessor(follower *replica.Follower) bool {
+	r := l.group.replica
+	return r.IsCurrent(follower.ID) && slices.Contains(r.GetConfiguration().Voters, follower.ID)
 }
 
-// transferToBest starts a transfer to the successor with the fewest leaderships, and reports whether there is one.
-func (l *leadership) transferToBest(done func(*fairlogv1.Failure)) bool {
-	var best *peers.Peer
-	for _, follower := range l.listSuccessors() {
-		if p := l.node.getPeer(metadata.GetNodeID(follower.ID)); best == nil || p.Status.LeaderCount < best.Status.LeaderCount {
-			best = p
+// listSuccessors adds the successors' nodes to view.
+func (l *leadership) listSuccessors(now time.Duration, view *balance.View) (successors []balance.Successor) {
+	for _, follower := range l.group.replica.GetFollowers() {
+		if l.isSuccessor(follower) {
+			node := l.node.addToView(now, view, metadata.GetNodeID(follower.ID))
+			successors = append(successors, balance.Successor{Node: node, IsLeaving: l.group.isLeaving(follower.ID)})
 		}
 	}
-	return best != nil && l.transferToNode(best.ID, done)
+	return successors
 }
 
-// transferToNode starts a transfer, and reports whether nodeID is a possible successor.
-func (l *leadership) transferToNode(nodeID uint32, done func(*fairlogv1.Failure)) bool {
-	for _, follower := range l.listSuccessors() {
-		if metadata.GetNodeID(follower.ID) == nodeID && l.transfer == nil {
-			l.Hold()
-			l.transfer = &transfer{targetID: follower.ID, deadline: l.node.loop.Now() + transferTimeout, done: done}
-			l.node.getPeer(nodeID).Status.LeaderCount++ // Until its next status says so.
-			return true
-		}
+// requireTransfer starts a transfer to the best successor, unless one has just failed.
+func (l *leadership) requireTransfer() {
+	if l.node.loop.Now() >= l.nextTransferAt {
+		l.startTransfer(0, nil)
 	}
-	return false
+}
+
+// startTransfer starts a transfer to nodeID, or to the best successor if nodeID is 0, and reports whether it could.
+func (l *leadership) startTransfer(nodeID uint32, done func(*fairlogv1.Failure)) bool {
+	n, now := l.node, l.node.loop.Now()
+	isOtherNode := func(s balance.Successor) bool { return nodeID != 0 && s.NodeID != nodeID }
+	successor, exists := balance.ChooseSuccessor(slices.DeleteFunc(l.listSuccessors(now, &balance.View{}), isOtherNode))
+	if !exists || l.transfer != nil {
+		return false
+	}
+	followers := l.group.replica.GetFollowers()
+	target := followers[slices.IndexFunc(followers, func(follower *replica.Follower) bool {
+		return metadata.GetNodeID(follower.ID) == successor.NodeID && l.isSuccessor(follower)
+	})]
+	allowance := min(2*max(l.findCommitDelay(now), min(successor.DiskDelay, n.store.WAL.GetDelay())), transferTimeout)
+	l.Hold()
+	l.transfer = &transfer{
+		targetID: target.ID, startedAt: now, allowance: allowance, deadline: now + drainTimeout + allowance, done: done,
+	}
+	n.getPeer(successor.NodeID).Status.LeaderCount++ // Until its next status says so.
+	return true
 }
 
 // handOffBeforeFirstCommit replaces a leader whose disk stalled before its first commit, and that therefore
 // has no leadership to transfer. A follower that the quorum needs may be waiting for a snapshot from that disk.
 func (g *group) handOffBeforeFirstCommit() {
 	n, r := g.node, g.replica
-	if g.leadership != nil || !r.IsLeader() || !n.isDiskStalled() {
+	if g.leadership != nil || !r.IsLeader() || !n.balance.leaders.IsSlow(n.id) {
 		return
 	}
 	for _, follower := range r.GetFollowers() {
@@ -107,33 +109,50 @@ func (g *group) handOffBeforeFirstCommit() {
 	}
 }
 
+// advanceTransfer lets the target campaign once every entry is applied, so that each append has a known outcome.
 func (l *leadership) advanceTransfer() {
-	r, t := l.group.replica, l.transfer
-	// Entries that have not committed in half the timeout are left to the successor, since they may need it to commit.
-	if t == nil || t.started || r.GetAppliedIndex() < r.GetLastIndex() && l.node.loop.Now() < t.deadline-transferTimeout/2 {
-		return
+	if r := l.group.replica; l.transfer != nil && r.GetAppliedIndex() == r.GetLastIndex() {
+		l.orderCampaign()
 	}
-	if target := r.GetFollower(t.targetID); target != nil && target.GetDurableIndex() == r.GetLastIndex() {
-		t.started, t.deadline = true, l.node.loop.Now()+campaignTimeout
+}
+
+// orderCampaign starts the second step of the transfer, if the target has every entry.
+func (l *leadership) orderCampaign() {
+	r, t := l.group.replica, l.transfer
+	target := r.GetFollower(t.targetID)
+	if !t.isCampaigning && target != nil && target.GetDurableIndex() == r.GetLastIndex() {
+		t.isCampaigning = true
+		t.deadline = l.node.loop.Now() + campaignTimeout + t.allowance
 		r.TransferLeader(t.targetID)
 	}
 }
 
 func (l *leadership) tickTransfer(now time.Duration) {
-	if l.transfer != nil && now >= l.transfer.deadline {
-		r := l.group.replica
+	r, t := l.group.replica, l.transfer
+	if t == nil {
+		return
+	}
+	isCurrentFollower := func(replicaID uint64) bool { return replicaID != r.GetID() && r.IsCurrent(replicaID) }
+	if now >= t.deadline && !r.GetConfiguration().HasQuorum(isCurrentFollower) {
+		l.orderCampaign() // The entries wait for this node's disk. Only a successor can commit them.
+	}
+	if t.done != nil && now >= min(t.deadline, t.startedAt+transferTimeout) {
+		t.done(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %d did not take over group %d in time",
+			metadata.GetNodeID(t.targetID), l.group.id))
+		t.done = nil
+	}
+	if now >= t.deadline {
 		r.TransferLeader(r.GetID())
-		l.node.balance.failedAt = now
-		l.endTransfer(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %d did not take over group %d in time",
-			metadata.GetNodeID(l.transfer.targetID), l.group.id))
+		l.nextTransferAt = now + balance.PlanPeriod
+		l.endTransfer()
 	}
 }
 
-func (l *leadership) endTransfer(failure *fairlogv1.Failure) {
+func (l *leadership) endTransfer() {
 	done := l.transfer.done
 	l.transfer = nil
 	l.Release()
 	if done != nil {
-		done(failure)
+		done(nil)
 	}
 }

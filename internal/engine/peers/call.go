@@ -46,6 +46,8 @@ func getTransportClass(method peerpb.Request_Method) transport.Class {
 	switch method {
 	case peerpb.Request_GET_METADATA, peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
 		return transport.Bulk
+	case peerpb.Request_PING:
+		return transport.Live
 	default:
 		return transport.Control
 	}

@@ -79,7 +79,7 @@ type Peer struct {
 	// The node sets the following fields.
 	SharesGroup bool
 	Window      *admission.Window
-	LastSlowAt  time.Duration
+	Link        LinkWindow
 	// The payload in flight to the peer from all of this node's leaders, and the part that is catch-up.
 	InFlightBytes, CatchUpBytes int
 	DiskReaderCount             int // Its replicas that are fed from this node's disk.
@@ -114,6 +114,7 @@ func (s *Set) GetPeer(nodeID uint32) *Peer {
 	p := s.peersByID[nodeID]
 	if p == nil {
 		p = &Peer{ID: nodeID, Window: admission.NewWindow(), Status: &peerpb.Status{}}
+		p.Link.sizeBytes = initialLinkWindowBytes
 		index, _ := slices.BinarySearchFunc(s.peers, nodeID, func(other *Peer, id uint32) int { return cmp.Compare(other.ID, id) })
 		// A copy, because a caller may be iterating over the peers.
 		s.peers, s.peersByID[nodeID] = slices.Insert(slices.Clip(s.peers), index, p), p

@@ -6,10 +6,9 @@ const (
 	// idleLoad is the cost per second below which nodes balance leader counts. Balancing by load
 	// starts at twice this value, so that noise cannot alternate between the two rules.
 	idleLoad = 1 << 20
-	// hysteresisFraction is how far the receiver must remain below the sender's present load.
+	// hysteresisFraction is how far the receiver must remain below the sender's present load. It is also
+	// the smallest load worth a transfer, relative to the sender's mean group.
 	hysteresisFraction = 0.12
-	// minGroupFraction is the smallest load worth a transfer, relative to the sender's mean group.
-	minGroupFraction = 0.125
 )
 
 // NodeLoad describes the groups that a node leads.
@@ -76,8 +75,13 @@ func computeTransferGain(own, candidate NodeLoad, groupLoad uint64) float64 {
 	ownLoad, movedLoad := float64(own.Load), float64(groupLoad)
 	margin := ownLoad - float64(candidate.Load) - movedLoad
 	if own.Load < 2*idleLoad || margin < hysteresisFraction*ownLoad ||
-		movedLoad*float64(own.LeaderCount) < minGroupFraction*ownLoad {
+		movedLoad*float64(own.LeaderCount) < hysteresisFraction*ownLoad {
 		return 0
 	}
 	return movedLoad * margin
+}
+
+// IsDominant reports whether a group has more load than both of its followers' nodes, if each has followerLoad.
+func IsDominant(groupLoad, followerLoad uint64) bool {
+	return groupLoad > (ReplicaCount-1)*followerLoad+idleLoad
 }

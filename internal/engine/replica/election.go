@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,7 +19,8 @@ const (
 type electionTimer struct {
 	silentTicks  int
 	campaignTick int
-	failedCount  int // Elections since the last message from a leader.
+	failedCount  int  // Elections since the last message from a leader.
+	hasYielded   bool // Since the last campaign, to the pre-vote of a replica with a lower ID.
 }
 
 func (t *electionTimer) restart(random *rand.Rand) {
@@ -65,6 +67,7 @@ func (r *Replica) ForgetLeader() {
 // Campaign starts a pre-vote, which has no effect while a majority hears from a leader.
 func (r *Replica) Campaign() {
 	r.timer.silentTicks, r.timer.campaignTick = 0, 2+r.random.IntN(electionTicks/2)
+	r.timer.hasYielded = false
 	switch {
 	case !r.IsStarted():
 	case r.IsBelowFloor():
@@ -100,10 +103,30 @@ func (r *Replica) TransferLeader(replicaID uint64) {
 // observeMessage restarts the timer if message, which raft has handled, shows a leader or an election.
 func (r *Replica) observeMessage(message *Message) {
 	switch {
+	case message.Type == raftpb.MsgPreVote && message.Term > r.log.term && r.leaderID == 0:
+		r.observePreVote(message)
 	case message.Term != r.log.term:
 	case message.From == r.leaderID:
 		r.timer.restart(r.random)
 	case message.Type == raftpb.MsgVote && message.From == r.log.vote:
 		r.timer.waitForElection(r.random)
 	}
+}
+
+// observePreVote shortens an election in which this replica and the sender have both lost their leader.
+func (r *Replica) observePreVote(message *Message) {
+	last := r.GetLastPosition()
+	hasLongerLog := cmp.Or(cmp.Compare(last.Term, message.LogTerm), cmp.Compare(last.Index, message.Index)) > 0
+	switch {
+	case hasLongerLog && !r.IsCandidate() && !r.IsBelowFloor():
+		r.Campaign() // The sender cannot have this vote, and would give its own.
+	case !hasLongerLog && message.From < r.id:
+		r.timer.hasYielded = true
+	}
+}
+
+// isYieldedGrant reports whether message grants a pre-vote that has crossed that of a preferred replica. If both
+// became candidates, they would split the vote and wait for an election timeout.
+func (r *Replica) isYieldedGrant(message *Message) bool {
+	return r.timer.hasYielded && message.Type == raftpb.MsgPreVoteResp && !message.Reject
 }

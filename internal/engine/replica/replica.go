@@ -184,7 +184,7 @@ func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer) {
 // Step handles a message other than MsgSnap that has passed VerifyHistory, and may modify it. It fails, wrapping
 // vfs.ErrCorrupt, if a leader of format version 1 holds an acknowledgment of an entry that this replica has lost.
 func (r *Replica) Step(message *Message) error {
-	if r.isBarredByFloor(message) {
+	if r.isBarredByFloor(message) || r.isYieldedGrant(message) {
 		return nil
 	}
 	if message.Type == raftpb.MsgHeartbeat && message.LogTerm != 0 && message.LogTerm != r.log.findTerm(message.Commit) {

@@ -70,7 +70,11 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 	entries := follower.loaded
 	follower.loaded = nil
 	if len(entries) > 0 && follower.loadedIndex == follower.nextIndex {
-		return entries
+		count := min(len(entries), int(r.findMessageEnd(follower.nextIndex, maxBytes)-follower.nextIndex)+1)
+		if count < len(entries) {
+			follower.loaded, follower.loadedIndex = entries[count:], follower.nextIndex+uint64(count)
+		}
+		return entries[:count]
 	}
 	entries = nil
 	if follower.loading {

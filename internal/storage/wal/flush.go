@@ -184,6 +184,7 @@ func (w *WAL) finishFlush() {
 	w.options.Pacer.RecordWrite(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.rewrite.discardFrames(position)
+	w.lastDeviceTime = deviceTime
 	w.recordFlushEnd(deviceTime)
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -20,6 +21,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type frame struct {
 	buffer                     *buffer
 	position, previousEnd, end uint64
+	openedAt                   time.Duration // When its first record was appended.
 }
 
 type frameHeader struct {

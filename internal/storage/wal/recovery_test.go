@@ -147,7 +147,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	const salt, position = 7, 1 << 20
 	source := &buffer{bufferMemory: bufferMemory{data: make([]byte, vfs.BlockBytes)}, position: position}
 	copy(source.data[frameHeaderBytes:], "\x03\x00\x00\x00....abc")
-	f.Add(frame{source, position, position, position + frameHeaderBytes + 11}.encodeFrame(salt, position)[:64])
+	f.Add(frame{source, position, position, position + frameHeaderBytes + 11, 0}.encodeFrame(salt, position)[:64])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, isValid := decodeFrameHeader(data, salt, position)
 		if !isValid || int(header.sizeBytes) > len(data) {
@@ -158,7 +158,7 @@ func FuzzDecodeFrame(f *testing.F) {
 			return
 		}
 		duplicate := &buffer{bufferMemory: bufferMemory{data: append(bytes.Clone(data), make([]byte, vfs.BlockBytes)...)}, position: position}
-		encoded := frame{duplicate, position, header.previousEnd, position + uint64(header.sizeBytes)}.encodeFrame(salt, header.syncedPosition)
+		encoded := frame{duplicate, position, header.previousEnd, position + uint64(header.sizeBytes), 0}.encodeFrame(salt, header.syncedPosition)
 		if actual, expected := encoded[:header.sizeBytes], data[:header.sizeBytes]; !bytes.Equal(actual, expected) {
 			t.Fatalf("encoded frame = %x, expected %x", actual, expected)
 		}

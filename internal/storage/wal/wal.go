@@ -32,6 +32,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
@@ -131,6 +132,8 @@ type WAL struct {
 	segments   segmentSet
 	spares     sparePool
 	retirement retirement
+
+	lastDeviceTime time.Duration // Of the last flush or probe.
 }
 
 // GetSegmentBytes returns the size of a segment.
@@ -192,6 +195,7 @@ func (w *WAL) startFrameAt(position, recordBytes uint64) {
 		w.segments.numbers = append(w.segments.numbers, number)
 	}
 	w.openFrame = frame{
+		openedAt:    w.loop.Now(),
 		buffer:      w.cache.getBuffer(position, frameBytes, w.layout.getNextStart(position)-1),
 		position:    position,
 		previousEnd: w.endPosition,

@@ -17,6 +17,14 @@ func (s *simulation) slowDisk(m *machine) {
 	s.scheduleRepair(func() { m.disk.syncDelay = 0 })
 }
 
+// slowAllDisks lasts until all faults end, so that it overlaps drains, moves and transfers.
+func (s *simulation) slowAllDisks(*machine) {
+	syncDelay := drawElement(s.random, 25*time.Millisecond, 150*time.Millisecond)
+	for _, m := range s.listMachines() {
+		m.disk.syncDelay = syncDelay
+	}
+}
+
 func (s *simulation) stallDisk(m *machine) {
 	m.disk.isSyncStalled, m.disk.isStalled = true, s.drawChance(0.5)
 	s.scheduleRepair(func() { m.disk.isSyncStalled, m.disk.isStalled = false, false })

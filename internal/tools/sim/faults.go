@@ -55,6 +55,7 @@ func (s *simulation) listFaults() []fault {
 		{"restart of all nodes with skewed clocks", 1, alwaysPossible(s.restartWithSkewedClocks)},
 		{"idle day", 1, alwaysPossible(func(*machine) { s.skipIdleTime(s.drawDuration(10*time.Hour, 30*time.Hour)) })},
 		{"slow disk", 3, alwaysPossible(s.slowDisk)},
+		{"slow disks on all nodes", 1, alwaysPossible(s.slowAllDisks)},
 		{"stalled disk", 3, alwaysPossible(s.stallDisk)},
 		{"full disk", 2, alwaysPossible(s.fillDisk)},
 		{"consecutive wipes", 1, s.wipeConsecutively},

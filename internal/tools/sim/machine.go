@@ -31,6 +31,7 @@ type machine struct {
 	isStillRunning  bool // It has come back nevertheless.
 
 	clockOffset time.Duration
+	networkInterface
 
 	diskID    uint64 // Of the last boot; 0 for an empty disk.
 	isDamaged bool   // A fault has changed the content of diskID.

@@ -101,7 +101,10 @@ func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte, _ .
 	if l.isCut || s.drawChance(s.network.lossRate) || l.busyUntil[class]-s.now > maxLinkQueueTime || l.dropsFrame != nil && l.dropsFrame(class, frame) {
 		return
 	}
-	l.busyUntil[class] = max(l.busyUntil[class], s.now) + time.Duration(float64(len(frame))/s.settings.linkBandwidth*float64(time.Second))
+	if receiver := s.getMachine(nodeID); receiver.process == nil && receiver.resetsConnections {
+		p.receiveReset(receiver)
+	}
+	l.busyUntil[class] = max(l.busyUntil[class], p.machine.queueForEgress(len(frame))) + time.Duration(float64(len(frame))/s.settings.linkBandwidth*float64(time.Second))
 	l.lastArrival[class] = max(l.lastArrival[class], l.busyUntil[class]+s.drawNetworkDelay()+l.extraDelay)
 	delay := l.lastArrival[class] - s.now
 	if s.drawChance(s.network.duplicationRate) {

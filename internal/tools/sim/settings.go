@@ -53,7 +53,7 @@ func drawSettings(random *rand.Rand) settings {
 		},
 		networkDelay:    drawElement(random, millisecond/10, millisecond/2, 3*millisecond),
 		linkBandwidth:   drawElement(random, 20e6, 1e9),
-		syncTime:        drawElement(random, millisecond/5, millisecond, 8*millisecond),
+		syncTime:        drawElement(random, millisecond/5, millisecond/5, millisecond, millisecond, 8*millisecond, 50*millisecond),
 		diskBandwidth:   drawElement(random, 100e6, 1e9),
 		requestInterval: drawElement(random, 10*millisecond, 20*millisecond, 60*millisecond),
 		faultInterval:   drawElement(random, 150*millisecond, 400*millisecond, time.Second),

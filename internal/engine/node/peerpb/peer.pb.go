@@ -41,19 +41,22 @@ const (
 	Request_FETCH_KEYS Request_Method = 6
 	// Asks replica_id for the bytes of the staged chunks that data describes.
 	Request_FETCH_CHUNKS Request_Method = 7
+	// Asks any node for an empty response. It follows the Raft entries that were sent before it.
+	Request_PING Request_Method = 110
 )
 
 // Enum value maps for Request_Method.
 var (
 	Request_Method_name = map[int32]string{
-		0: "METHOD_UNSPECIFIED",
-		1: "GET_METADATA",
-		2: "GET_METADATA_VERSION",
-		3: "CHANGE_METADATA",
-		4: "PREPARE_MOVE",
-		5: "FETCH_RECORDS",
-		6: "FETCH_KEYS",
-		7: "FETCH_CHUNKS",
+		0:   "METHOD_UNSPECIFIED",
+		1:   "GET_METADATA",
+		2:   "GET_METADATA_VERSION",
+		3:   "CHANGE_METADATA",
+		4:   "PREPARE_MOVE",
+		5:   "FETCH_RECORDS",
+		6:   "FETCH_KEYS",
+		7:   "FETCH_CHUNKS",
+		110: "PING",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -64,6 +67,7 @@ var (
 		"FETCH_RECORDS":        5,
 		"FETCH_KEYS":           6,
 		"FETCH_CHUNKS":         7,
+		"PING":                 110,
 	}
 )
 
@@ -191,14 +195,16 @@ type Status struct {
 	// A storage.SpaceLevel.
 	SpaceLevel uint32 `protobuf:"varint,10,opt,name=space_level,json=spaceLevel,proto3" json:"space_level,omitempty"`
 	Stopping   bool   `protobuf:"varint,11,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	// The sender has been ready and healthy for long enough to be given leaderships for balance.
+	// The sender is ready, and has not been slow recently, so it may be given load.
 	Stable      bool   `protobuf:"varint,12,opt,name=stable,proto3" json:"stable,omitempty"`
 	Load        uint64 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`
 	LeaderCount uint32 `protobuf:"varint,14,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// The payload that the receiver may have in flight to the sender.
 	SendWindowBytes uint64 `protobuf:"varint,17,opt,name=send_window_bytes,json=sendWindowBytes,proto3" json:"send_window_bytes,omitempty"`
-	// The recent mean time from proposal to commit at the sender's leaders; 0 if they commit too little to tell.
+	// The recent mean time from proposal to commit at the sender's leaders; 0 if they are idle.
 	CommitDelayMicroseconds uint64 `protobuf:"varint,19,opt,name=commit_delay_microseconds,json=commitDelayMicroseconds,proto3" json:"commit_delay_microseconds,omitempty"`
+	// The time that a write to the sender's WAL takes now.
+	DiskDelayMicroseconds uint64 `protobuf:"varint,110,opt,name=disk_delay_microseconds,json=diskDelayMicroseconds,proto3" json:"disk_delay_microseconds,omitempty"`
 	// The fraction by which elastic work should stay below its limits on the sender's disk, which has been stalling.
 	Headroom float64 `protobuf:"fixed64,20,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// The cost per second and unit of weight at which the sender serves a backlog of point writes; 0 without one.
@@ -358,6 +364,13 @@ func (x *Status) GetSendWindowBytes() uint64 {
 func (x *Status) GetCommitDelayMicroseconds() uint64 {
 	if x != nil {
 		return x.CommitDelayMicroseconds
+	}
+	return 0
+}
+
+func (x *Status) GetDiskDelayMicroseconds() uint64 {
+	if x != nil {
+		return x.DiskDelayMicroseconds
 	}
 	return 0
 }
@@ -947,7 +960,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x82\x06\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xba\x06\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -968,7 +981,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x04load\x18\r \x01(\x04R\x04load\x12!\n" +
 	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12*\n" +
 	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12:\n" +
-	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x12\x1a\n" +
+	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x126\n" +
+	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12\x1a\n" +
 	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12,\n" +
@@ -991,7 +1005,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x80\x04\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x8a\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1008,7 +1022,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"since_time\x18\n" +
 	" \x01(\x03R\tsinceTime\x12\x12\n" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12\x1b\n" +
-	"\ttenant_id\x18\f \x01(\x04R\btenantId\"\xa8\x01\n" +
+	"\ttenant_id\x18\f \x01(\x04R\btenantId\"\xb2\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1018,7 +1032,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rFETCH_RECORDS\x10\x05\x12\x0e\n" +
 	"\n" +
 	"FETCH_KEYS\x10\x06\x12\x10\n" +
-	"\fFETCH_CHUNKS\x10\a\"\x94\x02\n" +
+	"\fFETCH_CHUNKS\x10\a\x12\b\n" +
+	"\x04PING\x10n\"\x94\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +

@@ -62,6 +62,7 @@ func (m *Status) CloneVT() *Status {
 	r.LeaderCount = m.LeaderCount
 	r.SendWindowBytes = m.SendWindowBytes
 	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
+	r.DiskDelayMicroseconds = m.DiskDelayMicroseconds
 	r.Headroom = m.Headroom
 	r.FairRate = m.FairRate
 	r.ProbeClockNs = m.ProbeClockNs
@@ -394,6 +395,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskDelayMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskDelayMicroseconds))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ProbeClockNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeClockNs))
@@ -1149,6 +1157,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.ProbeClockNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeClockNs))
+	}
+	if m.DiskDelayMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskDelayMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2069,6 +2080,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProbeClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
+			}
+			m.DiskDelayMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskDelayMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4158,6 +4188,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProbeClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
+			}
+			m.DiskDelayMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskDelayMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

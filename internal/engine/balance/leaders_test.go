@@ -1,0 +1,195 @@
+package balance
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/placement"
+)
+
+const (
+	tickPeriod  = 50 * time.Millisecond
+	millisecond = time.Millisecond
+	groupLoad   = 4 << 20
+)
+
+// cell is node 1 of three healthy nodes. Each leads two equal groups.
+type cell struct {
+	Leaders
+	view       View
+	now        time.Duration
+	self, b, c *Node
+}
+
+func newCell() *cell {
+	c := &cell{}
+	for nodeID := range uint32(3) {
+		c.view.Nodes = append(c.view.Nodes, &Node{
+			NodeLoad:  placement.NodeLoad{NodeID: nodeID + 1, Load: 2 * groupLoad, LeaderCount: 2},
+			DiskDelay: millisecond, CommitDelay: 4 * millisecond, PathDelay: 4 * millisecond,
+			IsAvailable: true, IsStable: true,
+		})
+	}
+	c.self, c.b, c.c = c.view.Nodes[0], c.view.Nodes[1], c.view.Nodes[2]
+	c.view.Self = c.self
+	for groupID := range uint32(2) {
+		successors := []Successor{{Node: c.b}, {Node: c.c}}
+		c.view.Groups = append(c.view.Groups, Group{ID: groupID + 1, Voters: c.view.Nodes, Successors: successors, Load: groupLoad})
+	}
+	return c
+}
+
+// waitForTransfer returns the first transfer within timeout, or the zero Transfer.
+func (c *cell) waitForTransfer(timeout time.Duration) Transfer {
+	for deadline := c.now + timeout; c.now < deadline; {
+		c.now += tickPeriod
+		if transfers := c.Tick(c.now, tickPeriod, &c.view); len(transfers) > 0 {
+			return transfers[0]
+		}
+	}
+	return Transfer{}
+}
+
+func (c *cell) removeLeadershipsOfB() { c.b.Load, c.b.LeaderCount, c.b.CommitDelay = 0, 0, 0 }
+
+func (c *cell) slowDisks(delay time.Duration, nodes ...*Node) {
+	for _, node := range nodes {
+		node.DiskDelay = delay
+	}
+}
+
+func TestFirstTransfer(t *testing.T) {
+	const slowDisk = 150 * millisecond
+	for _, test := range []struct {
+		name                 string
+		prepare              func(c *cell)
+		expected             Transfer
+		expectedMilliseconds int64
+	}{
+		{name: "healthy", prepare: func(*cell) {}},
+		{"slow disk", func(c *cell) { c.slowDisks(slowDisk, c.self) }, Transfer{2, 2, CauseSlow}, 600},
+		{"slow commits", func(c *cell) { c.self.CommitDelay = 16 * millisecond }, Transfer{2, 2, CauseSlow}, 2500},
+		{"slow link, which is in every path", func(c *cell) {
+			c.self.CommitDelay, c.b.PathDelay, c.c.PathDelay = 32*millisecond, 32*millisecond, 32*millisecond
+		}, Transfer{2, 2, CauseSlow}, 1250},
+		{"busiest group first", func(c *cell) {
+			c.slowDisks(slowDisk, c.self)
+			c.view.Groups[0].Load++
+		}, Transfer{1, 2, CauseSlow}, 600},
+		{name: "below the limit", prepare: func(c *cell) { c.self.CommitDelay = 7 * millisecond }},
+		{name: "all disks slow", prepare: func(c *cell) { c.slowDisks(slowDisk, c.view.Nodes...) }},
+		{name: "two disks slow", prepare: func(c *cell) { c.slowDisks(slowDisk, c.self, c.c) }},
+		{name: "slow disk that the quorum needs", prepare: func(c *cell) {
+			c.slowDisks(slowDisk, c.self)
+			c.c.IsAvailable = false
+		}},
+		{"slow disk that one group's quorum needs", func(c *cell) {
+			c.slowDisks(slowDisk, c.self)
+			c.view.Groups[1].Voters = []*Node{c.self, c.b, {}}
+		}, Transfer{1, 2, CauseSlow}, 600},
+		{name: "slow commits of a dominant group", prepare: func(c *cell) {
+			c.self.CommitDelay, c.view.Groups = slowDisk, c.view.Groups[:1]
+			c.view.Groups[0].Load = 10 * groupLoad
+		}},
+		{"slow disk under a dominant group", func(c *cell) {
+			c.slowDisks(slowDisk, c.self)
+			c.view.Groups[0].Load = 10 * groupLoad
+		}, Transfer{1, 2, CauseSlow}, 600},
+		{"stopping beside slow disks", func(c *cell) {
+			c.slowDisks(slowDisk, c.b, c.c)
+			c.self.IsAvailable = false
+		}, Transfer{1, 2, CauseUnavailable}, 50},
+		{"leaving", func(c *cell) { c.view.Groups[1].IsLeaving = true }, Transfer{2, 2, CauseLeaving}, 50},
+		{name: "leaving with its successor", prepare: func(c *cell) {
+			c.view.Groups[1].IsLeaving, c.view.Groups[1].Successors = true, []Successor{{c.b, true}}
+		}},
+		{"idle peer", (*cell).removeLeadershipsOfB, Transfer{1, 2, CauseLoad}, 2000},
+		{name: "idle peer that is excluded", prepare: func(c *cell) {
+			c.removeLeadershipsOfB()
+			c.b.IsStable = false
+		}},
+		{name: "idle peer that is misaddressed", prepare: func(c *cell) {
+			c.removeLeadershipsOfB()
+			c.b.IsMisaddressed = true
+		}},
+		{name: "idle peer behind a slow link", prepare: func(c *cell) {
+			c.removeLeadershipsOfB()
+			c.b.PathDelay = 30 * millisecond
+		}},
+	} {
+		c := newCell()
+		test.prepare(c)
+		actual := c.waitForTransfer(time.Minute)
+		if actual != test.expected || actual != (Transfer{}) && c.now.Milliseconds() != test.expectedMilliseconds {
+			t.Errorf("%s: transfer = %v at %v, expected %v at %d ms", test.name, actual, c.now, test.expected, test.expectedMilliseconds)
+		}
+	}
+}
+
+func TestBriefConditionsCauseNoTransfer(t *testing.T) {
+	for name, setCondition := range map[string]func(c *cell, isBrief bool){
+		"stalls": func(c *cell, isStalled bool) {
+			c.self.DiskDelay = map[bool]time.Duration{true: 100 * millisecond}[isStalled]
+		},
+		"bursts": func(c *cell, isBurst bool) { c.b.Load = map[bool]uint64{false: 2 * groupLoad}[isBurst] },
+		"recoveries of a slow peer": func(c *cell, isSlow bool) {
+			c.removeLeadershipsOfB()
+			c.b.DiskDelay = map[bool]time.Duration{true: time.Second}[isSlow]
+		},
+	} {
+		c := newCell()
+		for range 50 {
+			setCondition(c, true)
+			during := c.waitForTransfer(400 * millisecond)
+			setCondition(c, false)
+			if after := c.waitForTransfer(2300 * millisecond); during != (Transfer{}) || after != (Transfer{}) {
+				t.Fatalf("%s: transfers = %v and %v at %v, expected none", name, during, after, c.now)
+			}
+		}
+	}
+}
+
+func TestExclusionDoublesUpToItsLimitAndResetsAfterAHealthyPeriod(t *testing.T) {
+	c := newCell()
+	measureExclusion := func() int {
+		c.self.DiskDelay = time.Second
+		c.waitForTransfer(time.Minute)
+		c.self.DiskDelay = 0
+		startTime := c.now
+		for c.IsExcluded(c.now) {
+			c.waitForTransfer(time.Second)
+		}
+		return int((c.now - startTime).Seconds())
+	}
+	var actual []int
+	for range 8 {
+		actual = append(actual, measureExclusion())
+	}
+	c.now += maxExclusion
+	actual = append(actual, measureExclusion())
+	if expected := []int{8, 16, 32, 64, 128, 256, 480, 480, 8}; !slices.Equal(actual, expected) {
+		t.Fatalf("exclusions in seconds = %v, expected %v", actual, expected)
+	}
+}
+
+func TestChooseSuccessorRanksDefects(t *testing.T) {
+	// Each defect outweighs all later ones.
+	defects := []func(*Successor){
+		func(s *Successor) { s.IsAvailable = false },
+		func(s *Successor) { s.IsMisaddressed = true },
+		func(s *Successor) { s.DiskDelay = 25 * millisecond },
+		func(s *Successor) { s.IsLeaving = true },
+		func(s *Successor) { s.LeaderCount++ },
+	}
+	for index, addDefect := range defects {
+		successors := newCell().view.Groups[0].Successors
+		addDefect(&successors[0])
+		for _, addLaterDefect := range defects[index+1:] {
+			addLaterDefect(&successors[1])
+		}
+		if actual, exists := ChooseSuccessor(successors); !exists || actual != successors[1] {
+			t.Errorf("defect %d: successor = %+v, expected node 3", index, actual.Node)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package peers
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+)
+
+// journal/link-priority.md has the measurements of these numbers.
+const (
+	// linkQueueFraction is the part of the latency target that spare traffic may add to a link's delay.
+	linkQueueFraction      = 0.25
+	minLinkWindowBytes     = 16 << 10
+	initialLinkWindowBytes = 256 << 10
+	// While a window is at its minimum, the path itself may have become longer. The baseline then rises by
+	// baselineDrift of the elapsed time.
+	baselineDrift = 0.001
+)
+
+// LinkWindow limits the spare bytes that are in the network to one peer. Spare bytes are entries for which no commit
+// waits. The quorum's traffic is not limited, so a window that shrinks under a standing queue gets what that leaves.
+//
+// A ping follows the bytes on their connection. The peer answers it on arrival, so its disk has no part in the delay.
+type LinkWindow struct {
+	sizeBytes     int
+	inFlightBytes int // Sent, and not followed by an answered ping.
+	unpingedBytes int // Sent after the last ping.
+	baseline      time.Duration
+
+	// A round lasts for the latency target, and at least a round trip. Its lowest delay ignores stalls.
+	roundStart     time.Duration
+	roundDelay     time.Duration
+	roundPeakBytes int
+}
+
+// GetFreeBytes returns how many more spare bytes may be sent. It can be negative.
+func (w *LinkWindow) GetFreeBytes() int { return w.sizeBytes - w.inFlightBytes }
+
+// AddSentBytes counts spare bytes that have been passed to SendMessage.
+func (w *LinkWindow) AddSentBytes(sentBytes int) {
+	w.inFlightBytes += sentBytes
+	w.unpingedBytes += sentBytes
+	w.roundPeakBytes = max(w.roundPeakBytes, w.inFlightBytes)
+}
+
+func (w *LinkWindow) needsPing() bool {
+	return w.unpingedBytes >= min(w.sizeBytes, initialLinkWindowBytes)/2
+}
+
+func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
+	delay := max(now-sentAt, 1)
+	w.baseline = min(cmp.Or(w.baseline, delay), delay)
+	w.roundDelay = min(cmp.Or(w.roundDelay, delay), delay)
+	if sentAt < w.roundStart+latencyTarget {
+		return
+	}
+	ratio := (float64(w.baseline) + linkQueueFraction*float64(latencyTarget)) / float64(w.roundDelay)
+	desiredBytes := int(float64(min(w.roundPeakBytes, w.sizeBytes)) * min(ratio, 2))
+	switch {
+	case ratio >= 1 || w.roundPeakBytes < minLinkWindowBytes:
+		w.sizeBytes = max(w.sizeBytes, desiredBytes)
+	case w.sizeBytes == minLinkWindowBytes:
+		w.baseline += time.Duration(baselineDrift * float64(now-w.roundStart))
+	default:
+		w.sizeBytes = max(desiredBytes, minLinkWindowBytes)
+	}
+	w.roundStart, w.roundDelay, w.roundPeakBytes = now, 0, w.inFlightBytes
+}
+
+// ConfirmSpareBytes sends the pings that follow spare bytes. It is called after FlushOutboxes.
+func (s *Set) ConfirmSpareBytes() {
+	for _, p := range s.peers {
+		if p.Link.needsPing() {
+			s.sendPing(p)
+		}
+	}
+}
+
+// MeasureLinks pings each node that shares a group, so that a link's baseline is known before it has a queue.
+// The catch-up of a node that was silent starts from the minimum window.
+func (s *Set) MeasureLinks(now time.Duration) {
+	for _, p := range s.peers {
+		if !p.IsHeard(now, calleeSilenceTimeout) && p.heardAt > 0 {
+			p.Link.sizeBytes = minLinkWindowBytes
+		} else if p.heardAt > 0 && p.SharesGroup {
+			s.sendPing(p)
+		}
+	}
+}
+
+// sendPing takes any answer for the echo, including the refusal of a node that does not know the method.
+func (s *Set) sendPing(p *Peer) {
+	sentAt, coveredBytes := s.config.Loop.Now(), p.Link.unpingedBytes
+	p.Link.unpingedBytes = 0
+	s.Call(p.ID, &peerpb.Request{Method: peerpb.Request_PING}, calleeSilenceTimeout, func(*peerpb.Response) {
+		p.Link.inFlightBytes -= coveredBytes
+		p.Link.recordPing(s.config.Loop.Now(), sentAt, s.config.Metadata.GetLatencyTarget())
+	})
+}

@@ -1,0 +1,38 @@
+package peers
+
+import (
+	"testing"
+	"time"
+)
+
+// runLink keeps window full for duration, and returns the last delay.
+func runLink(window *LinkWindow, now *time.Duration, duration time.Duration, getDelay func(inFlightBytes int) time.Duration) (delay time.Duration) {
+	for end := *now + duration; *now < end; {
+		window.AddSentBytes(window.GetFreeBytes())
+		delay = getDelay(window.inFlightBytes)
+		*now += delay
+		window.inFlightBytes = 0
+		window.recordPing(*now, *now-delay, 20*time.Millisecond)
+	}
+	return delay
+}
+
+func TestLinkWindowFillsWhatTheLinkLeavesWithABoundedQueue(t *testing.T) {
+	window, now := &LinkWindow{sizeBytes: minLinkWindowBytes}, time.Duration(0)
+	for _, step := range []struct {
+		roundTrip, duration time.Duration
+		freeBandwidth       float64
+	}{
+		{2 * time.Millisecond, 500 * time.Millisecond, 1e9},
+		{2 * time.Millisecond, 2 * time.Second, 10e6},
+		{2 * time.Millisecond, 500 * time.Millisecond, 200e6},
+		{30 * time.Millisecond, time.Minute, 200e6}, // The route has changed.
+	} {
+		delay := runLink(window, &now, step.duration, func(inFlightBytes int) time.Duration {
+			return max(step.roundTrip, time.Duration(float64(inFlightBytes)/step.freeBandwidth*float64(time.Second)))
+		})
+		if queueTime := delay - step.roundTrip; queueTime <= 0 || queueTime > 6*time.Millisecond {
+			t.Fatalf("%+v: queue time = %v at %d bytes, expected above 0 and at most 6 ms", step, queueTime, window.sizeBytes)
+		}
+	}
+}
