@@ -13,6 +13,8 @@ const (
 	linkQueueFraction      = 0.25
 	minLinkWindowBytes     = 16 << 10
 	initialLinkWindowBytes = 256 << 10
+	// minGrowthFraction lets a window grow while the delay is just below its limit.
+	minGrowthFraction = 1.0 / 32
 	// While a window is at its minimum, the path itself may have become longer. The baseline then rises by
 	// baselineDrift of the elapsed time.
 	baselineDrift = 0.001
@@ -56,6 +58,9 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 		return
 	}
 	ratio := (float64(w.baseline) + linkQueueFraction*float64(latencyTarget)) / float64(w.roundDelay)
+	if ratio >= 1 {
+		ratio += minGrowthFraction
+	}
 	desiredBytes := int(float64(min(w.roundPeakBytes, w.sizeBytes)) * min(ratio, 2))
 	switch {
 	case ratio >= 1 || w.roundPeakBytes < minLinkWindowBytes:

@@ -24,15 +24,15 @@ func TestLinkWindowFillsWhatTheLinkLeavesWithABoundedQueue(t *testing.T) {
 		freeBandwidth       float64
 	}{
 		{2 * time.Millisecond, 500 * time.Millisecond, 1e9},
-		{2 * time.Millisecond, 2 * time.Second, 10e6},
+		{2 * time.Millisecond, 4 * time.Second, 10e6},
 		{2 * time.Millisecond, 500 * time.Millisecond, 200e6},
 		{30 * time.Millisecond, time.Minute, 200e6}, // The route has changed.
 	} {
 		delay := runLink(window, &now, step.duration, func(inFlightBytes int) time.Duration {
 			return max(step.roundTrip, time.Duration(float64(inFlightBytes)/step.freeBandwidth*float64(time.Second)))
 		})
-		if queueTime := delay - step.roundTrip; queueTime <= 0 || queueTime > 6*time.Millisecond {
-			t.Fatalf("%+v: queue time = %v at %d bytes, expected above 0 and at most 6 ms", step, queueTime, window.sizeBytes)
+		if queueTime := delay - step.roundTrip; queueTime <= 0 || queueTime > 7*time.Millisecond {
+			t.Fatalf("%+v: queue time = %v at %d bytes, expected above 0 and at most 7 ms", step, queueTime, window.sizeBytes)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import "time"
 // returns at least the time of the last flush.
 func (w *WAL) GetDelay() (delay time.Duration) {
 	if w.IsSlow() {
-		delay = w.lastDeviceTime
+		delay = w.lastFlushTime
 	}
 	for _, frames := range [][]frame{w.rewrite.frames, w.sealedFrames, {w.openFrame}} {
 		if len(frames) > 0 && frames[0].buffer != nil {

@@ -181,10 +181,10 @@ func (w *WAL) finishEndedFlushes() {
 // finishFlush ends the oldest flush.
 func (w *WAL) finishFlush() {
 	position, deviceTime := w.flushes[0].position, w.flushes[0].deviceTime
+	w.lastFlushTime = w.loop.Now() - w.flushes[0].start
 	w.options.Pacer.RecordWrite(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.rewrite.discardFrames(position)
-	w.lastDeviceTime = deviceTime
 	w.recordFlushEnd(deviceTime)
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)

@@ -133,7 +133,7 @@ type WAL struct {
 	spares     sparePool
 	retirement retirement
 
-	lastDeviceTime time.Duration // Of the last flush or probe.
+	lastFlushTime time.Duration // Of the last flush or probe.
 }
 
 // GetSegmentBytes returns the size of a segment.
