@@ -11,6 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -71,10 +72,13 @@ func TestDamagedAppendsOnTwoNodesAreRepairedWithoutTheThird(t *testing.T) {
 		s.requestConfirmation(s.b, false).expectSuccess()
 		s.waitFor("the clearance", s.b.isReadyInAllGroups)
 		for _, damaged := range []struct {
-			m *machine
-			w *write
-		}{{s.a, first}, {s.b, second}} {
+			m, source *machine
+			w         *write
+		}{{s.a, s.b, first}, {s.b, s.a, second}} {
 			s.moveLeader(damaged.m)
+			// A repair that ended before the read's last attempt would let the read succeed.
+			repairLink := s.getLink(damaged.source.id, damaged.m.id)
+			repairLink.busyUntil[transport.Bulk] = s.now + time.Second
 			s.readAppend(damaged.m, damaged.w).expectReason(fairlogv1.Reason_UNAVAILABLE)
 			s.waitForRepairs(damaged.m, 1)
 			s.readAppend(damaged.m, damaged.w).expectSuccess()
