@@ -818,6 +818,50 @@ func (x *MoveTenantRequest) GetGroupId() uint32 {
 	return 0
 }
 
+type CancelMoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMoveRequest) Reset() {
+	*x = CancelMoveRequest{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMoveRequest) ProtoMessage() {}
+
+func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
+func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CancelMoveRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type DeleteTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -829,7 +873,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +885,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +898,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteTenantRequest) GetName() string {
@@ -885,7 +929,7 @@ type CheckDeletionRequest struct {
 
 func (x *CheckDeletionRequest) Reset() {
 	*x = CheckDeletionRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +941,7 @@ func (x *CheckDeletionRequest) String() string {
 func (*CheckDeletionRequest) ProtoMessage() {}
 
 func (x *CheckDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +954,7 @@ func (x *CheckDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDeletionRequest.ProtoReflect.Descriptor instead.
 func (*CheckDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckDeletionRequest) GetName() string {
@@ -954,7 +998,7 @@ type CheckDeletionResponse struct {
 
 func (x *CheckDeletionResponse) Reset() {
 	*x = CheckDeletionResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1010,7 @@ func (x *CheckDeletionResponse) String() string {
 func (*CheckDeletionResponse) ProtoMessage() {}
 
 func (x *CheckDeletionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1023,7 @@ func (x *CheckDeletionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDeletionResponse.ProtoReflect.Descriptor instead.
 func (*CheckDeletionResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckDeletionResponse) GetDeletedRecordCount() uint64 {
@@ -1024,7 +1068,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1080,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1093,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddNodeRequest) GetNodeId() uint32 {
@@ -1100,7 +1144,7 @@ type UpdateNodeRequest struct {
 
 func (x *UpdateNodeRequest) Reset() {
 	*x = UpdateNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1156,7 @@ func (x *UpdateNodeRequest) String() string {
 func (*UpdateNodeRequest) ProtoMessage() {}
 
 func (x *UpdateNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1169,7 @@ func (x *UpdateNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateNodeRequest) GetNodeId() uint32 {
@@ -1163,13 +1207,15 @@ type UpdateClusterRequest struct {
 	PointCapacity *uint64 `protobuf:"varint,1,opt,name=point_capacity,json=pointCapacity,proto3,oneof" json:"point_capacity,omitempty"`
 	// The p99 commit latency that in-share appends are to meet: 1 ms to 10 s.
 	LatencyTarget *durationpb.Duration `protobuf:"bytes,2,opt,name=latency_target,json=latencyTarget,proto3" json:"latency_target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No automatic tenant move starts while it is true.
+	BalancingPaused *bool `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3,oneof" json:"balancing_paused,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1227,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1240,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateClusterRequest) GetPointCapacity() uint64 {
@@ -1211,6 +1257,13 @@ func (x *UpdateClusterRequest) GetLatencyTarget() *durationpb.Duration {
 	return nil
 }
 
+func (x *UpdateClusterRequest) GetBalancingPaused() bool {
+	if x != nil && x.BalancingPaused != nil {
+		return *x.BalancingPaused
+	}
+	return false
+}
+
 type NodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1220,7 +1273,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1285,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1298,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeRequest) GetNodeId() uint32 {
@@ -1266,7 +1319,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1331,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1344,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmDiskRequest) GetNodeId() uint32 {
@@ -1319,7 +1372,7 @@ type RecoverNodeRequest struct {
 
 func (x *RecoverNodeRequest) Reset() {
 	*x = RecoverNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1384,7 @@ func (x *RecoverNodeRequest) String() string {
 func (*RecoverNodeRequest) ProtoMessage() {}
 
 func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1397,7 @@ func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoverNodeRequest) GetNodeId() uint32 {
@@ -1377,7 +1430,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1442,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1455,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverNodeResponse) GetGroups() []*RecoverNodeResponse_Group {
@@ -1444,7 +1497,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1509,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1522,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1495,7 +1548,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1560,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1573,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1541,7 +1594,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1606,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1619,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1597,7 +1650,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1662,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1675,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1657,7 +1710,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1722,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1735,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1717,7 +1770,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1782,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1795,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -1784,7 +1837,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1849,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1862,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -1899,7 +1952,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1964,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2006,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2018,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2066,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2078,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2126,7 @@ type RecoverNodeResponse_Group struct {
 
 func (x *RecoverNodeResponse_Group) Reset() {
 	*x = RecoverNodeResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2138,7 @@ func (x *RecoverNodeResponse_Group) String() string {
 func (*RecoverNodeResponse_Group) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2151,7 @@ func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *RecoverNodeResponse_Group) GetId() uint32 {
@@ -2127,7 +2180,7 @@ type RecoverNodeResponse_Tenant struct {
 
 func (x *RecoverNodeResponse_Tenant) Reset() {
 	*x = RecoverNodeResponse_Tenant{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2192,7 @@ func (x *RecoverNodeResponse_Tenant) String() string {
 func (*RecoverNodeResponse_Tenant) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2205,7 @@ func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse_Tenant.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse_Tenant) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20, 1}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *RecoverNodeResponse_Tenant) GetName() string {
@@ -2262,7 +2315,9 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05_hold\"B\n" +
 	"\x11MoveTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"F\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"'\n" +
+	"\x11CancelMoveRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"F\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\xb4\x01\n" +
@@ -2288,11 +2343,13 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
-	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\x97\x01\n" +
+	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\xdc\x01\n" +
 	"\x14UpdateClusterRequest\x12*\n" +
 	"\x0epoint_capacity\x18\x01 \x01(\x04H\x00R\rpointCapacity\x88\x01\x01\x12@\n" +
-	"\x0elatency_target\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rlatencyTargetB\x11\n" +
-	"\x0f_point_capacity\"&\n" +
+	"\x0elatency_target\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rlatencyTarget\x12.\n" +
+	"\x10balancing_paused\x18n \x01(\bH\x01R\x0fbalancingPaused\x88\x01\x01B\x11\n" +
+	"\x0f_point_capacityB\x13\n" +
+	"\x11_balancing_paused\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"W\n" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
@@ -2350,7 +2407,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
 	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\x12%\n" +
 	"\x0earchive_outage\x18( \x01(\bR\rarchiveOutage\x12%\n" +
-	"\x0earchive_errors\x18) \x01(\bR\rarchiveErrors2\xfe\x10\n" +
+	"\x0earchive_errors\x18) \x01(\bR\rarchiveErrors2\xbf\x11\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2359,7 +2416,9 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\vListTenants\x12\x1e.fairlog.v1.ListTenantsRequest\x1a\x1f.fairlog.v1.ListTenantsResponse\x12C\n" +
 	"\fUpdateTenant\x12\x1f.fairlog.v1.UpdateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12?\n" +
 	"\n" +
-	"MoveTenant\x12\x1d.fairlog.v1.MoveTenantRequest\x1a\x12.fairlog.v1.Tenant\x12B\n" +
+	"MoveTenant\x12\x1d.fairlog.v1.MoveTenantRequest\x1a\x12.fairlog.v1.Tenant\x12?\n" +
+	"\n" +
+	"CancelMove\x12\x1d.fairlog.v1.CancelMoveRequest\x1a\x12.fairlog.v1.Tenant\x12B\n" +
 	"\fDeleteTenant\x12\x1f.fairlog.v1.DeleteTenantRequest\x1a\x11.fairlog.v1.Empty\x12T\n" +
 	"\rListDeletions\x12 .fairlog.v1.ListDeletionsRequest\x1a!.fairlog.v1.ListDeletionsResponse\x12E\n" +
 	"\rRestoreTenant\x12 .fairlog.v1.RestoreTenantRequest\x1a\x12.fairlog.v1.Tenant\x12O\n" +
@@ -2399,7 +2458,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
@@ -2412,71 +2471,72 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*ListTenantsResponse)(nil),        // 8: fairlog.v1.ListTenantsResponse
 	(*UpdateTenantRequest)(nil),        // 9: fairlog.v1.UpdateTenantRequest
 	(*MoveTenantRequest)(nil),          // 10: fairlog.v1.MoveTenantRequest
-	(*DeleteTenantRequest)(nil),        // 11: fairlog.v1.DeleteTenantRequest
-	(*CheckDeletionRequest)(nil),       // 12: fairlog.v1.CheckDeletionRequest
-	(*CheckDeletionResponse)(nil),      // 13: fairlog.v1.CheckDeletionResponse
-	(*AddNodeRequest)(nil),             // 14: fairlog.v1.AddNodeRequest
-	(*UpdateNodeRequest)(nil),          // 15: fairlog.v1.UpdateNodeRequest
-	(*UpdateClusterRequest)(nil),       // 16: fairlog.v1.UpdateClusterRequest
-	(*NodeRequest)(nil),                // 17: fairlog.v1.NodeRequest
-	(*ConfirmDiskRequest)(nil),         // 18: fairlog.v1.ConfirmDiskRequest
-	(*RecoverNodeRequest)(nil),         // 19: fairlog.v1.RecoverNodeRequest
-	(*RecoverNodeResponse)(nil),        // 20: fairlog.v1.RecoverNodeResponse
-	(*CheckSafeToStopResponse)(nil),    // 21: fairlog.v1.CheckSafeToStopResponse
-	(*AddGroupsRequest)(nil),           // 22: fairlog.v1.AddGroupsRequest
-	(*TransferLeaderRequest)(nil),      // 23: fairlog.v1.TransferLeaderRequest
-	(*CreateTokenRequest)(nil),         // 24: fairlog.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),        // 25: fairlog.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),         // 26: fairlog.v1.RevokeTokenRequest
-	(*SetFaultsRequest)(nil),           // 27: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),     // 28: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil),    // 29: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil),    // 30: fairlog.v1.GetRoutesResponse.Route
-	(*RecoverNodeResponse_Group)(nil),  // 31: fairlog.v1.RecoverNodeResponse.Group
-	(*RecoverNodeResponse_Tenant)(nil), // 32: fairlog.v1.RecoverNodeResponse.Tenant
-	(*durationpb.Duration)(nil),        // 33: google.protobuf.Duration
-	(*TenantUsage)(nil),                // 34: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),      // 35: google.protobuf.Timestamp
-	(*ListDeletionsRequest)(nil),       // 36: fairlog.v1.ListDeletionsRequest
-	(*RestoreTenantRequest)(nil),       // 37: fairlog.v1.RestoreTenantRequest
-	(*RestoreLogRequest)(nil),          // 38: fairlog.v1.RestoreLogRequest
-	(*GetUsageHistoryRequest)(nil),     // 39: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),        // 40: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),                 // 41: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),           // 42: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),       // 43: fairlog.v1.GetNodeReportRequest
-	(*ListDeletionsResponse)(nil),      // 44: fairlog.v1.ListDeletionsResponse
-	(*RestoreLogResponse)(nil),         // 45: fairlog.v1.RestoreLogResponse
-	(*GetUsageHistoryResponse)(nil),    // 46: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 47: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 48: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 49: fairlog.v1.NodeReport
+	(*CancelMoveRequest)(nil),          // 11: fairlog.v1.CancelMoveRequest
+	(*DeleteTenantRequest)(nil),        // 12: fairlog.v1.DeleteTenantRequest
+	(*CheckDeletionRequest)(nil),       // 13: fairlog.v1.CheckDeletionRequest
+	(*CheckDeletionResponse)(nil),      // 14: fairlog.v1.CheckDeletionResponse
+	(*AddNodeRequest)(nil),             // 15: fairlog.v1.AddNodeRequest
+	(*UpdateNodeRequest)(nil),          // 16: fairlog.v1.UpdateNodeRequest
+	(*UpdateClusterRequest)(nil),       // 17: fairlog.v1.UpdateClusterRequest
+	(*NodeRequest)(nil),                // 18: fairlog.v1.NodeRequest
+	(*ConfirmDiskRequest)(nil),         // 19: fairlog.v1.ConfirmDiskRequest
+	(*RecoverNodeRequest)(nil),         // 20: fairlog.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),        // 21: fairlog.v1.RecoverNodeResponse
+	(*CheckSafeToStopResponse)(nil),    // 22: fairlog.v1.CheckSafeToStopResponse
+	(*AddGroupsRequest)(nil),           // 23: fairlog.v1.AddGroupsRequest
+	(*TransferLeaderRequest)(nil),      // 24: fairlog.v1.TransferLeaderRequest
+	(*CreateTokenRequest)(nil),         // 25: fairlog.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 26: fairlog.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),         // 27: fairlog.v1.RevokeTokenRequest
+	(*SetFaultsRequest)(nil),           // 28: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),     // 29: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil),    // 30: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil),    // 31: fairlog.v1.GetRoutesResponse.Route
+	(*RecoverNodeResponse_Group)(nil),  // 32: fairlog.v1.RecoverNodeResponse.Group
+	(*RecoverNodeResponse_Tenant)(nil), // 33: fairlog.v1.RecoverNodeResponse.Tenant
+	(*durationpb.Duration)(nil),        // 34: google.protobuf.Duration
+	(*TenantUsage)(nil),                // 35: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),      // 36: google.protobuf.Timestamp
+	(*ListDeletionsRequest)(nil),       // 37: fairlog.v1.ListDeletionsRequest
+	(*RestoreTenantRequest)(nil),       // 38: fairlog.v1.RestoreTenantRequest
+	(*RestoreLogRequest)(nil),          // 39: fairlog.v1.RestoreLogRequest
+	(*GetUsageHistoryRequest)(nil),     // 40: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 41: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 42: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 43: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 44: fairlog.v1.GetNodeReportRequest
+	(*ListDeletionsResponse)(nil),      // 45: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 46: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 47: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 48: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 49: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 50: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	28, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	29, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	30, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	33, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	33, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	34, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	33, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
-	33, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	33, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	33, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	29, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	30, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	31, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	34, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	34, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	35, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	34, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	34, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	34, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	34, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	33, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	33, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	33, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
-	33, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	33, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
-	31, // 17: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	32, // 18: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	31, // 19: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	33, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	35, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	33, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	33, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	34, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	34, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	34, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	34, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	34, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	32, // 17: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	33, // 18: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	32, // 19: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	34, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	36, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	34, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	34, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
 	1,  // 24: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
 	4,  // 25: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
 	5,  // 26: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
@@ -2484,61 +2544,63 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	7,  // 28: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
 	9,  // 29: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
 	10, // 30: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 31: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	36, // 32: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	37, // 33: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	38, // 34: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
-	12, // 35: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	39, // 36: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	40, // 37: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	41, // 38: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	42, // 39: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	43, // 40: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	14, // 41: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	17, // 42: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	17, // 43: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	17, // 44: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	18, // 45: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	19, // 46: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
-	15, // 47: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
-	16, // 48: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	22, // 49: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	23, // 50: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	24, // 51: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	26, // 52: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	27, // 53: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 54: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 55: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 56: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 57: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 58: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 59: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 60: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	0,  // 61: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	44, // 62: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
-	3,  // 63: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	45, // 64: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
-	13, // 65: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	46, // 66: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	47, // 67: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 68: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	48, // 69: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	49, // 70: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 71: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 72: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 73: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	21, // 74: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 75: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
-	20, // 76: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 77: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 78: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 79: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 80: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	25, // 81: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 82: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 83: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	54, // [54:84] is the sub-list for method output_type
-	24, // [24:54] is the sub-list for method input_type
+	11, // 31: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
+	12, // 32: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	37, // 33: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	38, // 34: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	39, // 35: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	13, // 36: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	40, // 37: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	41, // 38: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	42, // 39: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	43, // 40: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	44, // 41: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	15, // 42: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	18, // 43: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	18, // 44: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	18, // 45: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 46: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	20, // 47: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	16, // 48: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	17, // 49: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	23, // 50: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	24, // 51: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	25, // 52: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	27, // 53: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	28, // 54: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 55: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 56: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 57: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 58: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 59: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 60: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 61: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	3,  // 62: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
+	0,  // 63: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	45, // 64: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 65: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	46, // 66: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	14, // 67: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	47, // 68: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	48, // 69: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 70: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	49, // 71: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	50, // 72: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 73: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 74: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 75: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	22, // 76: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	0,  // 77: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
+	21, // 78: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 79: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 80: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 81: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 82: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	26, // 83: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 84: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 85: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	55, // [55:86] is the sub-list for method output_type
+	24, // [24:55] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2553,15 +2615,15 @@ func file_api_fairlog_v1_cluster_proto_init() {
 	file_api_fairlog_v1_status_proto_init()
 	file_api_fairlog_v1_usage_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

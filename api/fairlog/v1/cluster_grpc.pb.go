@@ -26,6 +26,7 @@ const (
 	ClusterService_ListTenants_FullMethodName     = "/fairlog.v1.ClusterService/ListTenants"
 	ClusterService_UpdateTenant_FullMethodName    = "/fairlog.v1.ClusterService/UpdateTenant"
 	ClusterService_MoveTenant_FullMethodName      = "/fairlog.v1.ClusterService/MoveTenant"
+	ClusterService_CancelMove_FullMethodName      = "/fairlog.v1.ClusterService/CancelMove"
 	ClusterService_DeleteTenant_FullMethodName    = "/fairlog.v1.ClusterService/DeleteTenant"
 	ClusterService_ListDeletions_FullMethodName   = "/fairlog.v1.ClusterService/ListDeletions"
 	ClusterService_RestoreTenant_FullMethodName   = "/fairlog.v1.ClusterService/RestoreTenant"
@@ -68,6 +69,8 @@ type ClusterServiceClient interface {
 	UpdateTenant(ctx context.Context, in *UpdateTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
 	// MoveTenant starts a move. It has ended when GetTenant shows no target_group_id.
 	MoveTenant(ctx context.Context, in *MoveTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
+	// CancelMove ends a move and leaves the tenant in its group. It is refused once the last round of the copy has begun.
+	CancelMove(ctx context.Context, in *CancelMoveRequest, opts ...grpc.CallOption) (*Tenant, error)
 	DeleteTenant(ctx context.Context, in *DeleteTenantRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListDeletions returns the deleted tenants whose erasure is in progress, and the last 1,000 others.
 	ListDeletions(ctx context.Context, in *ListDeletionsRequest, opts ...grpc.CallOption) (*ListDeletionsResponse, error)
@@ -180,6 +183,16 @@ func (c *clusterServiceClient) MoveTenant(ctx context.Context, in *MoveTenantReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Tenant)
 	err := c.cc.Invoke(ctx, ClusterService_MoveTenant_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) CancelMove(ctx context.Context, in *CancelMoveRequest, opts ...grpc.CallOption) (*Tenant, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Tenant)
+	err := c.cc.Invoke(ctx, ClusterService_CancelMove_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -436,6 +449,8 @@ type ClusterServiceServer interface {
 	UpdateTenant(context.Context, *UpdateTenantRequest) (*Tenant, error)
 	// MoveTenant starts a move. It has ended when GetTenant shows no target_group_id.
 	MoveTenant(context.Context, *MoveTenantRequest) (*Tenant, error)
+	// CancelMove ends a move and leaves the tenant in its group. It is refused once the last round of the copy has begun.
+	CancelMove(context.Context, *CancelMoveRequest) (*Tenant, error)
 	DeleteTenant(context.Context, *DeleteTenantRequest) (*Empty, error)
 	// ListDeletions returns the deleted tenants whose erasure is in progress, and the last 1,000 others.
 	ListDeletions(context.Context, *ListDeletionsRequest) (*ListDeletionsResponse, error)
@@ -504,6 +519,9 @@ func (UnimplementedClusterServiceServer) UpdateTenant(context.Context, *UpdateTe
 }
 func (UnimplementedClusterServiceServer) MoveTenant(context.Context, *MoveTenantRequest) (*Tenant, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveTenant not implemented")
+}
+func (UnimplementedClusterServiceServer) CancelMove(context.Context, *CancelMoveRequest) (*Tenant, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelMove not implemented")
 }
 func (UnimplementedClusterServiceServer) DeleteTenant(context.Context, *DeleteTenantRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteTenant not implemented")
@@ -717,6 +735,24 @@ func _ClusterService_MoveTenant_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).MoveTenant(ctx, req.(*MoveTenantRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_CancelMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelMoveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).CancelMove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_CancelMove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).CancelMove(ctx, req.(*CancelMoveRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1158,6 +1194,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MoveTenant",
 			Handler:    _ClusterService_MoveTenant_Handler,
+		},
+		{
+			MethodName: "CancelMove",
+			Handler:    _ClusterService_CancelMove_Handler,
 		},
 		{
 			MethodName: "DeleteTenant",

@@ -69,7 +69,9 @@ type NodeReport struct {
 	// The node's wall clock minus the cluster's time.
 	ClockSkewSeconds float64 `protobuf:"fixed64,50,opt,name=clock_skew_seconds,json=clockSkewSeconds,proto3" json:"clock_skew_seconds,omitempty"`
 	// Unset if neither the node nor the cluster has an archive.
-	Archive       *ArchiveReport `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive *ArchiveReport `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Set by the leader of the metadata group.
+	BalancePlan   *BalancePlan `protobuf:"bytes,110,opt,name=balance_plan,json=balancePlan,proto3" json:"balance_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,145 @@ func (x *NodeReport) GetArchive() *ArchiveReport {
 	return nil
 }
 
+func (x *NodeReport) GetBalancePlan() *BalancePlan {
+	if x != nil {
+		return x.BalancePlan
+	}
+	return nil
+}
+
+// BalancePlan is the last measurement of the nodes' loads, with the moves that would even them out.
+type BalancePlan struct {
+	state protoimpl.MessageState  `protogen:"open.v1"`
+	Nodes []*BalancePlan_NodeLoad `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The next moves. They start once the imbalance has lasted a minute, unless balancing is paused.
+	Moves         []*TenantMove `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BalancePlan) Reset() {
+	*x = BalancePlan{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalancePlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalancePlan) ProtoMessage() {}
+
+func (x *BalancePlan) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalancePlan.ProtoReflect.Descriptor instead.
+func (*BalancePlan) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BalancePlan) GetNodes() []*BalancePlan_NodeLoad {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *BalancePlan) GetMoves() []*TenantMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type TenantMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	SourceGroupId uint32                 `protobuf:"varint,2,opt,name=source_group_id,json=sourceGroupId,proto3" json:"source_group_id,omitempty"`
+	TargetGroupId uint32                 `protobuf:"varint,3,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
+	// "rate", "disk" or "operator".
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The limit that lets the copy overtake the tenant's appends; 0 for none.
+	LimitRate     uint64 `protobuf:"varint,5,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantMove) Reset() {
+	*x = TenantMove{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantMove) ProtoMessage() {}
+
+func (x *TenantMove) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantMove.ProtoReflect.Descriptor instead.
+func (*TenantMove) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TenantMove) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *TenantMove) GetSourceGroupId() uint32 {
+	if x != nil {
+		return x.SourceGroupId
+	}
+	return 0
+}
+
+func (x *TenantMove) GetTargetGroupId() uint32 {
+	if x != nil {
+		return x.TargetGroupId
+	}
+	return 0
+}
+
+func (x *TenantMove) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *TenantMove) GetLimitRate() uint64 {
+	if x != nil {
+		return x.LimitRate
+	}
+	return 0
+}
+
 // PoolReport describes a resource that a node's clients share.
 type PoolReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +463,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +475,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +488,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PoolReport) GetName() string {
@@ -391,7 +532,7 @@ type TenantCounts struct {
 
 func (x *TenantCounts) Reset() {
 	*x = TenantCounts{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +544,7 @@ func (x *TenantCounts) String() string {
 func (*TenantCounts) ProtoMessage() {}
 
 func (x *TenantCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +557,7 @@ func (x *TenantCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantCounts.ProtoReflect.Descriptor instead.
 func (*TenantCounts) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TenantCounts) GetTotal() uint32 {
@@ -462,7 +603,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +615,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +628,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -537,7 +678,7 @@ type ExpiringToken struct {
 
 func (x *ExpiringToken) Reset() {
 	*x = ExpiringToken{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +690,7 @@ func (x *ExpiringToken) String() string {
 func (*ExpiringToken) ProtoMessage() {}
 
 func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +703,7 @@ func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringToken.ProtoReflect.Descriptor instead.
 func (*ExpiringToken) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpiringToken) GetTokenId() string {
@@ -618,7 +759,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +771,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +784,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskReport) GetSlow() bool {
@@ -783,7 +924,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +936,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +949,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProcessReport) GetCpuSeconds() float64 {
@@ -892,7 +1033,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1045,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1058,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaReport) GetGroupId() uint32 {
@@ -1018,7 +1159,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1171,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1184,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProgressReport) GetNodeId() uint32 {
@@ -1095,7 +1236,7 @@ type WindowReport struct {
 
 func (x *WindowReport) Reset() {
 	*x = WindowReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1248,7 @@ func (x *WindowReport) String() string {
 func (*WindowReport) ProtoMessage() {}
 
 func (x *WindowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1261,7 @@ func (x *WindowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowReport.ProtoReflect.Descriptor instead.
 func (*WindowReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WindowReport) GetNodeId() uint32 {
@@ -1197,7 +1338,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1350,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1363,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -1347,7 +1488,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1500,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1513,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1439,7 +1580,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1592,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1605,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1517,7 +1658,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1670,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1683,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 type GetStatusResponse struct {
@@ -1559,13 +1700,17 @@ type GetStatusResponse struct {
 	FormatVersion   uint32  `protobuf:"varint,20,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	PointCapacity   uint64  `protobuf:"varint,21,opt,name=point_capacity,json=pointCapacity,proto3" json:"point_capacity,omitempty"`
 	LatencyTargetMs float64 `protobuf:"fixed64,22,opt,name=latency_target_ms,json=latencyTargetMs,proto3" json:"latency_target_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	BalancingPaused bool    `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	// Unset until the leader of the metadata group has measured the nodes.
+	BalancePlan   *BalancePlan  `protobuf:"bytes,111,opt,name=balance_plan,json=balancePlan,proto3" json:"balance_plan,omitempty"`
+	RunningMoves  []*TenantMove `protobuf:"bytes,112,rep,name=running_moves,json=runningMoves,proto3" json:"running_moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1722,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1735,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
@@ -1649,6 +1794,27 @@ func (x *GetStatusResponse) GetLatencyTargetMs() float64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetBalancingPaused() bool {
+	if x != nil {
+		return x.BalancingPaused
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetBalancePlan() *BalancePlan {
+	if x != nil {
+		return x.BalancePlan
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRunningMoves() []*TenantMove {
+	if x != nil {
+		return x.RunningMoves
+	}
+	return nil
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as "node_down". docs/runbook.md has the procedure for each kind.
@@ -1662,7 +1828,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1840,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1853,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Problem) GetKind() string {
@@ -1719,7 +1885,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1897,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1910,79 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
+}
+
+// NodeLoad is a sum over the node's replicas.
+type BalancePlan_NodeLoad struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Point cost per second. A throttled tenant counts up to its guaranteed rate.
+	Rate uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The part of the disk that retained records take.
+	DiskFraction float64 `protobuf:"fixed64,3,opt,name=disk_fraction,json=diskFraction,proto3" json:"disk_fraction,omitempty"`
+	// The node is healthy, and each of its groups has been measured. Other nodes take part in no new move.
+	Eligible      bool `protobuf:"varint,4,opt,name=eligible,proto3" json:"eligible,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BalancePlan_NodeLoad) Reset() {
+	*x = BalancePlan_NodeLoad{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalancePlan_NodeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalancePlan_NodeLoad) ProtoMessage() {}
+
+func (x *BalancePlan_NodeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalancePlan_NodeLoad.ProtoReflect.Descriptor instead.
+func (*BalancePlan_NodeLoad) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *BalancePlan_NodeLoad) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *BalancePlan_NodeLoad) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *BalancePlan_NodeLoad) GetDiskFraction() float64 {
+	if x != nil {
+		return x.DiskFraction
+	}
+	return 0
+}
+
+func (x *BalancePlan_NodeLoad) GetEligible() bool {
+	if x != nil {
+		return x.Eligible
+	}
+	return false
 }
 
 var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
@@ -1752,7 +1990,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb5\v\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf1\v\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -1786,10 +2024,27 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x17certificate_expire_time\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x15certificateExpireTime\x12B\n" +
 	"\x0fexpiring_tokens\x18$ \x03(\v2\x19.fairlog.v1.ExpiringTokenR\x0eexpiringTokens\x12,\n" +
 	"\x12clock_skew_seconds\x182 \x01(\x01R\x10clockSkewSeconds\x123\n" +
-	"\aarchive\x18( \x01(\v2\x19.fairlog.v1.ArchiveReportR\aarchive\x1a@\n" +
+	"\aarchive\x18( \x01(\v2\x19.fairlog.v1.ArchiveReportR\aarchive\x12:\n" +
+	"\fbalance_plan\x18n \x01(\v2\x17.fairlog.v1.BalancePlanR\vbalancePlan\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"u\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xed\x01\n" +
+	"\vBalancePlan\x126\n" +
+	"\x05nodes\x18\x01 \x03(\v2 .fairlog.v1.BalancePlan.NodeLoadR\x05nodes\x12,\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.fairlog.v1.TenantMoveR\x05moves\x1ax\n" +
+	"\bNodeLoad\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12#\n" +
+	"\rdisk_fraction\x18\x03 \x01(\x01R\fdiskFraction\x12\x1a\n" +
+	"\beligible\x18\x04 \x01(\bR\beligible\"\xa9\x01\n" +
+	"\n" +
+	"TenantMove\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12&\n" +
+	"\x0fsource_group_id\x18\x02 \x01(\rR\rsourceGroupId\x12&\n" +
+	"\x0ftarget_group_id\x18\x03 \x01(\rR\rtargetGroupId\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1d\n" +
+	"\n" +
+	"limit_rate\x18\x05 \x01(\x04R\tlimitRate\"u\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1919,7 +2174,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x11outstanding_bytes\x18\x04 \x01(\x04R\x10outstandingBytes\x12(\n" +
 	"\x10lagging_node_ids\x18\x05 \x03(\rR\x0elaggingNodeIds\x12$\n" +
 	"\rreconfiguring\x18\x06 \x01(\bR\rreconfiguring\"\x12\n" +
-	"\x10GetStatusRequest\"\x86\x03\n" +
+	"\x10GetStatusRequest\"\xaa\x04\n" +
 	"\x11GetStatusResponse\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.fairlog.v1.NodeStatusR\x05nodes\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.fairlog.v1.GroupStatusR\x06groups\x12>\n" +
@@ -1928,7 +2183,10 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fproblem_details\x18\x05 \x03(\v2\x13.fairlog.v1.ProblemR\x0eproblemDetails\x12%\n" +
 	"\x0eformat_version\x18\x14 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0epoint_capacity\x18\x15 \x01(\x04R\rpointCapacity\x12*\n" +
-	"\x11latency_target_ms\x18\x16 \x01(\x01R\x0flatencyTargetMs\"S\n" +
+	"\x11latency_target_ms\x18\x16 \x01(\x01R\x0flatencyTargetMs\x12)\n" +
+	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\x12:\n" +
+	"\fbalance_plan\x18o \x01(\v2\x17.fairlog.v1.BalancePlanR\vbalancePlan\x12;\n" +
+	"\rrunning_moves\x18p \x03(\v2\x16.fairlog.v1.TenantMoveR\frunningMoves\"S\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +
@@ -1947,58 +2205,66 @@ func file_api_fairlog_v1_status_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_status_proto_rawDescData
 }
 
-var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_fairlog_v1_status_proto_goTypes = []any{
 	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
-	(*PoolReport)(nil),            // 1: fairlog.v1.PoolReport
-	(*TenantCounts)(nil),          // 2: fairlog.v1.TenantCounts
-	(*LatencyHistogram)(nil),      // 3: fairlog.v1.LatencyHistogram
-	(*ExpiringToken)(nil),         // 4: fairlog.v1.ExpiringToken
-	(*DiskReport)(nil),            // 5: fairlog.v1.DiskReport
-	(*ProcessReport)(nil),         // 6: fairlog.v1.ProcessReport
-	(*ReplicaReport)(nil),         // 7: fairlog.v1.ReplicaReport
-	(*ProgressReport)(nil),        // 8: fairlog.v1.ProgressReport
-	(*WindowReport)(nil),          // 9: fairlog.v1.WindowReport
-	(*TenantUsage)(nil),           // 10: fairlog.v1.TenantUsage
-	(*NodeStatus)(nil),            // 11: fairlog.v1.NodeStatus
-	(*GroupStatus)(nil),           // 12: fairlog.v1.GroupStatus
-	(*GetStatusRequest)(nil),      // 13: fairlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 14: fairlog.v1.GetStatusResponse
-	(*Problem)(nil),               // 15: fairlog.v1.Problem
-	(*GetNodeReportRequest)(nil),  // 16: fairlog.v1.GetNodeReportRequest
-	nil,                           // 17: fairlog.v1.NodeReport.RefusalCountsEntry
-	nil,                           // 18: fairlog.v1.TenantUsage.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*ArchiveReport)(nil),         // 20: fairlog.v1.ArchiveReport
+	(*BalancePlan)(nil),           // 1: fairlog.v1.BalancePlan
+	(*TenantMove)(nil),            // 2: fairlog.v1.TenantMove
+	(*PoolReport)(nil),            // 3: fairlog.v1.PoolReport
+	(*TenantCounts)(nil),          // 4: fairlog.v1.TenantCounts
+	(*LatencyHistogram)(nil),      // 5: fairlog.v1.LatencyHistogram
+	(*ExpiringToken)(nil),         // 6: fairlog.v1.ExpiringToken
+	(*DiskReport)(nil),            // 7: fairlog.v1.DiskReport
+	(*ProcessReport)(nil),         // 8: fairlog.v1.ProcessReport
+	(*ReplicaReport)(nil),         // 9: fairlog.v1.ReplicaReport
+	(*ProgressReport)(nil),        // 10: fairlog.v1.ProgressReport
+	(*WindowReport)(nil),          // 11: fairlog.v1.WindowReport
+	(*TenantUsage)(nil),           // 12: fairlog.v1.TenantUsage
+	(*NodeStatus)(nil),            // 13: fairlog.v1.NodeStatus
+	(*GroupStatus)(nil),           // 14: fairlog.v1.GroupStatus
+	(*GetStatusRequest)(nil),      // 15: fairlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 16: fairlog.v1.GetStatusResponse
+	(*Problem)(nil),               // 17: fairlog.v1.Problem
+	(*GetNodeReportRequest)(nil),  // 18: fairlog.v1.GetNodeReportRequest
+	nil,                           // 19: fairlog.v1.NodeReport.RefusalCountsEntry
+	(*BalancePlan_NodeLoad)(nil),  // 20: fairlog.v1.BalancePlan.NodeLoad
+	nil,                           // 21: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*ArchiveReport)(nil),         // 23: fairlog.v1.ArchiveReport
 }
 var file_api_fairlog_v1_status_proto_depIdxs = []int32{
-	5,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
-	7,  // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
-	9,  // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
-	10, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
-	17, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
-	6,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
-	1,  // 6: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
-	15, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
-	2,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
-	3,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	3,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	19, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	4,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	20, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
-	19, // 14: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	8,  // 15: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	18, // 16: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 17: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	11, // 18: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	12, // 19: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	12, // 20: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	15, // 21: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
+	9,  // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
+	11, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
+	12, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
+	19, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
+	8,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
+	3,  // 6: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
+	17, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
+	4,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
+	5,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	5,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	22, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	6,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
+	23, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
+	1,  // 14: fairlog.v1.NodeReport.balance_plan:type_name -> fairlog.v1.BalancePlan
+	20, // 15: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
+	2,  // 16: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
+	22, // 17: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	10, // 18: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	21, // 19: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 20: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	13, // 21: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	14, // 22: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	14, // 23: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	17, // 24: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	1,  // 25: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
+	2,  // 26: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_status_proto_init() }
@@ -2013,7 +2279,7 @@ func file_api_fairlog_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_status_proto_rawDesc), len(file_api_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,7 +107,6 @@ func (term *Term) HandleApplied(index uint64) {
 	term.proposals[0] = proposal{}
 	term.proposals = term.proposals[1:]
 	term.set.rounds.recordCommit(applied.round)
-	term.group.RecordCommitDelay(now-applied.proposedAt, len(applied.operations))
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {

@@ -49,7 +49,9 @@ type tenant struct {
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.
 func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	t := term.tenantsByLog[logID]
-	share := admission.Share{Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record), LimitRate: record.LimitRate}
+	share := admission.Share{
+		Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record), LimitRate: metadata.GetLimitRate(record),
+	}
 	if t == nil {
 		t = &tenant{set: term.set, term: term, logID: logID, share: term.credits.AddTenant(share), keyHasher: metadata.NewKeyHasher(record)}
 		t.usage.meter = term.set.statistics.recorder.NewMeter(record.Id)

@@ -29,8 +29,6 @@ type Group interface {
 	AppendMembers(members []admission.Member) []admission.Member
 	// IsWriteBacklogged reports whether the leader's own disk can take no more entries.
 	IsWriteBacklogged() bool
-	// RecordCommitDelay receives the time from the proposal of an entry to its commit.
-	RecordCommitDelay(delay time.Duration, operationCount int)
 }
 
 // Term is all that a leader knows beyond the applied state. It belongs to one Raft term, and is

@@ -67,6 +67,12 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Fail
 		groups[lost.Id] = s.buildRecoveringGroup(groups[lost.Id], request.NodeId, lost.SourceReplicaId)
 	}
 	s.setGroups(groups)
+	// The command that made a move final can be lost with the metadata group's quorum.
+	for _, tenant := range s.movingTenants {
+		if groups[GroupID].Recovery != nil {
+			_ = s.updateMove(&metadatapb.UpdateMove{TargetLogId: tenant.TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}})
+		}
+	}
 	// The target of a move can have copied records that its source has lost, so the move starts again.
 	for _, tenant := range s.movingTenants {
 		if groups[tenant.GroupId].Recovery != nil || groups[tenant.TargetGroupId].Recovery != nil {

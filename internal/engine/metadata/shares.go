@@ -143,8 +143,8 @@ func (s *State) GetGuaranteedRate(tenant *metadatapb.Tenant) uint64 {
 		share = min(share, max(capacity-node.reservedRate, 0)*weight/max(node.weight, weight, 1))
 	}
 	rate := max(uint64(share), tenant.ReservedRate)
-	if tenant.LimitRate != 0 {
-		return min(rate, tenant.LimitRate)
+	if limitRate := GetLimitRate(tenant); limitRate != 0 {
+		return min(rate, limitRate)
 	}
 	return rate
 }

@@ -30,11 +30,12 @@ func GetNodeID(replicaID uint64) uint32 { return uint32(replicaID & MaxNodeID) }
 // State is one node's copy of the metadata. One goroutine calls Restore and Apply; any goroutine
 // may call the other methods. Returned messages and slices are immutable.
 type State struct {
-	version         atomic.Uint64
-	term            atomic.Uint64
-	topologyVersion atomic.Uint64
-	formatVersion   atomic.Uint32 // As in metadatapb.Cluster.
-	latencyTargetNs atomic.Int64  // As in metadatapb.Cluster.
+	version           atomic.Uint64
+	term              atomic.Uint64
+	topologyVersion   atomic.Uint64
+	formatVersion     atomic.Uint32 // As in metadatapb.Cluster.
+	latencyTargetNs   atomic.Int64  // As in metadatapb.Cluster.
+	isBalancingPaused atomic.Bool
 
 	mutex           sync.RWMutex
 	nextID          uint64
@@ -67,6 +68,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.nextID, s.pointCapacity = cluster.NextId, cluster.PointCapacity
 	s.term.Store(cluster.Term)
 	s.formatVersion.Store(cluster.FormatVersion)
+	s.isBalancingPaused.Store(cluster.BalancingPaused)
 	s.latencyTargetNs.Store(cluster.LatencyTargetNs)
 	s.orderedTenants = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool { return a.Name < b.Name })
 	s.tenantsByID = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
@@ -93,7 +95,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 	defer s.mutex.RUnlock()
 	cluster := &metadatapb.Cluster{
 		Version: s.version.Load(), Term: s.term.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
-		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(),
+		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(), BalancingPaused: s.IsBalancingPaused(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures,
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
@@ -129,7 +131,13 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		s.completeDeletions(operation.CompleteDeletions.TenantIds)
 		return nil
 	case *metadatapb.Command_MoveTenant:
-		return s.moveTenant(operation.MoveTenant)
+		return s.moveTenant(operation.MoveTenant, "")
+	case *metadatapb.Command_StartMoves:
+		return s.startMoves(operation.StartMoves)
+	case *metadatapb.Command_UpdateMove:
+		return s.updateMove(operation.UpdateMove)
+	case *metadatapb.Command_CancelMove:
+		return s.cancelMove(operation.CancelMove.Name)
 	case *metadatapb.Command_CompleteMove:
 		return s.completeMove(operation.CompleteMove)
 	case *metadatapb.Command_AddNode:

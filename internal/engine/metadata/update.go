@@ -22,8 +22,8 @@ func (s *State) GetLatencyTarget() time.Duration {
 }
 
 func validateUpdateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv1.Failure {
-	if request == nil || request.PointCapacity == nil && request.LatencyTarget == nil {
-		return newArgumentFailure("the update sets neither point_capacity nor latency_target")
+	if proto.Size(request) == 0 {
+		return newArgumentFailure("the update sets none of point_capacity, latency_target and balancing_paused")
 	}
 	target := request.LatencyTarget.AsDuration()
 	if request.LatencyTarget != nil && (target < minLatencyTarget || target > maxLatencyTarget) {
@@ -48,6 +48,9 @@ func (s *State) updateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv
 		}
 	}
 	assignIfSet(&s.pointCapacity, request.PointCapacity)
+	if request.BalancingPaused != nil {
+		s.isBalancingPaused.Store(*request.BalancingPaused)
+	}
 	if request.LatencyTarget != nil {
 		s.latencyTargetNs.Store(int64(request.LatencyTarget.AsDuration()))
 	}

@@ -57,6 +57,12 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 	case *metadatapb.Command_MoveTenant:
 		return cmp.Or(validateName("tenant name", operation.MoveTenant.GetName()),
 			validateRange("group_id", operation.MoveTenant.GetGroupId(), 1, MaxGroupCount))
+	case *metadatapb.Command_StartMoves:
+		return validateRange("move count", len(operation.StartMoves.GetMoves()), 1, MaxTenantCount)
+	case *metadatapb.Command_UpdateMove:
+		return validateNonzero("target_log_id", operation.UpdateMove.GetTargetLogId())
+	case *metadatapb.Command_CancelMove:
+		return validateName("tenant name", operation.CancelMove.GetName())
 	case *metadatapb.Command_CompleteMove:
 		return validateNonzero("target_log_id", operation.CompleteMove.GetTargetLogId())
 	case *metadatapb.Command_AddNode:

@@ -27,6 +27,8 @@ const (
 	shortRoundTime = 200 * time.Millisecond
 	maxMoveRounds  = 8
 	moveRetryDelay = 200 * time.Millisecond
+	// A round with less than minLimitedRoundBytes is not long because of the tenant's rate.
+	minLimitedRoundBytes = 2 << 20
 	// prepareTimeout allows for a checkpoint at the source.
 	prepareTimeout = 10 * time.Second
 )
@@ -59,12 +61,14 @@ func (s *Set) Count() int { return len(s.moves) }
 // move copies a tenant into this group, as bulk work of that tenant. The source keeps serving until
 // the last round, which seals it. The metadata then switches the tenant to the new log.
 type move struct {
-	set        *Set
-	target     leader.Import
-	source     *metadatapb.Tenant
-	copiedTime int64 // The keys up to this commit time have been copied in this term.
-	roundCount int
-	seal       bool
+	set           *Set
+	target        leader.Import
+	source        *metadatapb.Tenant
+	copiedTime    int64 // The keys up to this commit time have been copied in this term.
+	roundCount    int
+	roundBytes    int // The records that this round has copied.
+	lastRoundTime time.Duration
+	seal          bool
 }
 
 // StartListed starts the moves into this group that the metadata lists.
@@ -115,6 +119,7 @@ func (m *move) runRound() {
 		}
 		m.seal = m.seal || source.Phase == groupstate.Sealed // By an earlier leader.
 		startedAt := loop.Now()
+		m.roundBytes = 0
 		round := logcopy.Copy{
 			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, LogID: m.source.LogId, Target: source,
 			Offset: m.target.GetEndOffset(), SinceTime: m.copiedTime,
@@ -132,9 +137,7 @@ func (m *move) runRound() {
 func (m *move) finishRound(source *groupstate.Log, ages []byte, elapsed time.Duration) {
 	m.copiedTime = source.LastTime
 	if source.Phase != groupstate.Sealed {
-		m.roundCount++
-		m.seal = elapsed < shortRoundTime || m.roundCount >= maxMoveRounds && elapsed < longRoundTime
-		m.runRound()
+		m.prepareNextRound(elapsed)
 		return
 	}
 	m.target.Activate(source, ages, func(ok bool) {
@@ -143,6 +146,40 @@ func (m *move) finishRound(source *groupstate.Log, ages []byte, elapsed time.Dur
 		} else {
 			m.retryRound()
 		}
+	})
+}
+
+// prepareNextRound follows a round of elapsed duration in which the source was not sealed.
+func (m *move) prepareNextRound(elapsed time.Duration) {
+	isOvertaking := m.roundCount == 0 || elapsed < longRoundTime || elapsed < m.lastRoundTime*3/4 ||
+m.roundBytes < minLimitedRoundBytes
+	m.roundCount++
+	m.lastRoundTime = elapsed
+	isLastRound := elapsed < shortRoundTime || m.roundCount >= maxMoveRounds && elapsed < longRoundTime
+	state := m.set.metadata.GetTenant(m.source.Id).GetMove()
+	update := &metadatapb.UpdateMove{TargetLogId: m.source.TargetLogId}
+	switch {
+	case !m.target.IsOpen():
+		return
+	case state == nil || !isLastRound && isOvertaking: // A move of format version 1 has no state.
+		m.seal = isLastRound
+		m.runRound()
+		return
+	case isLastRound:
+		update.Change = &metadatapb.UpdateMove_Commit{Commit: true}
+	case state.Cause != "" && state.Cancelable: // Balance is not worth a limit on the tenant.
+		update.Change = &metadatapb.UpdateMove_Cancel{Cancel: true}
+	default: // Each further round then takes half as long as the last.
+		update.Change = &metadatapb.UpdateMove_LimitRate{LimitRate: uint64(float64(m.roundBytes) / elapsed.Seconds() / 2)}
+	}
+	command := &metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: update}}
+	m.set.host.ProposeMetadata(command, func(failure *fairlogv1.Failure) {
+		if failure != nil {
+			m.retryRound()
+			return
+		}
+		m.seal = isLastRound
+		m.runRound()
 	})
 }
 
@@ -162,10 +199,11 @@ func (m *move) StoreKeys(page []byte, done func(bool)) {
 	m.target.StoreKeys(page, done)
 }
 
-func (m *move) StoreAppends(_ []byte, appends []record.Append, done func(bool)) {
+func (m *move) StoreAppends(data []byte, appends []record.Append, done func(bool)) {
 	if !m.hasSpace() {
 		done(false)
 		return
 	}
+	m.roundBytes += len(data)
 	m.target.StoreAppends(appends, done)
 }

@@ -137,6 +137,3 @@ func (n *Node) addToView(now time.Duration, view *balance.View, nodeID uint32) *
 func (g *group) isLeaving(replicaID uint64) bool {
 	return !slices.Contains(g.node.metadata.GetGroup(g.id).GetDesiredReplicas(), replicaID)
 }
-
-// RecordCommitDelay implements leader.Group. The path delays contain the same measurement.
-func (l *leadership) RecordCommitDelay(time.Duration, int) {}

@@ -96,6 +96,7 @@ func (s *Server) describeRequest(operation string, request proto.Message) auditE
 	case *fairlogv1.UpdateClusterRequest:
 		entry.oldValues = listFields(&fairlogv1.UpdateClusterRequest{
 			PointCapacity: new(s.metadata.GetPointCapacity()), LatencyTarget: durationpb.New(s.metadata.GetLatencyTarget()),
+			BalancingPaused: new(s.metadata.IsBalancingPaused()),
 		}, false)
 	}
 	if _, isDeletion := request.(*fairlogv1.DeleteTenantRequest); !isDeletion {

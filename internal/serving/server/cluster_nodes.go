@@ -27,6 +27,7 @@ func (s clusterService) GetStatus(ctx context.Context, _ *fairlogv1.GetStatusReq
 	status := s.collectView(ctx).buildStatus()
 	status.FormatVersion, status.PointCapacity = s.metadata.GetFormatVersion(), s.metadata.GetPointCapacity()
 	status.LatencyTargetMs = float64(s.metadata.GetLatencyTarget()) / float64(time.Millisecond)
+	s.addBalanceStatus(status)
 	return status, nil
 }
 

@@ -53,6 +53,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		"GET /v1/tenants/{name}":                     adaptMethod(cluster.GetTenant),
 		"PATCH /v1/tenants/{name}":                   adaptMethod(cluster.UpdateTenant),
 		"DELETE /v1/tenants/{name}":                  adaptMethod(cluster.DeleteTenant),
+		"DELETE /v1/tenants/{name}/move":             adaptMethod(cluster.CancelMove),
 		"POST /v1/tenants/{name}/move":               adaptMethod(cluster.MoveTenant),
 		"POST /v1/tenants/{name}/check-deletion":     adaptMethod(cluster.CheckDeletion),
 		"GET /v1/tenants/{tenant}/usage":             adaptMethod(cluster.GetUsageHistory),

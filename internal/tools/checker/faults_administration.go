@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 )
@@ -28,12 +30,34 @@ func (i *injector) replaceDrainedNode(ctx context.Context) error {
 	if err := i.addNodeInSameZone(ctx, nodeID); err != nil {
 		return err
 	}
+	return i.drainNode(ctx, nodeID)
+}
+
+func (i *injector) drainNode(ctx context.Context, nodeID uint32) error {
 	i.logFault("drain node %d", nodeID)
 	i.drainingID = nodeID
 	return i.waitUntil(ctx, "DrainNode succeeds", func(ctx context.Context) error {
 		_, err := i.admin.Cluster().DrainNode(ctx, &fairlogv1.NodeRequest{NodeId: nodeID})
 		return err
 	})
+}
+
+// drainOnSlowDisks keeps every disk slow until the drain has ended.
+func (i *injector) drainOnSlowDisks(ctx context.Context) error {
+	request := &fairlogv1.SetFaultsRequest{FsyncDelay: durationpb.New(25 * time.Millisecond)}
+	nodeID := drawElement(i.random, i.memberIDs)
+	if err := i.addNodeInSameZone(ctx, nodeID); err != nil {
+		return err
+	}
+	for _, memberID := range i.memberIDs {
+		if err := i.impairNode(ctx, memberID, request); err != nil {
+			return err
+		}
+	}
+	if err := i.drainNode(ctx, nodeID); err != nil {
+		return err
+	}
+	return i.removeDrainedNode(ctx)
 }
 
 func (i *injector) removeDrainedNode(ctx context.Context) error {
@@ -110,6 +134,11 @@ func (s *session) moveTenantsAndLeaders(ctx context.Context, random *rand.Rand) 
 		if name == moveTenantFault {
 			if _, err := s.admin.Cluster().MoveTenant(requestContext, &fairlogv1.MoveTenantRequest{Name: t.name, GroupId: groupID}); err == nil {
 				s.logFault("move tenant %s to group %d", t.name, groupID)
+			}
+			if random.IntN(3) == 0 && sleepFor(ctx, drawDuration(random, 0, 200*time.Millisecond)) {
+				if _, err := s.admin.Cluster().CancelMove(requestContext, &fairlogv1.CancelMoveRequest{Name: t.name}); err == nil {
+					s.logFault("cancel the move of tenant %s", t.name)
+				}
 			}
 		} else if _, err := s.admin.Cluster().TransferLeader(requestContext, &fairlogv1.TransferLeaderRequest{GroupId: groupID}); err == nil {
 			s.logFault("transfer the leadership of group %d", groupID)

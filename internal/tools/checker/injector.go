@@ -51,6 +51,7 @@ var faults = []fault{
 	{"second-process", true, (*injector).startSecondProcess},
 	{"lose-quorum", true, (*injector).loseQuorum},
 	{"drain-node", true, (*injector).replaceDrainedNode},
+	{"drain-on-slow-disks", true, (*injector).drainOnSlowDisks},
 	{"remove-node", true, (*injector).replaceDeadNode},
 	{"rolling-restart", true, (*injector).runRollingRestart},
 }

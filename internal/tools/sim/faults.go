@@ -248,6 +248,9 @@ func (s *simulation) moveRandomTenant(*machine) bool {
 	t := s.drawTenant()
 	if t != nil {
 		s.moveTenant(t, max(s.drawGroupID(), 1))
+		if s.drawChance(0.3) {
+			s.after(s.drawDuration(0, 300*time.Millisecond), func() { s.cancelMove(t, nil) })
+		}
 	}
 	return t != nil
 }

@@ -136,6 +136,11 @@ func (s *simulation) moveTenant(t *tenant, groupID uint32) {
 	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_MoveTenant{MoveTenant: move}}, nil)
 }
 
+func (s *simulation) cancelMove(t *tenant, done func(*fairlogv1.Failure)) {
+	request := &fairlogv1.CancelMoveRequest{Name: t.request.Name}
+	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_CancelMove{CancelMove: request}}, done)
+}
+
 // addGroup repeats its command, because the node that it is sent to may be down.
 func (s *simulation) addGroup() {
 	groupCount := len(s.metadata.GetGroups())

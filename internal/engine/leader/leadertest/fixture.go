@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
@@ -138,9 +137,6 @@ func (f *Fixture) AppendMembers(members []admission.Member) []admission.Member {
 
 // IsWriteBacklogged implements leader.Group.
 func (f *Fixture) IsWriteBacklogged() bool { return false }
-
-// RecordCommitDelay implements leader.Group.
-func (f *Fixture) RecordCommitDelay(time.Duration, int) {}
 
 // GetLeader implements leader.Host.
 func (f *Fixture) GetLeader(uint32) uint32 { return 0 }

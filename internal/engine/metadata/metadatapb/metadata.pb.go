@@ -92,11 +92,12 @@ type Cluster struct {
 	LatencyTargetNs int64        `protobuf:"varint,9,opt,name=latency_target_ns,json=latencyTargetNs,proto3" json:"latency_target_ns,omitempty"`
 	Tombstones      []*Tombstone `protobuf:"bytes,30,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Names the cluster's objects in the bucket. Empty until the cluster has an archive.
-	ArchiveId     string         `protobuf:"bytes,40,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	IdReservation *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
-	Erasures      *Erasures      `protobuf:"bytes,42,opt,name=erasures,proto3" json:"erasures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ArchiveId       string         `protobuf:"bytes,40,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	IdReservation   *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
+	Erasures        *Erasures      `protobuf:"bytes,42,opt,name=erasures,proto3" json:"erasures,omitempty"`
+	BalancingPaused bool           `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -225,6 +226,13 @@ func (x *Cluster) GetErasures() *Erasures {
 		return x.Erasures
 	}
 	return nil
+}
+
+func (x *Cluster) GetBalancingPaused() bool {
+	if x != nil {
+		return x.BalancingPaused
+	}
+	return false
 }
 
 type Node struct {
@@ -489,7 +497,9 @@ type Tenant struct {
 	Hold        bool  `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
 	MaxKeyAgeNs int64 `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
 	// Set if a restore created the tenant.
-	Origin        *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Set during a move that began in format version 2 or later.
+	Move          *MoveState `protobuf:"bytes,110,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +653,76 @@ func (x *Tenant) GetOrigin() *Origin {
 	return nil
 }
 
+func (x *Tenant) GetMove() *MoveState {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+type MoveState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in StartMoves; empty for an operator's move.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The source has not been sealed, and cannot be until this is cleared.
+	Cancelable bool `protobuf:"varint,2,opt,name=cancelable,proto3" json:"cancelable,omitempty"`
+	// Applies beside the tenant's limit_rate; 0 for none.
+	LimitRate     uint64 `protobuf:"varint,3,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveState) Reset() {
+	*x = MoveState{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveState) ProtoMessage() {}
+
+func (x *MoveState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveState.ProtoReflect.Descriptor instead.
+func (*MoveState) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MoveState) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *MoveState) GetCancelable() bool {
+	if x != nil {
+		return x.Cancelable
+	}
+	return false
+}
+
+func (x *MoveState) GetLimitRate() uint64 {
+	if x != nil {
+		return x.LimitRate
+	}
+	return 0
+}
+
 // Tombstone reserves the name of a deleted tenant until no leader of its group can serve its log.
 type Tombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +735,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +747,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +760,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tombstone) GetTenantId() uint64 {
@@ -715,7 +795,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +807,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +820,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -783,6 +863,9 @@ type Command struct {
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
 	//	*Command_ConfirmErasure
+	//	*Command_CancelMove
+	//	*Command_StartMoves
+	//	*Command_UpdateMove
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The proposer's time in Unix nanoseconds, for delete_tenant and confirm_erasure. It is only reported.
 	Time          int64 `protobuf:"varint,100,opt,name=time,proto3" json:"time,omitempty"`
@@ -792,7 +875,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +887,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +900,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1025,6 +1108,33 @@ func (x *Command) GetConfirmErasure() *ConfirmErasure {
 	return nil
 }
 
+func (x *Command) GetCancelMove() *v1.CancelMoveRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CancelMove); ok {
+			return x.CancelMove
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStartMoves() *StartMoves {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_StartMoves); ok {
+			return x.StartMoves
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdateMove() *UpdateMove {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateMove); ok {
+			return x.UpdateMove
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTime() int64 {
 	if x != nil {
 		return x.Time
@@ -1124,6 +1234,18 @@ type Command_ConfirmErasure struct {
 	ConfirmErasure *ConfirmErasure `protobuf:"bytes,43,opt,name=confirm_erasure,json=confirmErasure,proto3,oneof"`
 }
 
+type Command_CancelMove struct {
+	CancelMove *v1.CancelMoveRequest `protobuf:"bytes,110,opt,name=cancel_move,json=cancelMove,proto3,oneof"`
+}
+
+type Command_StartMoves struct {
+	StartMoves *StartMoves `protobuf:"bytes,111,opt,name=start_moves,json=startMoves,proto3,oneof"`
+}
+
+type Command_UpdateMove struct {
+	UpdateMove *UpdateMove `protobuf:"bytes,112,opt,name=update_move,json=updateMove,proto3,oneof"`
+}
+
 func (*Command_CreateTenants) isCommand_Operation() {}
 
 func (*Command_UpdateTenant) isCommand_Operation() {}
@@ -1168,6 +1290,12 @@ func (*Command_FinishRestore) isCommand_Operation() {}
 
 func (*Command_ConfirmErasure) isCommand_Operation() {}
 
+func (*Command_CancelMove) isCommand_Operation() {}
+
+func (*Command_StartMoves) isCommand_Operation() {}
+
+func (*Command_UpdateMove) isCommand_Operation() {}
+
 // CompleteMove makes the target of a move the tenant's group, if target_log_id still matches.
 type CompleteMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1307,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1319,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1332,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -1221,6 +1349,159 @@ func (x *CompleteMove) GetTargetLogId() uint64 {
 	return 0
 }
 
+// StartMoves starts automatic moves, unless balancing is paused. It skips those that are no longer possible.
+type StartMoves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         []*StartMoves_Move     `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartMoves) Reset() {
+	*x = StartMoves{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartMoves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartMoves) ProtoMessage() {}
+
+func (x *StartMoves) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartMoves.ProtoReflect.Descriptor instead.
+func (*StartMoves) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StartMoves) GetMoves() []*StartMoves_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// UpdateMove is sent by the leader of a move's target group. It is refused unless the move is still running.
+type UpdateMove struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TargetLogId uint64                 `protobuf:"varint,1,opt,name=target_log_id,json=targetLogId,proto3" json:"target_log_id,omitempty"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*UpdateMove_Commit
+	//	*UpdateMove_Cancel
+	//	*UpdateMove_LimitRate
+	Change        isUpdateMove_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateMove) Reset() {
+	*x = UpdateMove{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateMove) ProtoMessage() {}
+
+func (x *UpdateMove) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateMove.ProtoReflect.Descriptor instead.
+func (*UpdateMove) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UpdateMove) GetTargetLogId() uint64 {
+	if x != nil {
+		return x.TargetLogId
+	}
+	return 0
+}
+
+func (x *UpdateMove) GetChange() isUpdateMove_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *UpdateMove) GetCommit() bool {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateMove_Commit); ok {
+			return x.Commit
+		}
+	}
+	return false
+}
+
+func (x *UpdateMove) GetCancel() bool {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateMove_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return false
+}
+
+func (x *UpdateMove) GetLimitRate() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateMove_LimitRate); ok {
+			return x.LimitRate
+		}
+	}
+	return 0
+}
+
+type isUpdateMove_Change interface {
+	isUpdateMove_Change()
+}
+
+type UpdateMove_Commit struct {
+	// Makes the move final, before its source is sealed.
+	Commit bool `protobuf:"varint,2,opt,name=commit,proto3,oneof"`
+}
+
+type UpdateMove_Cancel struct {
+	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3,oneof"`
+}
+
+type UpdateMove_LimitRate struct {
+	LimitRate uint64 `protobuf:"varint,4,opt,name=limit_rate,json=limitRate,proto3,oneof"`
+}
+
+func (*UpdateMove_Commit) isUpdateMove_Change() {}
+
+func (*UpdateMove_Cancel) isUpdateMove_Change() {}
+
+func (*UpdateMove_LimitRate) isUpdateMove_Change() {}
+
 // CompleteDeletions removes tombstones. Their group has committed a metadata version that lacks the tenants.
 type CompleteDeletions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1231,7 +1512,7 @@ type CompleteDeletions struct {
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1524,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1537,7 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
@@ -1279,7 +1560,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1572,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1585,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -1339,7 +1620,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1632,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1645,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1393,7 +1674,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1686,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1699,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -1448,7 +1729,7 @@ type RecoverGroups struct {
 
 func (x *RecoverGroups) Reset() {
 	*x = RecoverGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1741,7 @@ func (x *RecoverGroups) String() string {
 func (*RecoverGroups) ProtoMessage() {}
 
 func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1754,7 @@ func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
 func (*RecoverGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverGroups) GetNodeId() uint32 {
@@ -1511,7 +1792,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1804,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1817,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -1577,7 +1858,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1870,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1883,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -1629,7 +1910,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1922,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1935,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -1713,7 +1994,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +2006,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +2019,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -1782,7 +2063,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2075,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2088,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -1835,7 +2116,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2128,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2141,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -1891,7 +2172,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2184,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2197,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -1952,7 +2233,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2245,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2258,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -1994,6 +2275,67 @@ func (x *ConfirmErasure) GetVersion() uint64 {
 	return 0
 }
 
+type StartMoves_Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tenant's current log.
+	LogId         uint64 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	GroupId       uint32 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartMoves_Move) Reset() {
+	*x = StartMoves_Move{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartMoves_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartMoves_Move) ProtoMessage() {}
+
+func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartMoves_Move.ProtoReflect.Descriptor instead.
+func (*StartMoves_Move) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *StartMoves_Move) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *StartMoves_Move) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *StartMoves_Move) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type RecoverGroups_LostNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2005,7 +2347,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2359,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2372,7 @@ func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *RecoverGroups_LostNode) GetId() uint32 {
@@ -2059,7 +2401,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2413,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2426,7 @@ func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13, 1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *RecoverGroups_LostGroup) GetId() uint32 {
@@ -2123,7 +2465,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2477,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2490,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -2197,7 +2539,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xe5\x04\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x90\x05\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -2215,7 +2557,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"archive_id\x18( \x01(\tR\tarchiveId\x12F\n" +
 	"\x0eid_reservation\x18) \x01(\v2\x1f.fairlog.metadata.IDReservationR\ridReservation\x126\n" +
-	"\berasures\x18* \x01(\v2\x1a.fairlog.metadata.ErasuresR\berasures\"\xca\x02\n" +
+	"\berasures\x18* \x01(\v2\x1a.fairlog.metadata.ErasuresR\berasures\x12)\n" +
+	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\"\xca\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -2239,7 +2582,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bRecovery\x12*\n" +
 	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xc7\x04\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xf8\x04\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -2259,14 +2602,22 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
 	"\x04hold\x18\x15 \x01(\bR\x04hold\x12#\n" +
 	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
-	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\"W\n" +
+	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
+	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"`\n" +
+	"\tMoveState\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
+	"\n" +
+	"cancelable\x18\x02 \x01(\bR\n" +
+	"cancelable\x12\x1d\n" +
+	"\n" +
+	"limit_rate\x18\x03 \x01(\x04R\tlimitRate\"W\n" +
 	"\tTombstone\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"=\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\xc5\f\n" +
+	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\x89\x0e\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -2295,12 +2646,33 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
-	"\x0fconfirm_erasure\x18+ \x01(\v2 .fairlog.metadata.ConfirmErasureH\x00R\x0econfirmErasure\x12\x12\n" +
+	"\x0fconfirm_erasure\x18+ \x01(\v2 .fairlog.metadata.ConfirmErasureH\x00R\x0econfirmErasure\x12@\n" +
+	"\vcancel_move\x18n \x01(\v2\x1d.fairlog.v1.CancelMoveRequestH\x00R\n" +
+	"cancelMove\x12?\n" +
+	"\vstart_moves\x18o \x01(\v2\x1c.fairlog.metadata.StartMovesH\x00R\n" +
+	"startMoves\x12?\n" +
+	"\vupdate_move\x18p \x01(\v2\x1c.fairlog.metadata.UpdateMoveH\x00R\n" +
+	"updateMove\x12\x12\n" +
 	"\x04time\x18d \x01(\x03R\x04timeB\v\n" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
-	"\rtarget_log_id\x18\x02 \x01(\x04R\vtargetLogId\"2\n" +
+	"\rtarget_log_id\x18\x02 \x01(\x04R\vtargetLogId\"\x95\x01\n" +
+	"\n" +
+	"StartMoves\x127\n" +
+	"\x05moves\x18\x01 \x03(\v2!.fairlog.metadata.StartMoves.MoveR\x05moves\x1aN\n" +
+	"\x04Move\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\x8f\x01\n" +
+	"\n" +
+	"UpdateMove\x12\"\n" +
+	"\rtarget_log_id\x18\x01 \x01(\x04R\vtargetLogId\x12\x18\n" +
+	"\x06commit\x18\x02 \x01(\bH\x00R\x06commit\x12\x18\n" +
+	"\x06cancel\x18\x03 \x01(\bH\x00R\x06cancel\x12\x1f\n" +
+	"\n" +
+	"limit_rate\x18\x04 \x01(\x04H\x00R\tlimitRateB\b\n" +
+	"\x06change\"2\n" +
 	"\x11CompleteDeletions\x12\x1d\n" +
 	"\n" +
 	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\"j\n" +
@@ -2390,7 +2762,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -2398,81 +2770,91 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*Group)(nil),                   // 3: fairlog.metadata.Group
 	(*Recovery)(nil),                // 4: fairlog.metadata.Recovery
 	(*Tenant)(nil),                  // 5: fairlog.metadata.Tenant
-	(*Tombstone)(nil),               // 6: fairlog.metadata.Tombstone
-	(*LogEpoch)(nil),                // 7: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 8: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 9: fairlog.metadata.CompleteMove
-	(*CompleteDeletions)(nil),       // 10: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 11: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 12: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 13: fairlog.metadata.RaiseFormatVersion
-	(*RecoverGroups)(nil),           // 14: fairlog.metadata.RecoverGroups
-	(*FinishRecovery)(nil),          // 15: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 16: fairlog.metadata.StartArchive
-	(*Origin)(nil),                  // 17: fairlog.metadata.Origin
-	(*IDReservation)(nil),           // 18: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 19: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 20: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 21: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 22: fairlog.metadata.ConfirmErasure
-	(*RecoverGroups_LostNode)(nil),  // 23: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 24: fairlog.metadata.RecoverGroups.LostGroup
-	(*Erasures_Deletion)(nil),       // 25: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 26: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 27: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 28: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 29: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 30: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 31: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 32: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 33: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 34: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 35: fairlog.v1.UpdateNodeRequest
+	(*MoveState)(nil),               // 6: fairlog.metadata.MoveState
+	(*Tombstone)(nil),               // 7: fairlog.metadata.Tombstone
+	(*LogEpoch)(nil),                // 8: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 9: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 10: fairlog.metadata.CompleteMove
+	(*StartMoves)(nil),              // 11: fairlog.metadata.StartMoves
+	(*UpdateMove)(nil),              // 12: fairlog.metadata.UpdateMove
+	(*CompleteDeletions)(nil),       // 13: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 14: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 15: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 16: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 17: fairlog.metadata.RecoverGroups
+	(*FinishRecovery)(nil),          // 18: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 19: fairlog.metadata.StartArchive
+	(*Origin)(nil),                  // 20: fairlog.metadata.Origin
+	(*IDReservation)(nil),           // 21: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 22: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 23: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 24: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 25: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 26: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 27: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 28: fairlog.metadata.RecoverGroups.LostGroup
+	(*Erasures_Deletion)(nil),       // 29: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 30: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 31: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 32: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 33: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 34: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 35: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 36: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 37: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 38: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 39: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 40: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	5,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
-	6,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	18, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	21, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	7,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
+	21, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	24, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
 	0,  // 6: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
 	4,  // 7: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	7,  // 8: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	17, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	26, // 10: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	27, // 11: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	28, // 12: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	29, // 13: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	9,  // 14: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	30, // 15: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	31, // 16: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	31, // 17: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	11, // 18: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	12, // 19: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	32, // 20: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	33, // 21: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	10, // 22: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	13, // 23: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	34, // 24: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	35, // 25: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	14, // 26: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	15, // 27: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	16, // 28: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	19, // 29: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	20, // 30: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	22, // 31: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	23, // 32: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	24, // 33: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	5,  // 34: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	25, // 35: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	25, // 36: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	22, // 37: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 8: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	20, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	6,  // 10: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	30, // 11: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	31, // 12: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	32, // 13: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	33, // 14: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	10, // 15: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	34, // 16: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	35, // 17: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	35, // 18: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	14, // 19: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	15, // 20: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	36, // 21: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	37, // 22: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	13, // 23: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	16, // 24: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	38, // 25: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	39, // 26: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	17, // 27: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	18, // 28: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	19, // 29: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	22, // 30: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	23, // 31: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	25, // 32: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	40, // 33: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	11, // 34: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	12, // 35: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	26, // 36: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	27, // 37: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	28, // 38: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	5,  // 39: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	29, // 40: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	29, // 41: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	25, // 42: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -2480,7 +2862,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -2503,6 +2885,14 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
 		(*Command_ConfirmErasure)(nil),
+		(*Command_CancelMove)(nil),
+		(*Command_StartMoves)(nil),
+		(*Command_UpdateMove)(nil),
+	}
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11].OneofWrappers = []any{
+		(*UpdateMove_Commit)(nil),
+		(*UpdateMove_Cancel)(nil),
+		(*UpdateMove_LimitRate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2510,7 +2900,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

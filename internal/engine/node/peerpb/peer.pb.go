@@ -43,6 +43,8 @@ const (
 	Request_FETCH_CHUNKS Request_Method = 7
 	// Asks any node for an empty response. It follows the Raft entries that were sent before it.
 	Request_PING Request_Method = 110
+	// Asks any node for its load, and for the tenants that could move if lists_tenants is set.
+	Request_GET_LOAD Request_Method = 111
 )
 
 // Enum value maps for Request_Method.
@@ -57,6 +59,7 @@ var (
 		6:   "FETCH_KEYS",
 		7:   "FETCH_CHUNKS",
 		110: "PING",
+		111: "GET_LOAD",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -68,6 +71,7 @@ var (
 		"FETCH_KEYS":           6,
 		"FETCH_CHUNKS":         7,
 		"PING":                 110,
+		"GET_LOAD":             111,
 	}
 )
 
@@ -642,6 +646,7 @@ type Request struct {
 	SinceTime     int64                  `protobuf:"varint,10,opt,name=since_time,json=sinceTime,proto3" json:"since_time,omitempty"`
 	Seal          bool                   `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
 	TenantId      uint64                 `protobuf:"varint,12,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	ListsTenants  bool                   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +765,13 @@ func (x *Request) GetTenantId() uint64 {
 	return 0
 }
 
+func (x *Request) GetListsTenants() bool {
+	if x != nil {
+		return x.ListsTenants
+	}
+	return false
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -774,7 +786,8 @@ type Response struct {
 	// Empty after the last page of keys.
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// PREPARE_MOVE: the groupstate.Timeline of log, relative to the time of the response.
-	Timeline      []byte `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline      []byte    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Load          *NodeLoad `protobuf:"bytes,110,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +885,13 @@ func (x *Response) GetTimeline() []byte {
 	return nil
 }
 
+func (x *Response) GetLoad() *NodeLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 type MetadataChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	PreviousVersion uint64                 `protobuf:"varint,1,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
@@ -949,6 +969,222 @@ func (x *MetadataChange) GetTerm() uint64 {
 	return 0
 }
 
+type NodeLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Status.
+	Stable         bool   `protobuf:"varint,1,opt,name=stable,proto3" json:"stable,omitempty"`
+	DiskUsedBytes  uint64 `protobuf:"varint,2,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
+	DiskTotalBytes uint64 `protobuf:"varint,3,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	HasSpace       bool   `protobuf:"varint,4,opt,name=has_space,json=hasSpace,proto3" json:"has_space,omitempty"`
+	// The groups that the node has led for long enough to know their rates.
+	Groups        []*GroupLoad `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLoad) Reset() {
+	*x = NodeLoad{}
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLoad) ProtoMessage() {}
+
+func (x *NodeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
+func (*NodeLoad) Descriptor() ([]byte, []int) {
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeLoad) GetStable() bool {
+	if x != nil {
+		return x.Stable
+	}
+	return false
+}
+
+func (x *NodeLoad) GetDiskUsedBytes() uint64 {
+	if x != nil {
+		return x.DiskUsedBytes
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetDiskTotalBytes() uint64 {
+	if x != nil {
+		return x.DiskTotalBytes
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetHasSpace() bool {
+	if x != nil {
+		return x.HasSpace
+	}
+	return false
+}
+
+func (x *NodeLoad) GetGroups() []*GroupLoad {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Point cost per second.
+	Rate        uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	StoredBytes uint64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	TenantCount uint32 `protobuf:"varint,4,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
+	// The moving tenants, and the busiest and the largest of those that are not throttled.
+	Tenants       []*TenantLoad `protobuf:"bytes,5,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupLoad) Reset() {
+	*x = GroupLoad{}
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupLoad) ProtoMessage() {}
+
+func (x *GroupLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
+func (*GroupLoad) Descriptor() ([]byte, []int) {
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GroupLoad) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetTenantCount() uint32 {
+	if x != nil {
+		return x.TenantCount
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetTenants() []*TenantLoad {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+type TenantLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LogId         uint64                 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Rate          uint64                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	StoredBytes   uint64                 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantLoad) Reset() {
+	*x = TenantLoad{}
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantLoad) ProtoMessage() {}
+
+func (x *TenantLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_node_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantLoad.ProtoReflect.Descriptor instead.
+func (*TenantLoad) Descriptor() ([]byte, []int) {
+	return file_internal_engine_node_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TenantLoad) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *TenantLoad) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *TenantLoad) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 var File_internal_engine_node_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
@@ -1005,7 +1241,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x8a\x04\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xbd\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1022,7 +1258,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"since_time\x18\n" +
 	" \x01(\x03R\tsinceTime\x12\x12\n" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12\x1b\n" +
-	"\ttenant_id\x18\f \x01(\x04R\btenantId\"\xb2\x01\n" +
+	"\ttenant_id\x18\f \x01(\x04R\btenantId\x12#\n" +
+	"\rlists_tenants\x18n \x01(\bR\flistsTenants\"\xc0\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1033,7 +1270,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"FETCH_KEYS\x10\x06\x12\x10\n" +
 	"\fFETCH_CHUNKS\x10\a\x12\b\n" +
-	"\x04PING\x10n\"\x94\x02\n" +
+	"\x04PING\x10n\x12\f\n" +
+	"\bGET_LOAD\x10o\"\xc0\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
@@ -1044,13 +1282,31 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x1a\n" +
-	"\btimeline\x18\x14 \x01(\fR\btimeline\"\xa8\x01\n" +
+	"\btimeline\x18\x14 \x01(\fR\btimeline\x12*\n" +
+	"\x04load\x18n \x01(\v2\x16.fairlog.peer.NodeLoadR\x04load\"\xa8\x01\n" +
 	"\x0eMetadataChange\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12#\n" +
 	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04termB;Z9github.com/hollowmere/fairlog/internal/engine/node/peerpbb\x06proto3"
+	"\x04term\x18\x05 \x01(\x04R\x04term\"\xc2\x01\n" +
+	"\bNodeLoad\x12\x16\n" +
+	"\x06stable\x18\x01 \x01(\bR\x06stable\x12&\n" +
+	"\x0fdisk_used_bytes\x18\x02 \x01(\x04R\rdiskUsedBytes\x12(\n" +
+	"\x10disk_total_bytes\x18\x03 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
+	"\thas_space\x18\x04 \x01(\bR\bhasSpace\x12/\n" +
+	"\x06groups\x18\x05 \x03(\v2\x17.fairlog.peer.GroupLoadR\x06groups\"\xa9\x01\n" +
+	"\tGroupLoad\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12!\n" +
+	"\ftenant_count\x18\x04 \x01(\rR\vtenantCount\x122\n" +
+	"\atenants\x18\x05 \x03(\v2\x18.fairlog.peer.TenantLoadR\atenants\"Z\n" +
+	"\n" +
+	"TenantLoad\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytesB;Z9github.com/hollowmere/fairlog/internal/engine/node/peerpbb\x06proto3"
 
 var (
 	file_internal_engine_node_peerpb_peer_proto_rawDescOnce sync.Once
@@ -1065,7 +1321,7 @@ func file_internal_engine_node_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_engine_node_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_node_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_engine_node_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_engine_node_peerpb_peer_proto_goTypes = []any{
 	(Request_Method)(0),       // 0: fairlog.peer.Request.Method
 	(*Envelope)(nil),          // 1: fairlog.peer.Envelope
@@ -1076,23 +1332,29 @@ var file_internal_engine_node_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),           // 6: fairlog.peer.Request
 	(*Response)(nil),          // 7: fairlog.peer.Response
 	(*MetadataChange)(nil),    // 8: fairlog.peer.MetadataChange
-	(*v1.Failure)(nil),        // 9: fairlog.v1.Failure
+	(*NodeLoad)(nil),          // 9: fairlog.peer.NodeLoad
+	(*GroupLoad)(nil),         // 10: fairlog.peer.GroupLoad
+	(*TenantLoad)(nil),        // 11: fairlog.peer.TenantLoad
+	(*v1.Failure)(nil),        // 12: fairlog.v1.Failure
 }
 var file_internal_engine_node_peerpb_peer_proto_depIdxs = []int32{
-	2, // 0: fairlog.peer.Envelope.status:type_name -> fairlog.peer.Status
-	6, // 1: fairlog.peer.Envelope.request:type_name -> fairlog.peer.Request
-	7, // 2: fairlog.peer.Envelope.response:type_name -> fairlog.peer.Response
-	3, // 3: fairlog.peer.Envelope.clearance_question:type_name -> fairlog.peer.ClearanceQuestion
-	4, // 4: fairlog.peer.Envelope.clearance_answer:type_name -> fairlog.peer.ClearanceAnswer
-	5, // 5: fairlog.peer.ClearanceAnswer.replicas:type_name -> fairlog.peer.ReplicaState
-	0, // 6: fairlog.peer.Request.method:type_name -> fairlog.peer.Request.Method
-	9, // 7: fairlog.peer.Response.failure:type_name -> fairlog.v1.Failure
-	8, // 8: fairlog.peer.Response.changes:type_name -> fairlog.peer.MetadataChange
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: fairlog.peer.Envelope.status:type_name -> fairlog.peer.Status
+	6,  // 1: fairlog.peer.Envelope.request:type_name -> fairlog.peer.Request
+	7,  // 2: fairlog.peer.Envelope.response:type_name -> fairlog.peer.Response
+	3,  // 3: fairlog.peer.Envelope.clearance_question:type_name -> fairlog.peer.ClearanceQuestion
+	4,  // 4: fairlog.peer.Envelope.clearance_answer:type_name -> fairlog.peer.ClearanceAnswer
+	5,  // 5: fairlog.peer.ClearanceAnswer.replicas:type_name -> fairlog.peer.ReplicaState
+	0,  // 6: fairlog.peer.Request.method:type_name -> fairlog.peer.Request.Method
+	12, // 7: fairlog.peer.Response.failure:type_name -> fairlog.v1.Failure
+	8,  // 8: fairlog.peer.Response.changes:type_name -> fairlog.peer.MetadataChange
+	9,  // 9: fairlog.peer.Response.load:type_name -> fairlog.peer.NodeLoad
+	10, // 10: fairlog.peer.NodeLoad.groups:type_name -> fairlog.peer.GroupLoad
+	11, // 11: fairlog.peer.GroupLoad.tenants:type_name -> fairlog.peer.TenantLoad
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_node_peerpb_peer_proto_init() }
@@ -1106,7 +1368,7 @@ func file_internal_engine_node_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_node_peerpb_peer_proto_rawDesc), len(file_internal_engine_node_peerpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,118 @@
+package metadata
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// IsBalancingPaused reports whether automatic moves are refused. It takes no lock.
+func (s *State) IsBalancingPaused() bool { return s.isBalancingPaused.Load() }
+
+// GetLimitRate returns the lower of the tenant's limit_rate and that of its move, or 0 if it has neither.
+// A move never limits a tenant below its reservation.
+func GetLimitRate(tenant *metadatapb.Tenant) uint64 {
+	if tenant.Move.GetLimitRate() == 0 {
+		return tenant.LimitRate
+	}
+	moveLimit := max(tenant.Move.LimitRate, tenant.ReservedRate)
+	return min(cmp.Or(tenant.LimitRate, moveLimit), moveLimit)
+}
+
+// moveTenant accepts a repeated request, during the move and after it, without any change.
+func (s *State) moveTenant(request *fairlogv1.MoveTenantRequest, cause string) *fairlogv1.Failure {
+	tenant, failure := s.findTenant(request.Name)
+	if failure = cmp.Or(failure, s.checkGroupExists(request.GroupId)); failure != nil {
+		return failure
+	}
+	if request.GroupId == cmp.Or(tenant.TargetGroupId, tenant.GroupId) {
+		return nil
+	}
+	if IsRestoring(tenant) {
+		return newPreconditionFailure("the restore of tenant %q has not finished", tenant.Name)
+	}
+	if tenant.TargetGroupId != 0 {
+		return newPreconditionFailure("tenant %q is already moving to group %d", tenant.Name, tenant.TargetGroupId)
+	}
+	updated := proto.CloneOf(tenant)
+	updated.TargetGroupId = request.GroupId
+	if failure := s.checkReservation(tenant.Name, s.shares.listTargetNodes(updated), tenant.ReservedRate); failure != nil {
+		return failure
+	}
+	updated.TargetLogId = s.allocateID()
+	if s.HasFormatVersion(FormatVersion2) {
+		updated.Move = &metadatapb.MoveState{Cause: cause, Cancelable: true}
+	}
+	s.replaceTenant(tenant, updated)
+	return nil
+}
+
+func (s *State) startMoves(request *metadatapb.StartMoves) *fairlogv1.Failure {
+	if failure := s.CheckFormatVersion(FormatVersion2, "an automatic move"); failure != nil {
+		return failure
+	}
+	if s.IsBalancingPaused() {
+		return newPreconditionFailure("balancing is paused")
+	}
+	for _, move := range request.Moves {
+		if tenant := s.tenantsByLog[move.LogId]; tenant != nil && move.GroupId != GroupID {
+			_ = s.moveTenant(&fairlogv1.MoveTenantRequest{Name: tenant.Name, GroupId: move.GroupId}, move.Cause)
+		}
+	}
+	return nil
+}
+
+func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
+	tenant := s.tenantsByLog[request.TargetLogId]
+	if tenant.GetTargetLogId() != request.TargetLogId || tenant.GetMove() == nil {
+		return newPreconditionFailure("no tenant is moving to log %d", request.TargetLogId)
+	}
+	if request.GetCancel() {
+		return s.cancelMove(tenant.Name)
+	}
+	updated := proto.CloneOf(tenant)
+	updated.Move.Cancelable = tenant.Move.Cancelable && !request.GetCommit()
+	updated.Move.LimitRate = cmp.Or(request.GetLimitRate(), tenant.Move.LimitRate)
+	s.replaceTenant(tenant, updated)
+	return nil
+}
+
+// cancelMove forgets the target log, which its leader then drops.
+func (s *State) cancelMove(name string) *fairlogv1.Failure {
+	tenant, failure := s.findTenant(name)
+	switch failure = cmp.Or(s.CheckFormatVersion(FormatVersion2, "canceling a move"), failure); {
+	case failure != nil:
+		return failure
+	case tenant.TargetGroupId == 0:
+		return newPreconditionFailure("tenant %q is in group %d, and is not moving", name, tenant.GroupId)
+	case !tenant.Move.GetCancelable():
+		return newPreconditionFailure("the move of tenant %q to group %d cannot be canceled, because its source may be sealed",
+			name, tenant.TargetGroupId)
+	}
+	s.endMove(tenant, tenant.GroupId, tenant.LogId)
+	return nil
+}
+
+func (s *State) completeMove(request *metadatapb.CompleteMove) *fairlogv1.Failure {
+	tenant := s.tenantsByID[request.TenantId]
+	switch {
+	case tenant == nil:
+		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant_id %d does not exist", request.TenantId)
+	case tenant.LogId == request.TargetLogId:
+		return nil
+	case tenant.TargetLogId != request.TargetLogId:
+		return newPreconditionFailure("tenant %q is not moving to log %d", tenant.Name, request.TargetLogId)
+	}
+	s.endMove(tenant, tenant.TargetGroupId, tenant.TargetLogId)
+	return nil
+}
+
+func (s *State) endMove(tenant *metadatapb.Tenant, groupID uint32, logID uint64) {
+	updated := proto.CloneOf(tenant)
+	updated.GroupId, updated.LogId = groupID, logID
+	updated.TargetGroupId, updated.TargetLogId, updated.Move = 0, 0, nil
+	s.replaceTenant(tenant, updated)
+}
