@@ -12,8 +12,8 @@ const (
 	// MinBytes is the lowest limit with which a node serves the largest append and reads it back.
 	MinBytes = 256 << 20
 
-	// Up to a limit of baseBytes, every part scales with the limit. Above it, the scale grows a quarter as fast,
-	// and the key index gets the rest: it alone needs more memory as the history grows.
+	// Up to a limit of baseBytes, every part scales with the limit. Above it, the scale is baseBytes or half
+	// of the limit, and the key index gets the rest: it alone needs more memory as the history grows.
 	baseBytes = 1 << 30
 	// Queues stop growing at a scale of maxQueueScaleBytes, because longer queues only add delay.
 	// Caches stop at maxCacheScaleBytes, and connections and calls at maxClientScaleBytes.
@@ -38,7 +38,7 @@ type Plan struct {
 
 // NewPlan divides totalBytes, which must be at least MinBytes.
 func NewPlan(totalBytes int) Plan {
-	scaleBytes := min(totalBytes, baseBytes+(totalBytes-baseBytes)/4)
+	scaleBytes := max(min(totalBytes, baseBytes), totalBytes/2)
 	queueScale, clientScale := min(scaleBytes, maxQueueScaleBytes), min(scaleBytes, maxClientScaleBytes)
 	plan := Plan{
 		TotalBytes:       totalBytes,

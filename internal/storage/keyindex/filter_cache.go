@@ -129,7 +129,11 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 		step.addChange(changes[0])
 	}
 	var err error
-	x.pacer.Go(pacer.Read, step.readBytes, func() { err = step.makeFilters() }, func() {
+	startJob := func(work, done func()) { x.pacer.Go(pacer.Read, step.readBytes, work, done) }
+	if len(x.waitingLogs) > 0 {
+		startJob = x.loop.Go // Lookups saturate the disk, which slows the pacer, and only the filters end that.
+	}
+	startJob(func() { err = step.makeFilters() }, func() {
 		for index, c := range step.changes {
 			if err == nil && !c.run.isReplaced {
 				c.run.setFilter(int(c.partitionIndex), step.filters[index])

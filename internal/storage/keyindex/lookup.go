@@ -5,8 +5,8 @@ import (
 	"sort"
 )
 
-// maxConcurrentLoads limits the jobs of Load.
-const maxConcurrentLoads = 16
+// maxConcurrentLoads limits the jobs of Load. It allows 40,000 reads a second that take 1.5 ms each.
+const maxConcurrentLoads = 64
 
 // probe is a copy of the fields of a section that a lookup needs. A log's probes are contiguous in
 // memory, and hold no pointer, so outdated ones do not keep a run alive.

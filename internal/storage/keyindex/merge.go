@@ -85,6 +85,10 @@ func chooseMergeInputCount(runs []*run, options Options) int {
 		totalKeyCount, largestKeyCount = totalKeyCount+r.liveKeyCount, max(largestKeyCount, r.liveKeyCount)
 		inputCount++
 	}
+	// A long merge leaves out the newest small runs, which could not be merged with each other meanwhile.
+	for ; inputCount > 1 && runs[inputCount-1].liveKeyCount < largestKeyCount/maxMergeInputs; inputCount-- {
+		totalKeyCount -= runs[inputCount-1].liveKeyCount
+	}
 	switch {
 	case inputCount > 1 && totalKeyCount >= growthFactor*largestKeyCount:
 		return inputCount
