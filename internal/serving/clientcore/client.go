@@ -38,8 +38,7 @@ type Client struct {
 	isClosed bool
 	now      time.Duration // Time since startTime, as of lock.
 
-	activeCalls   []*call // A finished call leaves nil until the next sweep.
-	activeCount   int
+	activeCalls   activeTable
 	finishedCalls callList      // Delivered by unlockAndDeliver.
 	streamToWake  *appendStream // Woken by unlockAndDeliver, because waking a goroutine can take a system call.
 	streamCount   int           // Of open append streams.

@@ -34,9 +34,7 @@ func (c *Client) prepareCall(call *call) *fairlogv1.Failure {
 // activateCall registers a prepared call, and reports whether it should be dispatched. Otherwise it
 // has finished: with failure if that is not nil, or because its context has ended or the client is closed.
 func (c *Client) activateCall(call *call, failure *fairlogv1.Failure) bool {
-	call.activeIndex = len(c.activeCalls)
-	c.activeCalls = append(c.activeCalls, call)
-	c.activeCount++
+	c.activeCalls.addCall(call)
 	if !c.isClosed && !call.isCounted {
 		call.isCounted = true
 		c.undelivered.Add(1)
@@ -57,7 +55,7 @@ func (c *Client) activateCall(call *call, failure *fairlogv1.Failure) bool {
 	if call.predecessor == nil {
 		call.startTotalTimeout(c.now)
 	}
-	c.scheduleSweep(min(call.getDeadline(), c.now+c.getSweepInterval()))
+	c.scheduleCheck(call)
 	return true
 }
 
@@ -98,7 +96,7 @@ func (c *Client) dispatchCall(call *call) {
 	if call.attemptDeadline == never {
 		call.attemptDeadline = addTimeout(c.now, call.policy.Timeout)
 	}
-	c.scheduleSweep(call.getDeadline())
+	c.scheduleCheck(call)
 	if hold := getHold(call); hold != nil {
 		c.holdCall(call, hold)
 		return
@@ -111,7 +109,7 @@ func (c *Client) dispatchCall(call *call) {
 	if node == nil || call.class == classPoint && !c.enterWindow(call) {
 		return
 	}
-	call.node = node
+	call.node, c.activeCalls.entries[call.activeIndex].sendTime = node, c.now
 	call.sendCount++
 	if call.tenantID == 0 {
 		call.tenantID = call.tenant.id
@@ -203,11 +201,7 @@ func (c *Client) finishCall(call *call, failure *fairlogv1.Failure, cause error)
 	call.result.TenantID, call.result.AttemptCount = call.tenantID, call.attemptCount
 	call.state = stateFinished
 
-	c.activeCalls[call.activeIndex] = nil
-	if c.activeCount--; c.activeCount == 0 {
-		c.activeCalls = c.activeCalls[:0]
-	}
-
+	c.activeCalls.removeCall(call)
 	if call.writer != nil {
 		c.finishWriterCall(call)
 	} else {

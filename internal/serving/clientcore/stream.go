@@ -220,7 +220,7 @@ func (s *appendStream) updateIdleState(hasNoWork bool) bool {
 // in flight, such as that of a sequential caller, never waits.
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
 	c := s.client
-	isLoaded := s.inFlight.callCount >= minBatchingInFlight || s.inFlight.callCount > 0 && c.activeCount >= minBatchingCallCount
+	isLoaded := s.inFlight.callCount >= minBatchingInFlight || s.inFlight.callCount > 0 && c.activeCalls.getCount() >= minBatchingCallCount
 	if !isLoaded || s.queue.costBytes >= fullBatchBytes {
 		return 0
 	}

@@ -7,7 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
-// One timer per client replaces a timer per call. A sweep visits every active call: at the earliest
+// One timer per client replaces a timer per call. A sweep scans the activeTable: at the earliest
 // deadline, and periodically to notice canceled contexts and silent nodes.
 
 const (
@@ -28,26 +28,36 @@ func (c *Client) scheduleSweep(sweepTime time.Duration) {
 	}
 }
 
+// scheduleCheck ensures that a sweep notices the call's deadline, which may have become earlier, and its context.
+func (c *Client) scheduleCheck(call *call) {
+	entry := &c.activeCalls.entries[call.activeIndex]
+	entry.deadline, entry.sendTime = call.getDeadline(), never
+	if call.isAtNode() {
+		entry.sendTime = call.dispatchTime
+	}
+	c.scheduleSweep(min(entry.deadline, c.now+c.getSweepInterval()))
+}
+
 func (c *Client) sweepCalls() {
 	c.lock()
 	defer c.unlockAndDeliver()
 	hasOpenInbox := c.drainInboxes()
-	c.compactActiveCalls()
 	nextTime := c.now + c.getSweepInterval()
 	probeTime := c.now - c.config.SilenceTimeout/2
 	var expiredCalls []*call
-	for _, call := range c.activeCalls {
-		if deadline := call.getDeadline(); deadline <= c.now || call.ctx.Err() != nil {
-			expiredCalls = append(expiredCalls, call)
+	for index := range c.activeCalls.entries {
+		entry := &c.activeCalls.entries[index]
+		if entry.call == nil {
+			continue
+		}
+		if entry.deadline <= c.now || entry.ctx.Err() != nil {
+			entry.deadline = entry.call.getDeadline()
+			expiredCalls = append(expiredCalls, entry.call)
 		} else {
-			nextTime = min(nextTime, deadline)
+			nextTime = min(nextTime, entry.deadline)
 		}
-		if call.isAtNode() && max(call.dispatchTime, call.node.responseTime) <= probeTime {
-			c.probeNode(call.node)
-		}
-		isUploading := call.class == classBulk && call.state == stateRunning
-		if isUploading && max(call.dispatchTime, time.Duration(call.node.bulkResponseTime.Load())) <= probeTime {
-			c.probeBulkConnection(call.node)
+		if entry.sendTime <= probeTime {
+			c.probeSilentConnection(entry.call, probeTime)
 		}
 	}
 	c.sweepTime = never
@@ -56,24 +66,30 @@ func (c *Client) sweepCalls() {
 	for _, call := range expiredCalls {
 		c.expireCall(call)
 	}
-	if c.activeCount > 0 || hasOpenInbox {
+	if c.activeCalls.getCount() > 0 || hasOpenInbox {
 		c.scheduleSweep(nextTime)
 	}
 }
 
-// compactActiveCalls removes the nil elements that finished calls have left in activeCalls.
-func (c *Client) compactActiveCalls() {
-	c.activeCalls = slices.DeleteFunc(c.activeCalls, isNilCall)
-	for index, call := range c.activeCalls {
-		call.activeIndex = index
+// probeSilentConnection probes the connection of call if it has delivered nothing since probeTime.
+func (c *Client) probeSilentConnection(call *call, probeTime time.Duration) {
+	if !call.isAtNode() {
+		return
+	}
+	if call.node.responseTime <= probeTime {
+		c.probeNode(call.node)
+	}
+	if call.class == classBulk && time.Duration(call.node.bulkResponseTime.Load()) <= probeTime {
+		c.probeBulkConnection(call.node)
 	}
 }
 
 // forEachActiveCall visits a snapshot of the active calls, so visit may see one that has finished.
 func (c *Client) forEachActiveCall(visit func(*call)) {
-	c.compactActiveCalls()
-	for _, call := range slices.Clone(c.activeCalls) {
-		visit(call)
+	for _, entry := range slices.Clone(c.activeCalls.entries) {
+		if entry.call != nil {
+			visit(entry.call)
+		}
 	}
 }
 

@@ -219,6 +219,7 @@ func (c *Client) finishWriterCall(call *call) {
 		if dependent := call.findDependent(); dependent != nil {
 			if dependent.predecessor = call.predecessor; dependent.predecessor == nil {
 				dependent.startTotalTimeout(c.now)
+				c.scheduleCheck(dependent)
 			}
 			c.unblockCall(dependent)
 		}
