@@ -38,7 +38,7 @@ type Config struct {
 	// avoided. It must exceed twice the round-trip time. The default is 500 ms.
 	SilenceTimeout time.Duration
 
-	// DialOptions are applied after the client's own.
+	// DialOptions are applied after the client's own. With any, point appends use gRPC too, which costs more processor time.
 	DialOptions []grpc.DialOption
 }
 

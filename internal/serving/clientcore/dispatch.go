@@ -136,10 +136,7 @@ func waitInList(list *callList, call *call) {
 func (c *Client) startRun(call *call) {
 	ctx, cancel := context.WithDeadline(call.ctx, c.startTime.Add(call.getDeadline()))
 	call.state, call.cancelRun, call.isAbandoned = stateRunning, cancel, false
-	node, tenantID, lane := call.node, call.tenantID, laneMain
-	if call.class == classBulk {
-		lane = laneBulk
-	}
+	node, tenantID, lane := call.node, call.tenantID, call.getLane()
 	go func() {
 		isSent := false
 		connection, err := c.getConnection(node, lane)
@@ -156,13 +153,13 @@ func (c *Client) startRun(call *call) {
 
 func (c *Client) completeRun(call *call, isSent bool, err error) {
 	if err == nil {
-		call.node.responseTime = c.now
+		call.node.recordResponse(call.getLane(), c.now)
 		c.finishCall(call, nil, nil)
 		return
 	}
 	failure := findFailure(err)
 	if failure != nil {
-		call.node.responseTime = c.now
+		call.node.recordResponse(call.getLane(), c.now)
 		c.handleFailure(call, failure)
 		return
 	}

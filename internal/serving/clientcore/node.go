@@ -26,12 +26,6 @@ const (
 	readBufferBytes       = 64 << 10
 	// maxResponseBytes covers 65,536 records that each repeat the largest key and headers.
 	maxResponseBytes = 512 << 20
-
-	// A node that is down is probed on demand, after downProbeDelay, for up to downProbeTimeout.
-	downProbeDelay   = 5 * time.Millisecond
-	downProbeTimeout = time.Second
-	// A connection that delivers nothing for reconnectFactor times SilenceTimeout is replaced, in case it is half-open.
-	reconnectFactor = 4
 )
 
 // lane selects one of a node's connections. Uploads have their own, so that they do not queue ahead of point appends.
@@ -40,6 +34,7 @@ type lane uint8
 const (
 	laneMain lane = iota
 	laneBulk
+	laneAppend // The framed stream.
 	laneCount
 )
 
@@ -48,17 +43,40 @@ type node struct {
 	address string
 
 	// Protected by Client.mutex.
-	stream        *appendStream
-	responseTime  time.Duration
-	isDown        bool
-	downTime      time.Duration
-	isProbing     bool
-	isProbingBulk bool
+	stream       *appendStream
+	responseTime time.Duration
+	isDown       bool
+	downTime     time.Duration
+	isProbing    bool
 
-	bulkResponseTime atomic.Int64 // A time.Duration like responseTime, for laneBulk.
+	lanes [laneCount]laneState
 
 	connectionMutex sync.Mutex
 	connections     [laneCount]*grpc.ClientConn
+}
+
+type laneState struct {
+	responseTime atomic.Int64 // A time.Duration, like node.responseTime.
+	isProbing    bool         // Protected by Client.mutex.
+}
+
+func (s *laneState) getResponseTime() time.Duration { return time.Duration(s.responseTime.Load()) }
+
+// recordResponse requires Client.mutex.
+func (n *node) recordResponse(lane lane, now time.Duration) {
+	n.responseTime = now
+	n.lanes[lane].responseTime.Store(int64(now))
+}
+
+func (c *call) getLane() lane {
+	switch c.class {
+	case classPoint:
+		return laneAppend
+	case classBulk:
+		return laneBulk
+	default:
+		return laneMain
+	}
 }
 
 func (c *Client) getNode(address string) *node {
@@ -170,65 +188,6 @@ func (c *Client) markNodeDown(node *node, failure *fairlogv1.Failure) {
 		node.stream.queue.drainCalls(c.dispatchCall)
 		c.closeInbox(&node.stream.inbox)
 	}
-}
-
-// probeNode tests whether node answers at all, unless a probe is running.
-func (c *Client) probeNode(node *node) {
-	if node.isProbing || c.isClosed {
-		return
-	}
-	node.isProbing = true
-	startTime, wasDown := c.now, node.isDown
-	mustReconnect := wasDown && c.now-node.downTime > reconnectFactor*c.config.SilenceTimeout
-	if mustReconnect {
-		node.downTime = c.now
-	}
-	go func() {
-		timeout := c.config.SilenceTimeout / 2
-		if wasDown {
-			timeout = max(timeout, downProbeTimeout)
-			c.sleep(downProbeDelay)
-		}
-		if mustReconnect {
-			node.closeConnections()
-		}
-		_, err := c.requestRoutes(node, laneMain, timeout, nil, grpc.WaitForReady(wasDown))
-		c.lock()
-		defer c.unlockAndDeliver()
-		node.isProbing = false
-		failure := GetFailure(err)
-		switch reason := failure.GetReason(); {
-		case reason != fairlogv1.Reason_TIMEOUT && reason != fairlogv1.Reason_CONNECTION_LOST:
-			if node.isDown {
-				c.lastNodeError = ""
-			}
-			node.isDown, node.responseTime = false, c.now
-		case node.responseTime > startTime: // Only the probe was slow.
-		default:
-			c.markNodeDown(node, failure)
-			c.abandonCalls(node)
-		}
-	}()
-}
-
-// probeBulkConnection replaces the connection of the node's uploads if it delivers nothing, not even the answer to a probe.
-func (c *Client) probeBulkConnection(node *node) {
-	if node.isProbingBulk {
-		return
-	}
-	node.isProbingBulk = true
-	startTime := c.now
-	go func() {
-		_, err := c.requestRoutes(node, laneBulk, reconnectFactor*c.config.SilenceTimeout, nil)
-		isTimeout := GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT
-		if isTimeout && time.Duration(node.bulkResponseTime.Load()) <= startTime {
-			node.closeConnection(laneBulk)
-		}
-		c.lock()
-		defer c.mutex.Unlock()
-		node.isProbingBulk = false
-		node.bulkResponseTime.Store(int64(c.now))
-	}()
 }
 
 // requestRoutes calls GetRoutes on one node.

@@ -8,9 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
@@ -33,17 +30,20 @@ const (
 type appendStream struct {
 	client *Client
 	node   *node
-	wake   chan struct{} // Signaled when an idle sender has work, or queue reaches fullBatchBytes.
+	ctx    context.Context
+	cancel context.CancelFunc // Ends the stream.
+	wake   chan struct{}      // Signaled when an idle sender has work, or queue reaches fullBatchBytes.
 	inbox  inbox
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
+	framed   *framedStream // Nil until one is accepted, and with gRPC.
 	queue    callList
 	inFlight inFlightTable
 	isIdle   bool // The sender waits for wake, with no timer.
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
-	// writtenID is the last request that gRPC accepted. Only the sender uses it.
+	// writtenID is the last request that the transport accepted. Only the sender uses it.
 	writtenID uint64
 	// isRotating is set once the node has refused the stream's token, and the client has another one.
 	// The sender then closes its side, and the node answers every append before it ends the stream.
@@ -54,6 +54,7 @@ type appendStream struct {
 func (c *Client) openStream(node *node) *appendStream {
 	if node.stream == nil {
 		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1)}
+		node.stream.ctx, node.stream.cancel = context.WithCancel(c.ctx)
 		c.streamCount++
 		go node.stream.runStream()
 	}
@@ -77,18 +78,13 @@ func (c *Client) enqueueAppend(node *node, call *call) {
 	}
 }
 
-func (s *appendStream) wakeSender() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *appendStream) wakeSender() { signalChannel(s.wake) }
 
 func (s *appendStream) runStream() {
-	ctx, cancel := context.WithCancel(s.client.ctx)
+	ctx, cancel := s.ctx, s.cancel
 	defer cancel()
 	token := s.client.config.getCurrentToken()
-	rpc, err := s.startRPC(ctx)
+	rpc, err := s.startRPC(ctx, token)
 	if failure := GetFailure(err); s.client.isTokenReplaced(failure, token) {
 		s.closeStream(newTokenRedirect())
 		return
@@ -116,8 +112,7 @@ func (s *appendStream) hasEndedForToken(err error) bool {
 	if errors.Is(err, io.EOF) {
 		return s.isRotating.Load()
 	}
-	isFromNode := len(status.Convert(err).Details()) > 0
-	return isFromNode && GetFailure(err).Reason == fairlogv1.Reason_UNAUTHENTICATED
+	return findFailure(err).GetReason() == fairlogv1.Reason_UNAUTHENTICATED
 }
 
 // newTokenRedirect returns the refusal after which a call continues its attempt on a new stream.
@@ -125,9 +120,20 @@ func newTokenRedirect() *fairlogv1.Failure {
 	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the stream's token is no longer valid")
 }
 
-// startRPC waits until the node accepts the stream by sending its headers. Nothing is sent before
+// startRPC waits until the node accepts the stream. Nothing is sent before
 // that, so a refused stream leaves no append with an unknown outcome.
-func (s *appendStream) startRPC(ctx context.Context) (grpc.ClientStream, error) {
+//
+// It uses gRPC where a framed stream cannot be opened, as through an HTTP/2 proxy.
+func (s *appendStream) startRPC(ctx context.Context, token string) (messageStream, error) {
+	if c := s.client; len(c.config.DialOptions) == 0 {
+		stream, err := c.openFramedStream(ctx, s.node.address, token)
+		if err == nil || findFailure(err) != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			s.framed = stream
+			return stream, err
+		}
+	}
 	connection, err := s.client.getConnection(s.node, laneMain)
 	if err != nil {
 		return nil, err
@@ -144,7 +150,7 @@ func (s *appendStream) startRPC(ctx context.Context) (grpc.ClientStream, error) 
 }
 
 // sendBatches sends the queue until the stream ends.
-func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
+func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 	var (
 		c        = s.client
 		encoder  batchEncoder
@@ -183,10 +189,13 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc grpc.ClientStream) {
 			if err != nil {
 				panic("encode AppendBatch: " + err.Error())
 			}
-			if rpc.SendMsg(message) != nil {
+			// gRPC accepts all of a message or none. Of a frame, the node may have received the first appends.
+			if err = rpc.SendMsg(message); err == nil || s.framed != nil {
+				s.writtenID, sendTime = lastID, now
+			}
+			if err != nil {
 				return
 			}
-			s.writtenID, sendTime = lastID, now
 		}
 		var timeout <-chan time.Time
 		if !isIdle {
@@ -246,7 +255,7 @@ func (s *appendStream) takeBatch(batch []*call) []*call {
 }
 
 // receiveResults returns the error that ends the stream, which was opened with token.
-func (s *appendStream) receiveResults(rpc grpc.ClientStream, token string) error {
+func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 	c := s.client
 	var batch resultBatch
 	for {
@@ -260,7 +269,7 @@ func (s *appendStream) receiveResults(rpc grpc.ClientStream, token string) error
 			}
 		}
 		c.lock()
-		s.node.responseTime = c.now
+		s.node.recordResponse(laneAppend, c.now)
 		for index, result := range batch.Results {
 			if index%cpucache.BatchSize == 0 {
 				for _, next := range batch.Results[index:min(index+cpucache.BatchSize, len(batch.Results))] {

@@ -56,8 +56,8 @@ func (c *Client) sweepCalls() {
 		} else {
 			nextTime = min(nextTime, entry.deadline)
 		}
-		if entry.sendTime <= probeTime {
-			c.probeSilentConnection(entry.call, probeTime)
+		if entry.sendTime <= probeTime && entry.call.isAtNode() {
+			c.probeIfSilent(entry.call.node, entry.call.getLane())
 		}
 	}
 	c.sweepTime = never
@@ -68,19 +68,6 @@ func (c *Client) sweepCalls() {
 	}
 	if c.activeCalls.getCount() > 0 || hasOpenInbox {
 		c.scheduleSweep(nextTime)
-	}
-}
-
-// probeSilentConnection probes the connection of call if it has delivered nothing since probeTime.
-func (c *Client) probeSilentConnection(call *call, probeTime time.Duration) {
-	if !call.isAtNode() {
-		return
-	}
-	if call.node.responseTime <= probeTime {
-		c.probeNode(call.node)
-	}
-	if call.class == classBulk && time.Duration(call.node.bulkResponseTime.Load()) <= probeTime {
-		c.probeBulkConnection(call.node)
 	}
 }
 

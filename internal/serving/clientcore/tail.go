@@ -249,9 +249,7 @@ func (t *tail) checkNodes() {
 	for node, stream := range t.streams {
 		c.lock()
 		isDown := node.isDown
-		if c.now-node.responseTime >= c.config.SilenceTimeout/2 {
-			c.probeNode(node)
-		}
+		c.probeIfSilent(node, laneMain)
 		c.mutex.Unlock()
 		if isDown {
 			t.endStream(stream, NewError(newSilenceFailure(node)))

@@ -48,7 +48,7 @@ func (u *upload) runAttempt(ctx context.Context, connection *grpc.ClientConn, te
 		if err != nil {
 			return chunker.GetProducedBytes() == u.bodyBytes, err
 		}
-		u.call.node.bulkResponseTime.Store(int64(time.Since(u.client.startTime)))
+		u.call.node.lanes[laneBulk].responseTime.Store(int64(time.Since(u.client.startTime)))
 		if response.Result != nil {
 			if failure := u.call.applyResult(response.Result); failure != nil {
 				return true, NewError(failure)

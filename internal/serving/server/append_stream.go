@@ -99,21 +99,26 @@ func (s *Server) newAppendStream(c *caller) *appendStream {
 
 func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 	ctx := call.Context()
-	stream := s.newAppendStream(getCaller(ctx))
-	if failure := stream.caller.requireScope(auth.ScopeAppend); failure != nil {
+	if failure := getCaller(ctx).requireScope(auth.ScopeAppend); failure != nil {
 		return newStatusError(failure)
 	}
-	defer stream.close()
 	// The headers tell the client that the stream is accepted.
 	if err := call.SendHeader(nil); err != nil {
 		return err
 	}
-	go func() { stream.endReading(newBatchReader(ctx, stream).readMessages(newMessageReader(ctx))) }()
-	return stream.sendResults(call)
+	return s.runAppendStream(ctx, newMessageReader(ctx), call)
+}
+
+// runAppendStream serves an accepted stream of either transport, and returns its status.
+func (s *Server) runAppendStream(ctx context.Context, source messageSource, sink messageSink) error {
+	stream := s.newAppendStream(getCaller(ctx))
+	defer stream.close()
+	go func() { stream.endReading(newBatchReader(ctx, stream).readMessages(source)) }()
+	return stream.sendResults(ctx, sink)
 }
 
 // sendResults sends everything that has completed since the last wake-up in one message.
-func (a *appendStream) sendResults(call grpc.ServerStream) error {
+func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error {
 	ticker := time.NewTicker(tokenCheckInterval)
 	defer ticker.Stop()
 	// Only this goroutine's ticks postpone the watchdog, so it fires if a send blocks.
@@ -130,7 +135,7 @@ func (a *appendStream) sendResults(call grpc.ServerStream) error {
 		completed []*streamAppend
 		refusals  []streamRefusal
 	)
-	for done := call.Context().Done(); ; {
+	for done := ctx.Done(); ; {
 		select {
 		case <-a.sendWakeup:
 		case <-ticker.C:
@@ -138,7 +143,7 @@ func (a *appendStream) sendResults(call grpc.ServerStream) error {
 			checkStream()
 			completed, refusals = nil, nil // Those of a burst do not stay.
 		case <-done:
-			return call.Context().Err()
+			return ctx.Err()
 		}
 		a.mutex.Lock()
 		completed, a.completed = a.completed, completed[:0]
@@ -149,7 +154,7 @@ func (a *appendStream) sendResults(call grpc.ServerStream) error {
 		if len(refusals) > 0 {
 			signalWakeup(a.spaceWakeup)
 		}
-		if err := writeResults(call, completed, refusals); err != nil || isFinished {
+		if err := writeResults(sink, completed, refusals); err != nil || isFinished {
 			return cmp.Or(err, endError)
 		}
 		clear(completed)
@@ -158,8 +163,8 @@ func (a *appendStream) sendResults(call grpc.ServerStream) error {
 }
 
 // writeResults releases every append in completed, even after an error.
-func writeResults(call grpc.ServerStream, completed []*streamAppend, refusals []streamRefusal) error {
-	writer, now := resultWriter{call: call}, gate.ReadClock()
+func writeResults(sink messageSink, completed []*streamAppend, refusals []streamRefusal) error {
+	writer, now := resultWriter{sink: sink}, gate.ReadClock()
 	var message fairlogv1.AppendResult
 	for _, finished := range completed {
 		result := &finished.result

@@ -24,6 +24,12 @@ const (
 
 var errMalformedBatch = newStatusError(newInvalidArgument("malformed AppendBatch"))
 
+// messageSource is the receiving side of a gRPC or framed stream. messageReader documents the methods.
+type messageSource interface {
+	readSize(maxBytes int) (int, error)
+	appendBytes(buffer []byte, byteCount int) ([]byte, error)
+}
+
 // batchReader reads the messages of an appendStream, and splits them into appends.
 //
 // It does not wait for memory, because gRPC would meanwhile buffer a window of data for each stream.
@@ -60,7 +66,7 @@ func newBatchReader(ctx context.Context, stream *appendStream) *batchReader {
 }
 
 // readMessages returns nil when the client closes its side, or the error that ends the stream.
-func (r *batchReader) readMessages(messages *messageReader) error {
+func (r *batchReader) readMessages(messages messageSource) error {
 	for {
 		sizeBytes, err := messages.readSize(maxRequestBytes)
 		if errors.Is(err, io.EOF) {
@@ -68,6 +74,7 @@ func (r *batchReader) readMessages(messages *messageReader) error {
 		} else if err != nil {
 			return err
 		}
+		r.account.ChargeWork(gate.AppendWork) // A message can be empty.
 		if message := r.pinMessage(sizeBytes); message != nil {
 			err = r.readPinned(messages, message, sizeBytes)
 		} else {
@@ -90,7 +97,7 @@ func (r *batchReader) pinMessage(sizeBytes int) *pinnedMessage {
 	return message
 }
 
-func (r *batchReader) readPinned(messages *messageReader, message *pinnedMessage, sizeBytes int) error {
+func (r *batchReader) readPinned(messages messageSource, message *pinnedMessage, sizeBytes int) error {
 	defer message.release()
 	data, err := messages.appendBytes((*message.buffer)[:0], sizeBytes)
 	if err != nil {
@@ -103,7 +110,7 @@ func (r *batchReader) readPinned(messages *messageReader, message *pinnedMessage
 }
 
 // readPieces holds at most one incomplete append of the message. Each admitted append gets its own copy.
-func (r *batchReader) readPieces(messages *messageReader, sizeBytes int) (err error) {
+func (r *batchReader) readPieces(messages messageSource, sizeBytes int) (err error) {
 	var buffer, rest []byte
 	for ; sizeBytes > 0; sizeBytes -= pieceBytes {
 		if len(rest) > maxPointRequestBytes {

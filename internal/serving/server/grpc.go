@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
@@ -51,9 +52,12 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
+	transportCredentials := insecure.NewCredentials()
 	if s.options.ServerTLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.options.ServerTLS)), grpc.ReadBufferSize(tlsReadBufferBytes))
+		transportCredentials = credentials.NewTLS(s.options.ServerTLS)
+		options = append(options, grpc.ReadBufferSize(tlsReadBufferBytes))
 	}
+	options = append(options, grpc.Creds(dispatchingCredentials{transportCredentials, s}))
 	server := streamRegistrar{grpc.NewServer(options...)}
 	server.RegisterService(s.describeLogService(), nil)
 	fairlogv1.RegisterClusterServiceServer(server, clusterService{Server: s})

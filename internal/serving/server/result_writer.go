@@ -3,7 +3,6 @@ package server
 import (
 	"slices"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,9 +14,12 @@ import (
 // resultsField is the number of AppendResultBatch.results.
 const resultsField = 1
 
+// messageSink is the sending side of a gRPC or framed stream.
+type messageSink interface{ SendMsg(message any) error }
+
 // resultWriter encodes AppendResultBatch messages one result at a time.
 type resultWriter struct {
-	call        grpc.ServerStream
+	sink        messageSink
 	data        []byte
 	resultCount int
 	err         error // Of the first failed send, after which nothing is sent.
@@ -35,7 +37,7 @@ func (w *resultWriter) addResult(message *fairlogv1.AppendResult) {
 
 func (w *resultWriter) flush() error {
 	if w.resultCount > 0 && w.err == nil {
-		w.err = w.call.SendMsg(grpccodec.Encoded{mem.SliceBuffer(w.data)})
+		w.err = w.sink.SendMsg(grpccodec.Encoded{mem.SliceBuffer(w.data)})
 	}
 	w.data, w.resultCount = nil, 0
 	return w.err

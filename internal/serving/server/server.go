@@ -90,11 +90,14 @@ type Server struct {
 		checkTime time.Time
 	}
 
-	grpcServer *grpc.Server
-	httpServer *http.Server
-	draining   atomic.Bool
-	stopping   context.Context // Canceled when streams must end.
-	stop       context.CancelFunc
+	grpcServer    *grpc.Server
+	httpServer    *http.Server
+	draining      atomic.Bool
+	stopping      context.Context // Canceled when streams must end.
+	stop          context.CancelFunc
+	stopped       context.Context // Canceled when the connections of framed streams must close.
+	markStopped   context.CancelFunc
+	framedStreams sync.WaitGroup
 }
 
 // New returns a Server that is not yet listening.
@@ -119,6 +122,7 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.grpcServer = s.newGRPCServer()
 	s.httpServer = s.newHTTPServer()
 	return s, nil
@@ -155,6 +159,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	grpcStopped := make(chan struct{})
 	go func() {
 		s.grpcServer.GracefulStop()
+		s.framedStreams.Wait()
 		close(grpcStopped)
 	}()
 	if s.httpServer.Shutdown(ctx) != nil {
@@ -165,6 +170,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	case <-ctx.Done():
 		s.grpcServer.Stop()
 	}
+	s.markStopped()
 	s.peers.close()
 }
 

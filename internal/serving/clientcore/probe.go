@@ -1,0 +1,112 @@
+package clientcore
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	// A node that is down is probed on demand, after downProbeDelay, for up to downProbeTimeout.
+	downProbeDelay   = 5 * time.Millisecond
+	downProbeTimeout = time.Second
+	// A connection that delivers nothing for reconnectFactor times SilenceTimeout is replaced, in case it is half-open.
+	reconnectFactor = 4
+)
+
+// probe is one connection of a node, for use without Client.mutex.
+type probe struct {
+	sendRequest     func(timeout time.Duration, waitsForConnection bool) error
+	closeConnection func()
+}
+
+// newProbe returns the probe of a lane. An append stream that is not framed uses the main connection.
+func (c *Client) newProbe(node *node, lane lane) probe {
+	if lane == laneAppend {
+		if node.stream == nil || node.stream.framed == nil {
+			return c.newProbe(node, laneMain)
+		}
+		stream := node.stream
+		return probe{closeConnection: stream.cancel, sendRequest: func(timeout time.Duration, _ bool) error {
+			ctx, cancel := context.WithTimeout(stream.ctx, timeout)
+			defer cancel()
+			return stream.framed.pingNode(ctx)
+		}}
+	}
+	return probe{
+		closeConnection: func() { node.closeConnection(lane) },
+		sendRequest: func(timeout time.Duration, waitsForConnection bool) error {
+			_, err := c.requestRoutes(node, lane, timeout, nil, grpc.WaitForReady(waitsForConnection))
+			return err
+		},
+	}
+}
+
+// probeIfSilent probes a node that has recently delivered nothing, and likewise one of its connections.
+// The caller has been expecting a response on that lane for half of SilenceTimeout.
+func (c *Client) probeIfSilent(node *node, lane lane) {
+	if c.now-node.responseTime >= c.config.SilenceTimeout/2 {
+		c.probeNode(node)
+	}
+	if state := &node.lanes[lane]; c.now-state.getResponseTime() >= c.config.SilenceTimeout && !state.isProbing {
+		c.probeLane(node, lane)
+	}
+}
+
+// probeLane replaces a connection that delivers nothing, not even the answer to a probe, whatever the node's others do.
+func (c *Client) probeLane(node *node, lane lane) {
+	state, probe, startTime := &node.lanes[lane], c.newProbe(node, lane), c.now
+	state.isProbing = true
+	go func() {
+		err := probe.sendRequest(reconnectFactor*c.config.SilenceTimeout, false)
+		if GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT && state.getResponseTime() <= startTime {
+			probe.closeConnection()
+		}
+		c.lock()
+		defer c.mutex.Unlock()
+		state.isProbing = false
+		state.responseTime.Store(int64(c.now))
+	}()
+}
+
+// probeNode tests whether node answers at all, unless a probe is running.
+func (c *Client) probeNode(node *node) {
+	if node.isProbing || c.isClosed {
+		return
+	}
+	node.isProbing = true
+	probe, startTime, wasDown := c.newProbe(node, laneAppend), c.now, node.isDown
+	mustReconnect := wasDown && c.now-node.downTime > reconnectFactor*c.config.SilenceTimeout
+	if mustReconnect {
+		node.downTime = c.now
+	}
+	go func() {
+		timeout := c.config.SilenceTimeout / 2
+		if wasDown {
+			timeout = max(timeout, downProbeTimeout)
+			c.sleep(downProbeDelay)
+		}
+		if mustReconnect {
+			probe.closeConnection()
+			node.closeConnections()
+		}
+		failure := GetFailure(probe.sendRequest(timeout, wasDown))
+		c.lock()
+		defer c.unlockAndDeliver()
+		node.isProbing = false
+		switch reason := failure.GetReason(); {
+		case reason != fairlogv1.Reason_TIMEOUT && reason != fairlogv1.Reason_CONNECTION_LOST:
+			if node.isDown {
+				c.lastNodeError = ""
+			}
+			node.isDown, node.responseTime = false, c.now
+		case node.responseTime > startTime: // Only the probe was slow.
+		default:
+			c.markNodeDown(node, failure)
+			c.abandonCalls(node)
+		}
+	}()
+}

@@ -1,0 +1,86 @@
+// Package framed carries an AppendStream on a connection of its own, without HTTP/2. The SDK and the
+// node then read and write the socket on the goroutines that use the messages. See journal/append-transport.md.
+//
+// The client connects to the gRPC port, with TLS if that has it, and sends Preface. After that each
+// side sends frames: one byte of Kind, the payload's size as a big-endian uint32, and the payload.
+package framed
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+)
+
+// Preface has the length of HTTP/2's preface and another first byte, so a node without this protocol rejects it at once.
+const Preface = "fairlog append stream 1\n"
+
+// Kind is the type of a frame. None is 0, with which an HTTP/2 server's first frame starts.
+type Kind byte
+
+// The kinds of frames.
+const (
+	// Open is each side's first frame. The client's has its authorization header, and the node's accepts the stream.
+	Open Kind = 1 + iota
+	// Message has an AppendBatch or an AppendResultBatch.
+	Message
+	// End is a side's last frame. The node's has a Failure unless it only answers the client's, and can replace its Open.
+	End
+	// Ping is empty, and the node echoes it.
+	Ping
+)
+
+const (
+	headerBytes = 5
+	// readBufferBytes holds a small message, so that it takes one system call. Larger ones bypass the buffer.
+	readBufferBytes = 8 << 10
+)
+
+// Connection reads and writes frames. One goroutine may read while any number write.
+type Connection struct {
+	net.Conn
+	reader *bufio.Reader
+	header [headerBytes]byte
+}
+
+// NewConnection wraps a socket whose Preface has been sent or received.
+func NewConnection(socket net.Conn) *Connection {
+	return &Connection{Conn: socket, reader: bufio.NewReaderSize(socket, readBufferBytes)}
+}
+
+// ReadHeader starts the next frame. The caller checks its size, and then reads all of its payload.
+func (c *Connection) ReadHeader() (kind Kind, sizeBytes int, err error) {
+	_, err = c.AppendPayload(c.header[:0], headerBytes)
+	return Kind(c.header[0]), int(binary.BigEndian.Uint32(c.header[1:])), err
+}
+
+// AppendPayload appends the next byteCount bytes to buffer. It never returns io.EOF, because only End ends a stream.
+func (c *Connection) AppendPayload(buffer []byte, byteCount int) ([]byte, error) {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, byteCount)[:start+byteCount]
+	_, err := io.ReadFull(c.reader, buffer[start:])
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return buffer, err
+}
+
+// WriteFrame sends a frame with one write, which TCP and TLS connections do not interleave with another.
+func (c *Connection) WriteFrame(kind Kind, payload []byte) error {
+	buffer := grpccodec.Pool.Get(headerBytes + len(payload))
+	defer grpccodec.Pool.Put(buffer)
+	header := binary.BigEndian.AppendUint32(append((*buffer)[:0], byte(kind)), uint32(len(payload)))
+	_, err := c.Write(append(header, payload...))
+	return err
+}
+
+// SendMsg is that of a gRPC stream, for a grpccodec.Encoded of one buffer.
+func (c *Connection) SendMsg(message any) error {
+	buffer := message.(grpccodec.Encoded)[0]
+	defer buffer.Free()
+	return c.WriteFrame(Message, buffer.ReadOnlyData())
+}
