@@ -32,10 +32,14 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) (grpccodec.
 	}
 	e.batch.Appends = e.batch.Appends[:0]
 	for _, call := range calls {
-		cpucache.PrefetchSlice(call.request.Records[:1])
+		if !hasNoPrefetch {
+			cpucache.PrefetchSlice(call.request.Records[:1])
+		}
 	}
 	for index, call := range calls {
-		cpucache.PrefetchSlice(call.request.Records[0])
+		if !hasNoPrefetch {
+			cpucache.PrefetchSlice(call.request.Records[0])
+		}
 		request := e.messages[index].setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId, request.AfterRequestId = call.requestID, call.afterRequestID
 		e.batch.Appends = append(e.batch.Appends, request)

@@ -58,7 +58,9 @@ func (b *inbox) prefetchCalls(scratch []*call) []*call {
 	scratch = append(scratch[:0], b.calls...)
 	b.mutex.Unlock()
 	for _, call := range scratch {
-		cpucache.PrefetchValue(call)
+		if !hasNoPrefetch {
+			cpucache.PrefetchValue(call)
+		}
 	}
 	clear(scratch)
 	return scratch
@@ -82,7 +84,9 @@ func (c *Client) drainInbox(box *inbox) {
 		c.undelivered.Add(len(calls))
 	}
 	for _, call := range calls {
-		cpucache.PrefetchValue(call.tenant)
+		if !hasNoPrefetch {
+			cpucache.PrefetchValue(call.tenant)
+		}
 	}
 	for _, call := range calls {
 		call.isCounted = true

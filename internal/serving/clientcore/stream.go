@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
 )
 
 const (
@@ -36,10 +37,13 @@ type appendStream struct {
 	inbox  inbox
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
-	framed   *framedStream // Nil until one is accepted, and with gRPC.
-	queue    callList
-	inFlight inFlightTable
-	isIdle   bool // The sender waits for wake, with no timer.
+	framed     *framedStream // Nil until one is accepted, and with gRPC.
+	queue      callList
+	inFlight   inFlightTable
+	hasResult  bool
+	answeredID uint64
+	messageIDs [4]uint64
+	isIdle     bool // The sender waits for wake, with no timer.
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
@@ -125,7 +129,7 @@ func newTokenRedirect() *fairlogv1.Failure {
 //
 // It uses gRPC where a framed stream cannot be opened, as through an HTTP/2 proxy.
 func (s *appendStream) startRPC(ctx context.Context, token string) (messageStream, error) {
-	if c := s.client; len(c.config.DialOptions) == 0 {
+	if c := s.client; len(c.config.DialOptions) == 0 && !usesGRPC {
 		stream, err := c.openFramedStream(ctx, s.node.address, token)
 		if err == nil || findFailure(err) != nil {
 			c.mutex.Lock()
@@ -159,12 +163,16 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 		timer    = time.NewTimer(never)
 	)
 	defer timer.Stop()
+	precise := precisetimer.New()
+	defer precise.Close()
 	for ctx.Err() == nil {
 		if s.isRotating.Load() {
 			_ = rpc.CloseSend()
 			return
 		}
-		batch = s.inbox.prefetchCalls(batch)
+		if !hasNoPrefetch {
+			batch = s.inbox.prefetchCalls(batch)
+		}
 		c.lock()
 		s.isIdle = false
 		if c.drainInbox(&s.inbox); c.finishedCalls.first != nil || c.streamToWake != nil {
@@ -175,6 +183,8 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 		delay := s.getBatchDelay(now - sendTime)
 		if batch = batch[:0]; delay <= 0 {
 			if batch = s.takeBatch(batch); len(batch) > 0 {
+				s.hasResult = false
+				s.messageIDs = [4]uint64{s.messageIDs[1], s.messageIDs[2], s.messageIDs[3], batch[0].requestID}
 				delay = s.getBatchDelay(0)
 			}
 		}
@@ -202,8 +212,13 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 			if delay <= 0 {
 				continue
 			}
-			timer.Reset(delay)
-			timeout = timer.C
+			if preciseInterval > 0 {
+				precise.Reset(delay)
+				timeout = precise.C
+			} else {
+				timer.Reset(delay)
+				timeout = timer.C
+			}
 		}
 		select {
 		case <-s.wake:
@@ -230,7 +245,10 @@ func (s *appendStream) updateIdleState(hasNoWork bool) bool {
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
 	c := s.client
 	isLoaded := s.inFlight.callCount >= minBatchingInFlight || s.inFlight.callCount > 0 && c.activeCalls.getCount() >= minBatchingCallCount
-	if !isLoaded || s.queue.costBytes >= fullBatchBytes {
+	if preciseInterval != 0 && isLoaded && s.queue.costBytes < fullBatchBytes {
+		return preciseInterval - timeSinceSend
+	}
+	if isResultClocked && s.hasResult || hasSlots && s.answeredID >= s.messageIDs[0] || !isLoaded || s.queue.costBytes >= fullBatchBytes {
 		return 0
 	}
 	defaultInterval := min(max(time.Duration(c.streamCount)*intervalPerStream, minDefaultInterval), maxDefaultInterval)
@@ -271,7 +289,8 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 		c.lock()
 		s.node.recordResponse(laneAppend, c.now)
 		for index, result := range batch.Results {
-			if index%cpucache.BatchSize == 0 {
+			s.answeredID = max(s.answeredID, result.RequestId)
+			if !hasNoPrefetch && index%cpucache.BatchSize == 0 {
 				for _, next := range batch.Results[index:min(index+cpucache.BatchSize, len(batch.Results))] {
 					cpucache.PrefetchValue(s.inFlight.peekCall(next.RequestId))
 				}
@@ -289,6 +308,10 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 					c.finishCall(call, nil, nil)
 				}
 			}
+		}
+		s.hasResult = true
+		if (isResultClocked || hasSlots && s.answeredID >= s.messageIDs[0]) && !s.isIdle && c.streamToWake == nil {
+			c.streamToWake = s
 		}
 		c.unlockAndDeliver()
 	}

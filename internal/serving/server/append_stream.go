@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,6 +45,8 @@ type appendStream struct {
 	closed          bool  // The handler has returned, and results are dropped.
 }
 
+var wakesDirectly = strings.Contains(os.Getenv("FAIRLOG_VARIANT"), "direct")
+
 // streamRefusal is the result of an append that did not reach the engine.
 type streamRefusal struct {
 	requestID uint64
@@ -80,7 +84,9 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 	stream.completed = append(stream.completed, a)
 	isFirst := len(stream.completed) == 1
 	stream.mutex.Unlock()
-	if isFirst {
+	if isFirst && wakesDirectly {
+		stream.wakeSender()
+	} else if isFirst {
 		stream.server.loop.Post(stream.wakeSender) // After the rest of this batch of events, whose results share the message.
 	}
 }
