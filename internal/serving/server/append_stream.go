@@ -19,6 +19,8 @@ import (
 const (
 	// maxResultsPerMessage keeps a message of failures under the usual 4 MiB receive limit.
 	maxResultsPerMessage = 1024
+	// storedResultBytes is the usual encoded size of the result of a stored append.
+	storedResultBytes = 24
 	// maxUnsentRefusals limits the results that hold no reservation. At the limit the stream is not read.
 	maxUnsentRefusals = 256
 	// maxUnreservedWait is how long a stream may stay unread without a reservation for what gRPC buffers meanwhile.
@@ -171,6 +173,7 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 // writeResults releases every append in completed, even after an error.
 func writeResults(sink messageSink, completed []*streamAppend, refusals []streamRefusal) error {
 	writer, now := resultWriter{sink: sink}, gate.ReadClock()
+	writer.data = make([]byte, 0, storedResultBytes*min(len(completed), maxResultsPerMessage))
 	var message fairlogv1.AppendResult
 	for _, finished := range completed {
 		result := &finished.result

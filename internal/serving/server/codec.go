@@ -7,7 +7,8 @@ import (
 
 // trackedMessage is an encoded message that reports when gRPC has written it. It is its own mem.BufferPool.
 type trackedMessage struct {
-	data    []byte
+	prefix  mem.BufferSlice
+	data    []byte // The end of the message.
 	written chan struct{}
 }
 
@@ -25,8 +26,5 @@ func (c serverCodec) Marshal(message any) (mem.BufferSlice, error) {
 	if !ok {
 		return c.CodecV2.Marshal(message)
 	}
-	if mem.IsBelowBufferPoolingThreshold(cap(tracked.data)) {
-		signalWakeup(tracked.written) // gRPC does not return small buffers.
-	}
-	return mem.BufferSlice{mem.NewBuffer(&tracked.data, tracked)}, nil
+	return append(tracked.prefix, mem.NewBuffer(&tracked.data, tracked)), nil
 }

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -70,7 +71,7 @@ func (s *Server) serveRead(call grpc.ServerStream) error {
 	if failure != nil {
 		return newStatusError(failure)
 	}
-	return sendPage(call, result, result.ReadResponse)
+	return sendPage(call, result, readRecordsField, result.ReadResponse)
 }
 
 // readRecords serves a unary or HTTP read. The caller releases the page.
@@ -228,17 +229,13 @@ func buildReadResponse(result nodeapi.ReadResult, offset uint64) *fairlogv1.Read
 	return response
 }
 
-// sendPage sends message, which has the records of result, and releases result once gRPC has written it.
-func sendPage(call grpc.ServerStream, result *page, message interface{ MarshalVT() ([]byte, error) }) error {
+// sendPage sends envelope with the records of result in recordsField, and releases result once gRPC has written it.
+func sendPage(call grpc.ServerStream, result *page, recordsField protowire.Number, envelope sizedMessage) error {
 	defer result.release()
-	data, err := message.MarshalVT()
-	if err != nil {
-		return err
-	}
+	records := result.Records
 	result.Records = nil
-	ctx := call.Context()
-	defer result.watchForEviction(getCaller(ctx).connection, len(data))()
-	tracked := &trackedMessage{data: data, written: make(chan struct{}, 1)}
+	ctx, tracked := call.Context(), encodePage(records, recordsField, envelope)
+	defer result.watchForEviction(getCaller(ctx).connection, tracked.prefix.Len()+len(tracked.data))()
 	if err := call.SendMsg(tracked); err != nil {
 		return err
 	}

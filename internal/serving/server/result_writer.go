@@ -1,10 +1,7 @@
 package server
 
 import (
-	"slices"
-
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -27,9 +24,7 @@ type resultWriter struct {
 
 func (w *resultWriter) addResult(message *fairlogv1.AppendResult) {
 	sizeBytes := message.SizeVT()
-	w.data = protowire.AppendVarint(protowire.AppendTag(w.data, resultsField, protowire.BytesType), uint64(sizeBytes))
-	w.data = slices.Grow(w.data, sizeBytes)[:len(w.data)+sizeBytes]
-	_, _ = message.MarshalToSizedBufferVT(w.data) // It fills the end of the buffer, and has no failing field.
+	w.data = appendMessage(appendFieldHeader(w.data, resultsField, sizeBytes), message, sizeBytes)
 	if w.resultCount++; w.resultCount == maxResultsPerMessage {
 		_ = w.flush()
 	}

@@ -54,9 +54,9 @@ type tailPosition struct {
 	readBytes uint32
 }
 
-func (p *tailPosition) newResponse(records []*fairlogv1.Record, failure *fairlogv1.Failure) *fairlogv1.TailResponse {
+func (p *tailPosition) newResponse(failure *fairlogv1.Failure) *fairlogv1.TailResponse {
 	return &fairlogv1.TailResponse{
-		Tenant: p.name, TenantId: p.tenantID, LogEpoch: p.logEpoch, NextOffset: p.offset, Records: records, Failure: failure,
+		Tenant: p.name, TenantId: p.tenantID, LogEpoch: p.logEpoch, NextOffset: p.offset, Failure: failure,
 	}
 }
 
@@ -257,7 +257,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		time.AfterFunc(emptyReadDelay, func() { t.watchPosition(position) })
 		return nil
 	}
-	if err := sendPage(t.call, result, position.newResponse(result.Records, nil)); err != nil {
+	if err := sendPage(t.call, result, tailRecordsField, position.newResponse(nil)); err != nil {
 		return err
 	}
 	if isBehind {
@@ -281,7 +281,7 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 
 func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Failure) error {
 	t.activeCount.Add(-1)
-	return t.call.SendMsg(position.newResponse(nil, failure))
+	return t.call.SendMsg(position.newResponse(failure))
 }
 
 // watchPosition queues position once a read at its offset would return records or fail.
