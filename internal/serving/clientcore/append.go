@@ -27,7 +27,7 @@ func (c *Client) Append(ctx context.Context, request AppendRequest) (AppendResul
 // results. A canceled ctx is noticed by a check that runs at least every 100 ms.
 func (c *Client) AppendAsync(ctx context.Context, request AppendRequest, done func(AppendResult, error)) {
 	call := callPool.Get()
-	call.ctx, call.request, call.done, call.isPooled = ctx, request, done, !hasNoPool
+	call.ctx, call.request, call.done, call.isPooled = ctx, request, done, true
 	c.submitAppend(call, call.applyDefaults())
 }
 
@@ -49,7 +49,7 @@ func (c *Client) submitAppend(call *call, now time.Time) {
 		now = time.Now()
 	}
 	elapsed := now.Sub(c.startTime)
-	if failure == nil && !hasNoInbox && call.chargedBytes > 0 && c.submitToInbox(call, elapsed) {
+	if failure == nil && call.chargedBytes > 0 && c.submitToInbox(call, elapsed) {
 		return
 	}
 	c.lockAt(elapsed)

@@ -121,7 +121,7 @@ func (c *Client) lock() { c.lockAt(time.Since(c.startTime)) }
 // lockAt is lock for a caller that has just read the clock.
 func (c *Client) lockAt(now time.Duration) {
 	isLocked := false
-	for spinCount := 0; !hasNoSpin && !isLocked && spinCount < maxLockSpinCount; spinCount++ {
+	for spinCount := 0; !isLocked && spinCount < maxLockSpinCount; spinCount++ {
 		isLocked = c.mutex.TryLock()
 	}
 	if !isLocked {

@@ -30,9 +30,9 @@ type Config struct {
 	// MaxUploadBytes is the same limit for bulk appends, each of which counts as at least 1 MiB.
 	// The default is 1 GiB.
 	MaxUploadBytes int
-	// BatchInterval is the minimum time between messages to a node that has many appends in flight.
-	// It never delays a lightly loaded client. The default is 125 µs for each node that the client
-	// appends to, from 1 ms to 4 ms. A negative value disables it.
+	// BatchInterval limits how long appends wait for the next results of a node that has many in flight,
+	// so that they share a message. It never delays a lightly loaded client. The default is 125 µs for
+	// each node that the client appends to, from 1 ms to 4 ms. A negative value disables the wait.
 	BatchInterval time.Duration
 	// SilenceTimeout is the time after which a node that answers neither requests nor a probe is
 	// avoided. It must exceed twice the round-trip time. The default is 500 ms.

@@ -32,14 +32,10 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) (grpccodec.
 	}
 	e.batch.Appends = e.batch.Appends[:0]
 	for _, call := range calls {
-		if !hasNoPrefetch {
-			cpucache.PrefetchSlice(call.request.Records[:1])
-		}
+		cpucache.PrefetchSlice(call.request.Records[:1])
 	}
 	for index, call := range calls {
-		if !hasNoPrefetch {
-			cpucache.PrefetchSlice(call.request.Records[0])
-		}
+		cpucache.PrefetchSlice(call.request.Records[0])
 		request := e.messages[index].setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId, request.AfterRequestId = call.requestID, call.afterRequestID
 		e.batch.Appends = append(e.batch.Appends, request)

@@ -58,9 +58,7 @@ func (b *inbox) prefetchCalls(scratch []*call) []*call {
 	scratch = append(scratch[:0], b.calls...)
 	b.mutex.Unlock()
 	for _, call := range scratch {
-		if !hasNoPrefetch {
-			cpucache.PrefetchValue(call)
-		}
+		cpucache.PrefetchValue(call)
 	}
 	clear(scratch)
 	return scratch
@@ -84,9 +82,7 @@ func (c *Client) drainInbox(box *inbox) {
 		c.undelivered.Add(len(calls))
 	}
 	for _, call := range calls {
-		if !hasNoPrefetch {
-			cpucache.PrefetchValue(call.tenant)
-		}
+		cpucache.PrefetchValue(call.tenant)
 	}
 	for _, call := range calls {
 		call.isCounted = true

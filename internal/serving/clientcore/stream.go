@@ -10,7 +10,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
-	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
 )
 
 const (
@@ -37,13 +36,11 @@ type appendStream struct {
 	inbox  inbox
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
-	framed     *framedStream // Nil until one is accepted, and with gRPC.
-	queue      callList
-	inFlight   inFlightTable
-	hasResult  bool
-	answeredID uint64
-	messageIDs [4]uint64
-	isIdle     bool // The sender waits for wake, with no timer.
+	framed    *framedStream // Nil until one is accepted, and with gRPC.
+	queue     callList
+	inFlight  inFlightTable
+	hasResult bool // A result has arrived since the last batch was taken.
+	isIdle    bool // The sender waits for wake, with no timer.
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
@@ -75,11 +72,16 @@ func (c *Client) enqueueAppend(node *node, call *call) {
 	stream.queue.pushCall(call)
 	if stream.isIdle || (previousBytes < fullBatchBytes && stream.queue.costBytes >= fullBatchBytes) {
 		stream.isIdle = false
-		if c.streamToWake != nil {
-			c.streamToWake.wakeSender()
-		}
-		c.streamToWake = stream
+		c.wakeStream(stream)
 	}
+}
+
+// wakeStream wakes the stream's sender, if possible only once the mutex is released.
+func (c *Client) wakeStream(stream *appendStream) {
+	if c.streamToWake != nil && c.streamToWake != stream {
+		c.streamToWake.wakeSender()
+	}
+	c.streamToWake = stream
 }
 
 func (s *appendStream) wakeSender() { signalChannel(s.wake) }
@@ -129,7 +131,7 @@ func newTokenRedirect() *fairlogv1.Failure {
 //
 // It uses gRPC where a framed stream cannot be opened, as through an HTTP/2 proxy.
 func (s *appendStream) startRPC(ctx context.Context, token string) (messageStream, error) {
-	if c := s.client; len(c.config.DialOptions) == 0 && !usesGRPC {
+	if c := s.client; len(c.config.DialOptions) == 0 {
 		stream, err := c.openFramedStream(ctx, s.node.address, token)
 		if err == nil || findFailure(err) != nil {
 			c.mutex.Lock()
@@ -163,16 +165,12 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 		timer    = time.NewTimer(never)
 	)
 	defer timer.Stop()
-	precise := precisetimer.New()
-	defer precise.Close()
 	for ctx.Err() == nil {
 		if s.isRotating.Load() {
 			_ = rpc.CloseSend()
 			return
 		}
-		if !hasNoPrefetch {
-			batch = s.inbox.prefetchCalls(batch)
-		}
+		batch = s.inbox.prefetchCalls(batch)
 		c.lock()
 		s.isIdle = false
 		if c.drainInbox(&s.inbox); c.finishedCalls.first != nil || c.streamToWake != nil {
@@ -184,11 +182,10 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 		if batch = batch[:0]; delay <= 0 {
 			if batch = s.takeBatch(batch); len(batch) > 0 {
 				s.hasResult = false
-				s.messageIDs = [4]uint64{s.messageIDs[1], s.messageIDs[2], s.messageIDs[3], batch[0].requestID}
 				delay = s.getBatchDelay(0)
 			}
 		}
-		// Under load the timer alone drives the sender, so that no append pays for waking it.
+		// Under load results and the timer drive the sender, so that no append pays for waking it.
 		isIdle, lastID := s.updateIdleState(delay <= 0 && s.queue.first == nil), s.inFlight.lastID
 		c.mutex.Unlock()
 
@@ -212,13 +209,8 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 			if delay <= 0 {
 				continue
 			}
-			if preciseInterval > 0 {
-				precise.Reset(delay)
-				timeout = precise.C
-			} else {
-				timer.Reset(delay)
-				timeout = timer.C
-			}
+			timer.Reset(delay)
+			timeout = timer.C
 		}
 		select {
 		case <-s.wake:
@@ -240,15 +232,13 @@ func (s *appendStream) updateIdleState(hasNoWork bool) bool {
 	return s.isIdle
 }
 
-// getBatchDelay returns how long the queue should wait for more appends. A stream with few appends
-// in flight, such as that of a sequential caller, never waits.
+// getBatchDelay returns how long the queue should wait for more appends. Each message of results
+// releases the next batch, so batches follow the node's commits. A stream with few appends in flight,
+// such as that of a sequential caller, never waits.
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
 	c := s.client
 	isLoaded := s.inFlight.callCount >= minBatchingInFlight || s.inFlight.callCount > 0 && c.activeCalls.getCount() >= minBatchingCallCount
-	if preciseInterval != 0 && isLoaded && s.queue.costBytes < fullBatchBytes {
-		return preciseInterval - timeSinceSend
-	}
-	if isResultClocked && s.hasResult || hasSlots && s.answeredID >= s.messageIDs[0] || !isLoaded || s.queue.costBytes >= fullBatchBytes {
+	if s.hasResult || !isLoaded || s.queue.costBytes >= fullBatchBytes {
 		return 0
 	}
 	defaultInterval := min(max(time.Duration(c.streamCount)*intervalPerStream, minDefaultInterval), maxDefaultInterval)
@@ -289,8 +279,7 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 		c.lock()
 		s.node.recordResponse(laneAppend, c.now)
 		for index, result := range batch.Results {
-			s.answeredID = max(s.answeredID, result.RequestId)
-			if !hasNoPrefetch && index%cpucache.BatchSize == 0 {
+			if index%cpucache.BatchSize == 0 {
 				for _, next := range batch.Results[index:min(index+cpucache.BatchSize, len(batch.Results))] {
 					cpucache.PrefetchValue(s.inFlight.peekCall(next.RequestId))
 				}
@@ -309,10 +298,10 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 				}
 			}
 		}
-		s.hasResult = true
-		if (isResultClocked || hasSlots && s.answeredID >= s.messageIDs[0]) && !s.isIdle && c.streamToWake == nil {
-			c.streamToWake = s
+		if !s.hasResult && !s.isIdle {
+			c.wakeStream(s)
 		}
+		s.hasResult = true
 		c.unlockAndDeliver()
 	}
 }

@@ -3,8 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -36,7 +34,6 @@ type appendStream struct {
 	caller      *caller
 	sendWakeup  chan struct{}
 	spaceWakeup chan struct{}
-	wakeSender  func() // Signals sendWakeup.
 
 	mutex           sync.Mutex
 	completed       []*streamAppend
@@ -46,8 +43,6 @@ type appendStream struct {
 	endError        error // The stream's status once every append is answered.
 	closed          bool  // The handler has returned, and results are dropped.
 }
-
-var wakesDirectly = strings.Contains(os.Getenv("FAIRLOG_VARIANT"), "direct")
 
 // streamRefusal is the result of an append that did not reach the engine.
 type streamRefusal struct {
@@ -86,10 +81,8 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 	stream.completed = append(stream.completed, a)
 	isFirst := len(stream.completed) == 1
 	stream.mutex.Unlock()
-	if isFirst && wakesDirectly {
-		stream.wakeSender()
-	} else if isFirst {
-		stream.server.loop.Post(stream.wakeSender) // After the rest of this batch of events, whose results share the message.
+	if isFirst {
+		signalWakeup(stream.sendWakeup)
 	}
 }
 
@@ -100,9 +93,7 @@ func (a *streamAppend) releaseMemory(now time.Duration) {
 }
 
 func (s *Server) newAppendStream(c *caller) *appendStream {
-	stream := &appendStream{server: s, caller: c, sendWakeup: make(chan struct{}, 1), spaceWakeup: make(chan struct{}, 1)}
-	stream.wakeSender = func() { signalWakeup(stream.sendWakeup) }
-	return stream
+	return &appendStream{server: s, caller: c, sendWakeup: make(chan struct{}, 1), spaceWakeup: make(chan struct{}, 1)}
 }
 
 func (s *Server) serveAppendStream(call grpc.ServerStream) error {
