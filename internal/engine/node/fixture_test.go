@@ -97,7 +97,9 @@ func writeFixture(t *testing.T, directory string) {
 	// These files are only free space, and a node creates them again.
 	spares, err := filepath.Glob(filepath.Join(directory, dataDirectoryName, "wal", "*.spare"))
 	requireNoError(t, err)
-	for _, path := range append(spares, filepath.Join(directory, dataDirectoryName, "reserve"), filepath.Join(directory, dataDirectoryName, "restart-reserve")) {
+	reserves, err := filepath.Glob(filepath.Join(directory, dataDirectoryName, "*reserve"))
+	requireNoError(t, err)
+	for _, path := range append(spares, reserves...) {
 		requireNoError(t, os.Remove(path))
 	}
 }

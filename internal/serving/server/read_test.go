@@ -123,3 +123,28 @@ func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	cancel()
 	f.waitUntilReleased()
 }
+
+func TestTailOfManyTenantsKeepsTheOrderOfEach(t *testing.T) {
+	const tenantCount, roundCount = 3 * positionsPerWorker, 3
+	f := startFixture(t)
+	ctx, cancel := context.WithCancel(f.admin)
+	defer cancel()
+	var names []string
+	for index := range tenantCount {
+		names = append(names, fmt.Sprint("tenant-", index))
+		must(f.leader.cluster.CreateTenant(f.admin, &fairlogv1.CreateTenantRequest{Name: names[index]}))
+	}
+	tail, nextOffsets := openTail(ctx, f.leader.log, names...), map[string]uint64{}
+	for index := range tenantCount * roundCount {
+		must(f.leader.log.Append(f.admin, newAppend(names[index%tenantCount], fmt.Sprint(index), "x")))
+	}
+	for recordCount := 0; recordCount < tenantCount*roundCount; {
+		response := must(tail.Recv())
+		if response.Failure != nil || response.Records[0].Offset != nextOffsets[response.Tenant] {
+			t.Fatalf("response = %v, expected records from offset %d", response, nextOffsets[response.Tenant])
+		}
+		nextOffsets[response.Tenant], recordCount = response.NextOffset, recordCount+len(response.Records)
+	}
+	cancel()
+	f.waitUntilReleased()
+}

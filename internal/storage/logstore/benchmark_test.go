@@ -77,9 +77,7 @@ func BenchmarkHistory(b *testing.B) {
 			loop := eventloop.NewManual()
 			node := newBenchmarkNode(b, loop, 0)
 			node.store.Start()
-			for logID := range uint64(benchmarkLogCount) {
-				node.store.SetRetention(logID, 1, 0)
-			}
+			node.setRetention(1)
 			var addTime, flushCallTime time.Duration
 			pieces, maxTableCount := []wal.Location{{Length: uint32(test.appendBytes)}}, 0
 			for range test.checkpointCount {
@@ -189,6 +187,7 @@ func BenchmarkColdReplay(b *testing.B) {
 	node := newBenchmarkNode(b, runner, time.Second)
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
+	node.setRetention(time.Second) // It keeps the appends in the WAL.
 	go runner.Run(ctx)
 	node.writeAppends(1_500_000)
 	replay := func(layout string) {
@@ -199,7 +198,7 @@ func BenchmarkColdReplay(b *testing.B) {
 	}
 	replay("wal")
 	start := time.Now()
-	runner.Post(node.store.Start)
+	runner.Post(func() { node.setRetention(0); node.store.Start() })
 	node.waitUntil(func() bool { return node.store.tables.dataFileBytes > 0 })
 	for isInWAL := true; isInWAL; time.Sleep(100 * time.Millisecond) {
 		node.callOnLoop(node.startCheckpoint)
@@ -208,4 +207,28 @@ func BenchmarkColdReplay(b *testing.B) {
 	b.Logf("compaction took %v", time.Since(start))
 	replay("compacted")
 	node.callOnLoop(func(done func()) { node.store.Close(); done() })
+}
+
+func (n *benchmarkNode) setRetention(age time.Duration) {
+	for logID := range uint64(benchmarkLogCount) {
+		n.store.SetRetention(logID, age, 0)
+	}
+}
+
+// BenchmarkSort measures the time from the end of a run of 1 KB appends until its files are synced.
+func BenchmarkSort(b *testing.B) {
+	const appendCount = 55_000
+	runner := eventloop.NewRunner()
+	node := newBenchmarkNode(b, runner, 0)
+	go runner.Run(b.Context())
+	var sortTime time.Duration
+	for b.Loop() {
+		node.writeAppends(appendCount)
+		node.waitUntil(node.pacer.IsIdle)
+		start := time.Now()
+		runner.Post(node.store.closeRun)
+		node.waitUntil(func() bool { return node.store.sorting.runningCount == 0 })
+		sortTime += time.Since(start)
+	}
+	b.ReportMetric(float64(sortTime)/float64(b.N*appendCount), "ns/append")
 }

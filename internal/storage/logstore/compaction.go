@@ -81,7 +81,7 @@ type window struct {
 	fragments []fragment
 	batches   []batch // Those not yet read.
 	buffer    []byte
-	scratch   []byte // Holds an append that has several parts or needs a patch.
+	scratch   []byte // Holds the appends that are being verified and written.
 	// hasUnreadable is set if buffer has zeros for a block that could not be read.
 	hasUnreadable bool
 }
@@ -265,7 +265,7 @@ func (c *compaction) readBatch() error {
 func (c *compaction) writeData() error {
 	for c.jobBytes > 0 && c.hasUnwritten() {
 		if len(c.unwritten) == 0 {
-			if err := c.takeNextAppend(); err != nil {
+			if err := c.takeNextAppends(); err != nil {
 				return err
 			}
 		}
@@ -278,35 +278,31 @@ func (c *compaction) writeData() error {
 	return nil
 }
 
-// takeNextAppend verifies and indexes the window's next append. A damaged one without a patch is copied as it
-// is: it still fails verification, and so it does not block the others. An unreadable one fails the compaction
+// takeNextAppends gathers, verifies and indexes the window's next appends. A damaged one without a patch is copied
+// as it is: it still fails verification, and so it does not block the others. An unreadable one fails the compaction
 // until it has a patch, because its source may become readable again.
-func (c *compaction) takeNextAppend() error {
+func (c *compaction) takeNextAppends() error {
+	// The copies come first, so that their cache misses overlap and the checksums have none.
+	const gatherBytes = 32 << 10
 	w := &c.window
-	next := &w.entries[w.doneCount]
-	w.doneCount++
-	c.addEntry(&next.log.output, next.start, next.end, 0)
-	c.unwritten = c.assembleAppend(next)
-	if !w.hasUnreadable || len(c.damages) == 0 {
-		return nil
+	first := w.doneCount
+	// With an unreadable block it takes all, so that one round of repairs covers the window.
+	for w.scratch = w.scratch[:0]; w.doneCount < len(w.entries) && (len(w.scratch) < gatherBytes || w.hasUnreadable); w.doneCount++ {
+		next := &w.entries[w.doneCount]
+		w.scratch = slices.Grow(w.scratch, int(next.end.Byte-next.start.Byte))
+		for _, part := range w.parts[next.firstPart:next.endPart] {
+			w.scratch = append(w.scratch, part...)
+		}
 	}
-	for index := range w.entries[w.doneCount:] {
-		c.assembleAppend(&w.entries[w.doneCount+index]) // So that one round of repairs covers the window.
+	skippedBytes := 0
+	for _, next := range w.entries[first:w.doneCount] {
+		stored := w.scratch[skippedBytes:][:next.end.Byte-next.start.Byte]
+		c.damages = c.files.directory.restoreAppend(c.damages, next.log.id, next.start, next.end, stored)
+		c.addEntry(&next.log.output, next.start, next.end, skippedBytes)
+		skippedBytes += len(stored)
 	}
-	return errUnreadable
-}
-
-// assembleAppend returns the stored form of selected, and records its damage.
-func (c *compaction) assembleAppend(selected *windowEntry) []byte {
-	w := &c.window
-	parts := w.parts[selected.firstPart:selected.endPart]
-	if len(parts) == 1 && verifyAppends(parts[0], selected.start, selected.end) == nil {
-		return parts[0]
+	if c.unwritten = w.scratch; w.hasUnreadable && len(c.damages) > 0 {
+		return errUnreadable
 	}
-	w.scratch = slices.Grow(w.scratch[:0], int(selected.end.Byte-selected.start.Byte))
-	for _, part := range parts {
-		w.scratch = append(w.scratch, part...)
-	}
-	c.damages = c.files.directory.restoreAppend(c.damages, selected.log.id, selected.start, selected.end, w.scratch)
-	return w.scratch
+	return nil
 }

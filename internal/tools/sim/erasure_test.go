@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// findFilesWith returns the files of m that hold the start of a record of writes, or the digest of its key.
+func (m *machine) findFilesWith(writes []*write) []string {
+	memory := m.disk.memory.Clone()
+	return slices.DeleteFunc(memory.ListFiles(dataDirectory), func(path string) bool {
+		content, err := vfs.ReadFile(memory, path)
+		mustSucceed(err)
+		return !slices.ContainsFunc(writes, func(w *write) bool {
+			return bytes.Contains(content, w.records[0][:16]) || bytes.Contains(content, binary.LittleEndian.AppendUint64(nil, w.digest))
+		})
+	})
+}
+
+func TestDeletedTenantIsErasedFromEveryDiskDespiteCrashes(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.random = newRandom(seed)
+				deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+				s.startPayments(20 * time.Millisecond)
+				var writes []*write
+				for index := range 12 {
+					w := s.newWrite(deleted, 1+index%2*20, 50_000)
+					w.records[0] = fmt.Appendf(nil, "record %02d of the deleted tenant", index)
+					w.digest, w.bodyBytes = record.DigestRecords(w.records)
+					s.store(w)
+					writes = append(writes, w)
+				}
+				s.advance(3 * time.Second)
+				s.assertTrue(len(s.c.findFilesWith(writes)) >= 3, "files = %v, expected segments, data and keys", s.c.findFilesWith(writes))
+				s.c.stopNode(false) // It learns of the deletion late.
+				s.deleteTenant(deleted, nil)
+				s.advance(20 * time.Second)
+				s.c.restartNode()
+				for range 4 {
+					s.advance(s.drawDuration(0, 4*time.Second))
+					s.c.disk.crashCountdown = 1 + s.random.IntN(100)
+				}
+				s.advance(10 * time.Second)
+				for _, m := range s.machines {
+					s.waitFor("the erasure", func() bool { return m.process.isServing() && m.getDiskReport().UnerasedLogCount == 0 })
+					paths := m.findFilesWith(writes)
+					s.assertTrue(len(paths) == 0, "files of node %d with the tenant = %v, expected none", m.id, paths)
+				}
+			})
+		})
+	}
+}
