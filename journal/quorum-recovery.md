@@ -21,6 +21,9 @@ indexes then hold records beyond the applied state, and the offset index ignores
 old records. Its keys can also be newer than its records. The recovery now adopts the copied records, puts their keys, and turns keys beyond the
 end into fences. It skips the unapplied entries in that case, because those of a deposed leader can contradict the copy.
 
+At first only logs with an unfinished copy were examined. Disabling the fences failed no test, and writing that test showed that the
+newer keys also remain after the snapshot is installed, until the replica has caught up. Every log is now examined.
+
 ## What the simulator found
 
 Of the first 600 seeds of `TestRecoveryUnderLoad`, 4 failed. In two, the survivor crashed just after it had reported success and before its metadata was in a

@@ -61,6 +61,7 @@ func (n *Node) stopIfOutnumbered(foreignIDs []uint32) {
 			foreignIDs = slices.DeleteFunc(foreignIDs, func(id uint32) bool { return id == record.Id })
 		}
 	}
+	// A node without metadata cannot tell whose lineage it should have adopted. It has nothing to lose, and starts again.
 	if len(memberIDs) > 0 {
 		foreignIDs = slices.DeleteFunc(foreignIDs, func(id uint32) bool { return !slices.Contains(memberIDs, id) })
 	}

@@ -25,8 +25,8 @@ func SkipLostHistory(last replica.Position) replica.Position {
 	return replica.Position{Term: last.Term + skippedTermCount, Index: last.Index + skippedIndexCount}
 }
 
-// Salvage makes the applied state of a dissolved replica describe what its node stores. The two differ after an
-// unfinished snapshot or move: records arrive before their keys, keys can be newer than the last record, and
+// Salvage makes the applied state of a dissolved replica describe what its node stores. The two differ during a
+// catch-up or a move: records arrive before their keys, keys can be newer than the last record, and
 // a snapshot frees trimmed records first. A Salvage can be repeated after an error or a crash.
 type Salvage struct {
 	Indexes *groupstate.Indexes
@@ -40,7 +40,6 @@ type Salvage struct {
 // Run needs a checkpoint of all keys. It calls done on the event loop.
 func (s *Salvage) Run(done func(error)) {
 	logs := map[uint64]*groupstate.Log{}
-	var unfinishedIDs []uint64
 	for _, tenant := range s.Tenants {
 		log, isCopied := s.State.Logs[tenant.LogId], slices.Contains(s.CopiedLogIDs, tenant.LogId)
 		if log == nil && !isCopied || metadata.IsRestoring(tenant) { // An unfinished restore starts again.
@@ -48,9 +47,6 @@ func (s *Salvage) Run(done func(error)) {
 		}
 		if log == nil {
 			log = &groupstate.Log{TenantID: tenant.Id, KeyHasher: metadata.NewKeyHasher(tenant)}
-		}
-		if isCopied || log.Phase != groupstate.Active || s.Indexes.Logs.GetStartOffset(tenant.LogId) != log.GetLocalStart().Offset {
-			unfinishedIDs = append(unfinishedIDs, tenant.LogId)
 		}
 		logs[tenant.LogId] = log
 	}
@@ -60,7 +56,7 @@ func (s *Salvage) Run(done func(error)) {
 		}
 	}
 	s.State.Logs = logs
-	s.salvageLogs(unfinishedIDs, done)
+	s.salvageLogs(s.State.ListLogIDs(), done)
 }
 
 func (s *Salvage) salvageLogs(logIDs []uint64, done func(error)) {
@@ -136,7 +132,7 @@ func (l *logSalvage) adoptRecords() {
 
 // fenceLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.
 func (l *logSalvage) fenceLaterKeys(cursor []byte) {
-	sinceTime := l.State.Logs[l.id].LastTime
+	sinceTime := l.State.Logs[l.id].LastTime + 1
 	if l.log.Phase == groupstate.Importing { // A move fills a log out of time order.
 		sinceTime = 0
 	}

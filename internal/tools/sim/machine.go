@@ -118,6 +118,9 @@ func (p *process) handleFatalError(err error) {
 	}
 	p.isExiting = true
 	s.writeTrace("node %d: fatal error: %v", m.id, err)
+	if errors.Is(err, node.ErrForeignDirectory) && p.metadata.GetVersion() == 0 {
+		m.isDamaged = true // A directory without any content starts again when it meets two lineages.
+	}
 	isCorrupt := errors.Is(err, vfs.ErrCorrupt)
 	isExpected := isCorrupt && m.isDamaged || !isCorrupt && p.hasInjectedError ||
 		vfs.IsNoSpace(err) && p.store == nil && p.mayLackSpace || errors.Is(err, witness.ErrSuperseded) && m.hasForked

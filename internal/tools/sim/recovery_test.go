@@ -161,6 +161,30 @@ func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
 	}
 }
 
+// A snapshot's keys come from the source's newest checkpoint, so they can be ahead of its records.
+func TestRecoveryFencesKeysOfLostAppends(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.storage.CheckpointInterval = 50 * time.Millisecond
+	runScriptWith(t, sizes, func(s *script) {
+		s.c.eraseDisk()
+		s.startPayments(5 * time.Millisecond)
+		s.getLink(s.a.id, s.c.id).extraDelay = 150 * time.Millisecond
+		s.c.restartNode()
+		s.waitFor("the installed snapshot", func() bool { return s.c.getReplicaReport().AppliedIndex > 0 })
+		keyCount := s.c.getDiskReport().KeyCount
+		recordCount := s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).LogId)
+		s.assertTrue(keyCount > recordCount, "node C has %d keys, expected more than its %d records", keyCount, recordCount)
+		lost := s.tenant.appends[recordCount].attempt.write
+		s.workload.isRunning = false
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.appendRecords(1)
+		s.store(lost)
+	})
+}
+
 func TestRecoveryUnderLoad(t *testing.T) {
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
