@@ -79,3 +79,21 @@ func TestDroppedLogIsErasedFromEveryFile(t *testing.T) {
 		})
 	}
 }
+
+func TestErasureInAnEpochThatStartsASegmentLeavesAValidWAL(t *testing.T) {
+	f := startFixture(t)
+	for f.writeAppends(1); f.WAL.GetEndPosition()%testSegmentBytes != 0; f.restartStore() {
+		f.writeAppends(1)
+		f.loop.Advance(10 * time.Millisecond)
+	}
+	f.WAL.RetireSegments()
+	for f.loop.Advance(10 * time.Millisecond); !f.WAL.LeaveRetiredSegment(); {
+		f.loop.Advance(5 * time.Millisecond)
+	}
+	f.writeAppends(3)
+	f.loop.Advance(5 * time.Millisecond)
+	if f.restartStore(); f.HasQuarantined() {
+		t.Fatal("the undamaged directory was quarantined")
+	}
+	f.requireAllAppendsDurable()
+}

@@ -34,7 +34,9 @@ func (w *WAL) LeaveRetiredSegment() bool {
 		return true
 	}
 	if !w.isBusy() && w.segments.findWritable(number+2) != nil {
-		w.startFrameAt(w.layout.getStart(number+1), recordHeaderBytes)
+		if w.layout.getOffset(w.endPosition) > 0 { // Recovery cannot pass a segment without a frame, so that gets the record.
+			w.startFrameAt(w.layout.getStart(number+1), recordHeaderBytes)
+		}
 		w.Append()
 		w.Flush()
 	}
