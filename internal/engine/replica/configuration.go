@@ -62,6 +62,7 @@ func (c Configuration) convertToRaft() *raftpb.ConfState {
 // configuration. context is applied as the entry's payload. It reports whether the step must wait
 // for this replica to hand off leadership, because it removes this replica.
 func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTransfer bool) {
+	r.catchUpRaft()
 	current := r.log.configuration
 	if r.HasPendingChange() {
 		return false

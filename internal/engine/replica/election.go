@@ -39,7 +39,7 @@ func (t *electionTimer) waitForElection(random *rand.Rand) {
 func (r *Replica) Tick(tickCount int, reluctant bool) {
 	if r.IsLeader() {
 		if tickCount%HeartbeatTicks == 0 {
-			r.node.Tick()
+			r.catchUpRaft().Tick()
 			r.processReady()
 		}
 		r.tickFollowers()
@@ -60,7 +60,7 @@ func (r *Replica) Tick(tickCount int, reluctant bool) {
 
 // ForgetLeader lets a follower vote at once for another replica.
 func (r *Replica) ForgetLeader() {
-	_ = r.node.ForgetLeader()
+	_ = r.catchUpRaft().ForgetLeader()
 	r.processReady()
 }
 
@@ -73,7 +73,7 @@ func (r *Replica) Campaign() {
 	case r.IsBelowFloor():
 		r.announceCommit()
 	default:
-		_ = r.node.Campaign()
+		_ = r.catchUpRaft().Campaign()
 		r.processReady()
 	}
 }
@@ -96,7 +96,7 @@ func (r *Replica) learnCommitFromCandidate(message *Message) {
 
 // TransferLeader tells a follower to campaign once it has the whole log. The leader's own ID cancels a transfer.
 func (r *Replica) TransferLeader(replicaID uint64) {
-	r.node.TransferLeader(replicaID)
+	r.catchUpRaft().TransferLeader(replicaID)
 	r.processReady()
 }
 

@@ -29,6 +29,8 @@ type entryLog struct {
 	entries      []entryInfo // Never empty.
 	appliedIndex uint64      // Invariant: baseIndex <= appliedIndex <= getLastIndex().
 	unapplied    []Entry     // Those above appliedIndex, each with a reference to its Buffer.
+	// hiddenCount is the number of last entries that raft is being given, and so must not find in its storage yet.
+	hiddenCount uint64
 
 	term, vote    uint64
 	configuration Configuration // At appliedIndex.
@@ -110,6 +112,11 @@ func (l *entryLog) getEntry(index uint64) Entry {
 	return entry
 }
 
+// listUnappliedThrough returns the unapplied entries up to index, which may exceed the log.
+func (l *entryLog) listUnappliedThrough(index uint64) []Entry {
+	return l.unapplied[:min(max(index, l.appliedIndex), l.getLastIndex())-l.appliedIndex]
+}
+
 // takeNextToApply advances appliedIndex and returns the entry there. The caller releases its Buffer.
 func (l *entryLog) takeNextToApply() Entry {
 	entry := l.getEntry(l.appliedIndex + 1)
@@ -160,7 +167,7 @@ func (l *entryLog) Term(index uint64) (uint64, error) {
 }
 
 // LastIndex implements raft.Storage.
-func (l *entryLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
+func (l *entryLog) LastIndex() (uint64, error) { return l.getLastIndex() - l.hiddenCount, nil }
 
 // FirstIndex implements raft.Storage.
 func (l *entryLog) FirstIndex() (uint64, error) { return l.baseIndex + 1, nil }

@@ -123,4 +123,7 @@ func DecodeCheckpoint(options Options, reader *codec.Reader) *Replica {
 }
 
 // Compact forgets the applied entries that the WAL no longer has, which are those below firstPosition.
-func (r *Replica) Compact(firstPosition uint64) { r.log.compact(firstPosition) }
+func (r *Replica) Compact(firstPosition uint64) {
+	r.catchUpRaft()
+	r.log.compact(firstPosition)
+}

@@ -31,7 +31,7 @@ func (r *Replica) RequestReadRound() uint64 {
 func (r *Replica) StartReadRound() {
 	if r.reads.requested > r.reads.started && r.reads.started-r.reads.confirmed < maxReadRounds {
 		r.reads.started++
-		r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.reads.started))
+		r.catchUpRaft().ReadIndex(binary.LittleEndian.AppendUint64(nil, r.reads.started))
 		r.processReady()
 	}
 }

@@ -63,6 +63,9 @@ type Replica struct {
 	node    *raft.RawNode // Nil before Start, and after a divergence.
 	log     entryLog
 
+	lag         raftLag
+	isReplaying bool // Raft is storing entries that the replica has written and acknowledged.
+
 	role     raft.StateType
 	leaderID uint64
 	timer    electionTimer
@@ -88,6 +91,7 @@ type Replica struct {
 	durableIndex   uint64
 	changeIndex    uint64 // No configuration change is above it.
 	reads          readRounds
+	isTransferring bool
 }
 
 // New returns a replica with an empty log. With voters it is a founding member of its group;
@@ -105,7 +109,7 @@ func New(options Options, replicaID uint64, voters []uint64) *Replica {
 
 // Start ends replay, and lets the replica take part in its group.
 func (r *Replica) Start() {
-	r.node = r.newRawNode()
+	r.node, r.lag = r.newRawNode(), raftLag{}
 	r.timer.restart(r.random)
 }
 
@@ -174,7 +178,13 @@ func (r *Replica) GetConfiguration() Configuration { return r.log.configuration 
 // Propose appends an entry at GetLastIndex()+1 and retains payload, which lies in buffer unless that is nil.
 // The replica must be the leader, and must not be transferring its role.
 func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer) {
-	r.incoming, r.incomingIndex = []Entry{{Term: r.log.term, Data: payload, Buffer: buffer}}, r.log.getLastIndex()+1
+	entry := Entry{Term: r.log.term, Data: payload, Buffer: buffer}
+	if r.isSteadyLeader() && !isSteadyPathOff {
+		r.appendSteadily(r.log.appliedIndex, entry)
+		return
+	}
+	r.catchUpRaft()
+	r.incoming, r.incomingIndex = []Entry{entry}, r.log.getLastIndex()+1
 	if err := r.node.Propose(nil); err != nil {
 		panic(fmt.Sprintf("group %d: propose in term %d: %v", r.groupID, r.log.term, err))
 	}
@@ -197,12 +207,20 @@ func (r *Replica) Step(message *Message) error {
 	if r.IsLeader() && message.Term == r.log.term && !r.recordResponse(message) {
 		return nil
 	}
+	r.deliverMessage(message)
+	r.observeMessage(message)
+	return nil
+}
+
+func (r *Replica) deliverMessage(message *Message) {
+	if r.stepSteadily(message) {
+		return
+	}
+	r.catchUpRaft()
 	r.learnCommitFromCandidate(message)
 	r.incoming, r.incomingIndex = message.Entries, message.Index+1
 	r.stepRaft(message.convertToRaft())
 	r.processReady()
-	r.observeMessage(message)
-	return nil
 }
 
 // stepRaft ignores the error, which only reports a response from a replica that has been removed.
@@ -224,8 +242,7 @@ func (r *Replica) ReleaseMessages(durablePosition uint64) {
 			r.host.HandleProgress(r.id, r.durableIndex, message.Index)
 			r.durableIndex = message.Index
 		}
-		r.stepRaft(message.convertToRaft())
-		r.processReady()
+		r.deliverMessage(&message)
 	}
 }
 
@@ -238,8 +255,8 @@ func supersedes(later, earlier *Message) bool {
 // maxHeldMessages bounds the messages that wait for a stalled disk. Further ones are lost.
 const maxHeldMessages = 1 << 14
 
-func (r *Replica) holdMessage(message *raftpb.Message) {
-	next := heldMessage{position: r.writtenPosition, message: convertFromRaft(r.groupID, message)}
+func (r *Replica) holdMessage(message Message) {
+	next := heldMessage{position: r.writtenPosition, message: message}
 	if next.message.Type == raftpb.MsgAppResp && !next.message.Reject {
 		next.message.LogTerm = r.log.findTerm(next.message.Index)
 	}
@@ -258,7 +275,7 @@ func (r *Replica) processReady() {
 		ready := r.node.Ready()
 		// The storage write comes first, because a vote request of the same Ready must wait for it.
 		for _, message := range ready.Messages {
-			if message.GetType() == raftpb.MsgStorageAppend {
+			if message.GetType() == raftpb.MsgStorageAppend && !r.isReplaying {
 				r.writeToLog(message)
 			}
 		}
@@ -271,6 +288,7 @@ func (r *Replica) processReady() {
 		}
 	}
 	r.incoming = nil
+	r.isTransferring = r.IsLeader() && r.node.BasicStatus().LeadTransferee != raft.None
 }
 
 func (r *Replica) routeMessage(message *raftpb.Message) {
@@ -279,8 +297,8 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		for _, response := range message.Responses {
 			if response.GetType() == raftpb.MsgStorageAppendResp {
 				r.stepRaft(response)
-			} else {
-				r.holdMessage(response)
+			} else if !r.isReplaying {
+				r.holdMessage(convertFromRaft(r.groupID, response))
 			}
 		}
 	case raftpb.MsgStorageApply:
@@ -289,7 +307,7 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgVote:
 		// Raft would send it before the candidate's term is durable. After a crash the candidate
 		// could then win the same term twice, and write different entries at one index and term.
-		r.holdMessage(message)
+		r.holdMessage(convertFromRaft(r.groupID, message))
 	case raftpb.MsgApp: // SendEntries builds these.
 	default:
 		converted := convertFromRaft(r.groupID, message)

@@ -108,6 +108,7 @@ func (r *Replica) sendSnapshot(follower *Follower) {
 // StepSnapshot handles the snapshot that leaderID sent in term. The records and keys that it names
 // must be durable here, unless its index is already applied.
 func (r *Replica) StepSnapshot(leaderID, term uint64, snapshot *Snapshot) {
+	r.catchUpRaft()
 	r.stepRaft(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &leaderID, To: new(r.id), Term: &term,
 		Snapshot: &raftpb.Snapshot{
