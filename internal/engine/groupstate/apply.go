@@ -22,7 +22,8 @@ type Indexes struct {
 	// ObserveAppend, if set, receives the envelope of each applied append.
 	ObserveAppend func(tenantID uint64, envelope record.Append)
 
-	pendingAppends []pendingAppend // Scratch space of State.Apply.
+	tenantHints tenantHints
+	scan        Scan // Scratch space of State.Apply.
 }
 
 // DropLog frees the records and keys of a log.
@@ -32,26 +33,32 @@ func (x *Indexes) DropLog(logID uint64) {
 }
 
 // Apply applies the payload of the committed entry at index. location is that of its WAL record,
-// which ends with payload.
-func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, location wal.Location) {
+// which ends with payload. scan may be nil. Apply retains neither.
+func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan *Scan, location wal.Location) {
 	if term != s.stagedTerm { // The uploads of an earlier leader can no longer be published.
 		s.stagedTerm = term
 		clear(s.staged)
+	}
+	var scanned []scannedAppend
+	if scan != nil {
+		scanned = scan.appends
 	}
 	reader := codec.NewReader(payload)
 	// locateLast returns the location of the size bytes that were read last.
 	locateLast := func(size int) wal.Location { return location.Slice(int(location.Length)-reader.Len()-size, size) }
 	for reader.Len() > 0 {
-		kind, subject := reader.ReadUvarint(), reader.ReadUvarint()
-		if kind != commandAppend || len(indexes.pendingAppends) == cpucache.BatchSize {
-			s.applyPendingAppends(indexes)
+		start := len(payload) - reader.Len()
+		if count := countConsecutive(scanned[:min(len(scanned), cpucache.BatchSize)], start); count > 0 {
+			s.applyScanned(indexes, scanned[:count], payload, location.Slice(int(location.Length)-len(payload), len(payload)))
+			reader, scanned = codec.NewReader(payload[scanned[count-1].end:]), scanned[count:]
+			continue
 		}
-		switch kind {
+		switch kind, subject := reader.ReadUvarint(), reader.ReadUvarint(); kind {
 		case commandAppend:
-			envelope, envelopeBytes := readEnvelope(&reader)
-			reader.ReadRaw(uint64(envelope.BodyBytes))
-			piece := locateLast(envelopeBytes + int(envelope.BodyBytes))
-			indexes.pendingAppends = append(indexes.pendingAppends, pendingAppend{subject, envelope, [1]wal.Location{piece}})
+			if err := indexes.scanFrom(&indexes.scan, payload, start); err != nil {
+				panic(fmt.Sprintf("committed append at index=%d, term=%d: %v", index, term, err))
+			}
+			reader, scanned = codec.NewReader(payload[start:]), indexes.scan.appends
 		case commandChunk:
 			piece := locateLast(len(reader.ReadBytes()))
 			s.staged[subject] = append(s.staged[subject], Chunk{Record: location, Offset: uint32(piece.Position - location.Position), Length: piece.Length})
@@ -65,7 +72,8 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 			if storedBytes := sumLengths(pieces); storedBytes != envelopeBytes+int(envelope.BodyBytes) {
 				panic(fmt.Sprintf("log %d: upload %d has storedBytes=%d, but bodyBytes=%d", subject, uploadID, storedBytes, envelope.BodyBytes))
 			}
-			s.applyAppend(indexes, subject, s.getLog(subject).MakeKey(indexes.Hasher, envelope.Key), &envelope, pieces)
+			log := s.getLog(subject)
+			s.applyAppend(indexes, subject, log, log.MakeKey(indexes.Hasher, envelope.Key), &envelope, pieces)
 			delete(s.staged, uploadID)
 		case commandAbort:
 			delete(s.staged, subject)
@@ -88,42 +96,11 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, loca
 	if err := reader.Err(); err != nil {
 		panic(fmt.Sprintf("committed entry at index=%d, term=%d: %v", index, term, err))
 	}
-	s.applyPendingAppends(indexes)
-}
-
-// pendingAppend is a decoded append of the entry that is being applied.
-type pendingAppend struct {
-	logID    uint64
-	envelope record.Append
-	pieces   [1]wal.Location
 }
 
 // ComputeAppendCost returns the cost of an encoded append, whose body has a length prefix of at least one byte for each record.
 func ComputeAppendCost(bodyBytes, recordCount uint32, headers []byte) int {
 	return fairlogv1.ComputeCost(int(bodyBytes-recordCount)+len(headers), int(recordCount))
-}
-
-// applyPendingAppends applies consecutive appends together, so that their cache misses overlap.
-func (s *State) applyPendingAppends(indexes *Indexes) {
-	appends := indexes.pendingAppends
-	if len(appends) == 0 {
-		return
-	}
-	logIDs, keys := make([]uint64, 0, cpucache.BatchSize), make([]keyindex.LogKey, 0, cpucache.BatchSize)
-	for index := range appends {
-		logIDs = append(logIDs, appends[index].logID)
-		cpucache.PrefetchValue(s.Logs[appends[index].logID])
-	}
-	for index, logID := range logIDs {
-		log, envelope := s.getLog(logID), &appends[index].envelope
-		keys = append(keys, keyindex.LogKey{LogID: logID, Key: log.MakeKey(indexes.Hasher, envelope.Key)})
-	}
-	indexes.Keys.PrefetchPuts(keys)
-	for index, logID := range logIDs {
-		s.applyAppend(indexes, logID, keys[index].Key, &appends[index].envelope, appends[index].pieces[:])
-	}
-	clear(appends)
-	indexes.pendingAppends = appends[:0]
 }
 
 func sumLengths(pieces []wal.Location) (sizeBytes int) {
@@ -161,8 +138,7 @@ func (s *State) AdvanceTime(log *Log, commitTime int64) {
 	}
 }
 
-func (s *State) applyAppend(indexes *Indexes, logID uint64, key keyindex.Key, envelope *record.Append, pieces []wal.Location) {
-	log := s.getLog(logID)
+func (s *State) applyAppend(indexes *Indexes, logID uint64, log *Log, key keyindex.Key, envelope *record.Append, pieces []wal.Location) {
 	if envelope.FirstOffset != log.EndOffset || envelope.FirstByte != log.EndByte || log.Phase == Sealed {
 		panic(fmt.Sprintf("log %d: append with firstOffset=%d, firstByte=%d does not continue %+v", logID, envelope.FirstOffset, envelope.FirstByte, *log))
 	}

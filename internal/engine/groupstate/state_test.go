@@ -8,7 +8,7 @@ import (
 )
 
 func applyBatch(state *State, term uint64, position uint64, batch Batch) {
-	state.Apply(&Indexes{}, 1, term, batch, wal.Location{Position: position, Length: uint32(len(batch))})
+	state.Apply(&Indexes{}, 1, term, batch, nil, wal.Location{Position: position, Length: uint32(len(batch))})
 }
 
 func TestStagedChunksEndWithAnAbortOrALaterTerm(t *testing.T) {

@@ -30,6 +30,11 @@ func (s *Set) proposeAdmitted(now time.Duration) {
 			return
 		}
 		s.rounds.startedAt = now
+		for _, term := range s.terms {
+			if prefetchPayloadBytes >= 0 {
+				term.prefetchAdmissions()
+			}
+		}
 		s.scheduler.StartRound(now)
 		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {
 			s.loop.Post(func() {}) // The next round continues.

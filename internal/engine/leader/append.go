@@ -116,7 +116,7 @@ func (op *operation) addToBatch() bool {
 	t, term := op.tenant, op.tenant.term
 	envelope := op.assignOffsets()
 	term.next.reserveBytes(envelope.GetStoredSize())
-	term.next.batch = term.next.batch.AppendRecords(t.logID, &envelope, op.request.Records)
+	term.next.batch = term.next.scan.AppendRecords(term.next.batch, t.logID, op.request.TenantID, op.key, &envelope, op.request.Records)
 	op.finishProposal()
 	return true
 }

@@ -23,6 +23,7 @@ type proposal struct {
 	index      uint64
 	round      uint64
 	proposedAt time.Duration
+	scan       *groupstate.Scan
 	operations []*operation
 	callbacks  []func(*fairlogv1.Failure)
 }
@@ -36,6 +37,25 @@ func (p *proposal) abandon(failure *fairlogv1.Failure) {
 	p.callbacks = nil
 	for _, done := range callbacks {
 		done(failure)
+	}
+}
+
+// allocateProposal returns an empty proposal, with the memory of an applied one if possible.
+func (s *Set) allocateProposal() proposal {
+	last := len(s.idleProposals) - 1
+	if last < 0 {
+		return proposal{scan: &groupstate.Scan{}}
+	}
+	idle := s.idleProposals[last]
+	s.idleProposals = s.idleProposals[:last]
+	return idle
+}
+
+func (s *Set) recycleProposal(applied proposal) {
+	if len(s.idleProposals) < 4*len(s.terms) {
+		applied.scan.Reset()
+		clear(applied.operations)
+		s.idleProposals = append(s.idleProposals, proposal{scan: applied.scan, operations: applied.operations[:0]})
 	}
 }
 
@@ -80,13 +100,13 @@ func (term *Term) ProposeEntry() bool {
 	if len(next.batch) == 0 || term.isHeld {
 		return false
 	}
-	term.log.Propose(next.batch, next.buffer)
+	term.log.Propose(next.batch, next.buffer, next.scan)
 	next.buffer.Release()
 	next.round = term.set.rounds.startedCount + 1
 	next.index, next.proposedAt = term.log.GetLastIndex(), term.set.loop.Now()
 	term.credits.RecordProposal(next.proposedAt, next.index)
 	term.proposals = append(term.proposals, next.proposal)
-	next.proposal = proposal{operations: make([]*operation, 0, len(next.operations))}
+	next.proposal = term.set.allocateProposal()
 	next.previousBytes = len(next.batch)
 	next.batch, next.buffer = nil, nil
 	term.clock.isCurrent = false
@@ -117,6 +137,7 @@ func (term *Term) HandleApplied(index uint64) {
 	for _, done := range applied.callbacks {
 		done(nil)
 	}
+	term.set.recycleProposal(applied)
 }
 
 func (term *Term) hasStoppedCommitting() bool {

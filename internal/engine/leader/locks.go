@@ -16,9 +16,13 @@ const bucketsPerLock = 8
 
 func newLockTable() lockTable { return lockTable{buckets: make([]*operation, bucketsPerLock)} }
 
+func (l *lockTable) getBucket(hash keyindex.Hash) **operation {
+	return &l.buckets[hash[0]&uint64(len(l.buckets)-1)]
+}
+
 // findLink returns the link that points to the holder of hash, or the nil link at the end of its bucket.
 func (l *lockTable) findLink(t *tenant, hash keyindex.Hash) **operation {
-	link := &l.buckets[hash[0]&uint64(len(l.buckets)-1)]
+	link := l.getBucket(hash)
 	for *link != nil && ((*link).key.Hash != hash || (*link).tenant != t) {
 		link = &(*link).nextLock
 	}

@@ -3,6 +3,7 @@ package leader
 import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/platform/knob"
 )
 
 // The functions of this file prefetch what the later stages of a batch of appends will access. They change no result.
@@ -34,7 +35,23 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 			cpucache.PrefetchValue(&t.record.StorageQuota)
 			cpucache.PrefetchValue(t.share)
 			cpucache.PrefetchValue(t.applied)
+			cpucache.PrefetchValue(t.term.locks.getBucket(request.PreparedKey.Hash))
 			s.keys.PrefetchGet(t.logID, request.PreparedKey.Hash)
+		}
+	}
+}
+
+var prefetchPayloadBytes = knob.Get("PAYLOAD", 1024)
+
+// prefetchAdmissions prefetches the newest pending appends, which a round usually admits.
+func (term *Term) prefetchAdmissions() {
+	operations := term.pending.recent[max(len(term.pending.recent)-cpucache.BatchSize, 0):]
+	prefetchOperations(operations)
+	for _, op := range operations {
+		cpucache.PrefetchValue(op.tenant.share)
+		if op.request != nil && len(op.request.Records) > 0 {
+			first := op.request.Records[0]
+			cpucache.PrefetchSlice(first[:min(len(first), prefetchPayloadBytes)])
 		}
 	}
 }

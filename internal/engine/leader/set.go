@@ -75,6 +75,7 @@ type Set struct {
 
 	resumed        []*operation // Must check their predecessor again.
 	rounds         roundClock
+	idleProposals  []proposal
 	idleOperations []*operation // Ended, for reuse.
 	hasSpentBudget bool         // The last round stopped at maxAdmittedPerRound.
 	queuedBytes    int          // Sum of the tenants' pendingBytes.

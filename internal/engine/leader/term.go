@@ -14,7 +14,8 @@ import (
 // Log is the Raft log of a group, as its leader uses it.
 type Log interface {
 	// Propose appends an entry at GetLastIndex()+1, and retains payload, which lies in buffer unless that is nil.
-	Propose(payload []byte, buffer *bufferpool.Buffer)
+	// scan is the *groupstate.Scan to apply it with.
+	Propose(payload []byte, buffer *bufferpool.Buffer, scan any)
 	GetLastIndex() uint64
 	GetAppliedIndex() uint64
 	// RequestReadRound returns the number of a ReadIndex round that has not started.
@@ -64,6 +65,7 @@ func (s *Set) StartTerm(groupID uint32, log Log, group Group, state *groupstate.
 		tenantsByLog: map[uint64]*tenant{}, locks: newLockTable(),
 	}
 	term.startClock()
+	term.next.proposal = s.allocateProposal()
 	term.credits = s.scheduler.AddGroup(term, log.GetLastIndex())
 	index, _ := s.searchTerms(groupID)
 	s.terms = slices.Insert(s.terms, index, term)

@@ -201,13 +201,14 @@ func (n *Node) CheckStorageError(err error) error {
 func (g *group) SendMessage(message *replica.Message) { g.node.peers.SendMessage(message) }
 
 // ApplyEntry implements replica.Host.
-func (g *group) ApplyEntry(index, term uint64, payload []byte, location wal.Location) {
+func (g *group) ApplyEntry(index uint64, entry replica.Entry, location wal.Location) {
 	g.copies.AbandonSnapshot()
 	if observer := g.node.observer; observer != nil {
-		observer.ObserveEntry(g.id, index, term, payload)
+		observer.ObserveEntry(g.id, index, entry.Term, entry.Data)
 	}
-	g.state.Apply(&g.node.indexes, index, term, payload, location)
-	if g.leadership != nil && g.leadership.term == term {
+	scan, _ := entry.Decoded.(*groupstate.Scan)
+	g.state.Apply(&g.node.indexes, index, entry.Term, entry.Data, scan, location)
+	if g.leadership != nil && g.leadership.term == entry.Term {
 		g.leadership.HandleApplied(index)
 	}
 }

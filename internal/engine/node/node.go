@@ -116,7 +116,8 @@ func New(config Config) (*Node, error) {
 		marks:      witness.NewExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}
 	n.peers = peers.NewSet(peers.Config{
-		NodeID: n.id, Host: peerHost{n}, Loop: n.loop, Transport: n.transport, Marks: n.marks, Metadata: n.metadata,
+		ScanEntry: n.indexes.ScanEntry,
+		NodeID:    n.id, Host: peerHost{n}, Loop: n.loop, Transport: n.transport, Marks: n.marks, Metadata: n.metadata,
 		Random: n.random, Logger: n.logger,
 	})
 	n.self = n.peers.GetSelf()

@@ -142,10 +142,12 @@ func (s *Set) decodeFrame(p *Peer, frame *bufferpool.Buffer) error {
 		if !s.config.Marks.AcceptFrame(p.ID, witness.DecodeMark(&reader)) {
 			break
 		}
+		scans := takeScans(frame)
 		for message := &s.incoming; reader.Len() > 0 && !s.isStopped; clear(message.Entries) {
 			if err := message.Decode(&reader, frame); err != nil {
 				return err
 			}
+			scans = attachScans(message, scans)
 			s.config.Host.HandleMessage(message)
 		}
 	default:

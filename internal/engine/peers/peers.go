@@ -13,6 +13,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -57,6 +58,8 @@ type Config struct {
 	Metadata  *metadata.State
 	Random    *rand.Rand
 	Logger    *slog.Logger
+	// ScanEntry is groupstate.Indexes.ScanEntry.
+	ScanEntry func(scan *groupstate.Scan, payload []byte)
 }
 
 // Set holds the peers of one node. It is the node's transport.Handler.

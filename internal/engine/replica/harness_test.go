@@ -103,7 +103,8 @@ func (m *testMember) SendMessage(message *Message) {
 	m.cluster.inbox = append(m.cluster.inbox, encoded)
 }
 
-func (m *testMember) ApplyEntry(_, _ uint64, payload []byte, location wal.Location) {
+func (m *testMember) ApplyEntry(_ uint64, entry Entry, location wal.Location) {
+	payload := entry.Data
 	if len(payload) > 0 {
 		if actual := string(m.readRange(location.Slice(int(location.Length)-len(payload), len(payload)))); actual != string(payload) {
 			m.cluster.t.Errorf("WAL at the applied location = %q, expected %q", actual, payload)
@@ -162,7 +163,7 @@ func (c *testCluster) tickReplica(id uint64, tickCount int) {
 
 func (c *testCluster) propose(id uint64, payloads ...string) {
 	for _, payload := range payloads {
-		c.members[id].replica.Propose([]byte(payload), nil)
+		c.members[id].replica.Propose([]byte(payload), nil, nil)
 	}
 	c.deliverAll()
 }

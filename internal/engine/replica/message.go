@@ -17,6 +17,8 @@ type Entry struct {
 	Data []byte
 	// Buffer, unless nil, holds Data. Whoever keeps Data beyond the call that passed the entry must retain it.
 	Buffer *bufferpool.Buffer
+	// Decoded is what the host has derived from Data, or nil. The replica passes it back when it applies the entry.
+	Decoded any
 }
 
 // Message is a Raft message between two replicas. The fields have their meaning in raftpb.Message.

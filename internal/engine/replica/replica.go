@@ -34,7 +34,7 @@ type Host interface {
 	// SendMessage sends message. It retains only the payloads.
 	SendMessage(message *Message)
 	// ApplyEntry applies a committed payload, and does not retain it. location is that of its WAL record, which ends with it.
-	ApplyEntry(index, term uint64, payload []byte, location wal.Location)
+	ApplyEntry(index uint64, entry Entry, location wal.Location)
 	// InstallSnapshot replaces the applied state by the State of a Snapshot.
 	InstallSnapshot(state []byte)
 	// HandleProgress reports that the durable index of a replica, possibly this leader, has risen.
@@ -175,10 +175,10 @@ func (r *Replica) CountHeldMessages() int { return len(r.held) }
 // GetConfiguration returns the applied configuration.
 func (r *Replica) GetConfiguration() Configuration { return r.log.configuration }
 
-// Propose appends an entry at GetLastIndex()+1 and retains payload, which lies in buffer unless that is nil.
+// Propose appends an entry at GetLastIndex()+1 with the fields Data, Buffer and Decoded of an Entry.
 // The replica must be the leader, and must not be transferring its role.
-func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer) {
-	entry := Entry{Term: r.log.term, Data: payload, Buffer: buffer}
+func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer, decoded any) {
+	entry := Entry{Term: r.log.term, Data: payload, Buffer: buffer, Decoded: decoded}
 	if r.isSteadyLeader() && !isSteadyPathOff {
 		r.appendSteadily(r.log.appliedIndex, entry)
 		return
@@ -338,9 +338,9 @@ func (r *Replica) applyThrough(commitIndex uint64) {
 	for r.log.appliedIndex < commitIndex {
 		entry := r.log.takeNextToApply()
 		if entry.Type != raftpb.EntryNormal {
-			entry.Data = r.applyChange(entry.Data)
+			entry.Data, entry.Decoded = r.applyChange(entry.Data), nil
 		}
-		r.host.ApplyEntry(r.log.appliedIndex, entry.Term, entry.Data, r.log.getRecordLocation(r.log.appliedIndex))
+		r.host.ApplyEntry(r.log.appliedIndex, entry, r.log.getRecordLocation(r.log.appliedIndex))
 		entry.Buffer.Release()
 	}
 }

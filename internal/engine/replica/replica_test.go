@@ -215,7 +215,7 @@ func TestReplayIsAbandonedOnlyIfItIsLongAndGrowing(t *testing.T) {
 		{"long and growing", 1, 0, 100, true},
 	} {
 		for range step.proposedCount {
-			leader.Propose(make([]byte, 10), nil)
+			leader.Propose(make([]byte, 10), nil, nil)
 		}
 		leader.SendEntries(follower, step.sentBytes, true)
 		if actual := leader.AbandonLongReplay(follower, step.maxBytes); actual != step.expected || follower.NeedsSnapshot() != step.expected {

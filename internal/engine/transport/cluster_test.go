@@ -163,3 +163,5 @@ func (n *testNode) getConnectionCount() int {
 	defer n.TCP.mutex.Unlock()
 	return len(n.connections)
 }
+
+func (n *testNode) PrepareFrame(*bufferpool.Buffer) {}

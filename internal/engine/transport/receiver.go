@@ -67,6 +67,9 @@ func (r *receiver) readUntilError() error {
 	for {
 		var err error
 		frames, err = reader.readFrames(frames[:0])
+		for _, frame := range frames {
+			r.transport.handler.PrepareFrame(frame)
+		}
 		if len(frames) > 0 {
 			c.wasUsed.Store(true)
 			if wasEmpty := r.queueFrames(frames); wasEmpty {

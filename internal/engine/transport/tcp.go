@@ -56,7 +56,7 @@ type TCP struct {
 	failures   failureLog
 	processID  uint64        // Random and nonzero.
 	gate       Gate          // Set before hasHandler is closed.
-	handler    Handler       // Accessed on the loop only.
+	handler    Handler       // Likewise.
 	hasHandler chan struct{} // Closed by SetHandler.
 	hasAddress atomic.Bool   // SetAddress has been called.
 	partition  atomic.Pointer[partition]

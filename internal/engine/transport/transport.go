@@ -71,6 +71,8 @@ type Gate interface {
 
 // Handler receives events on the event loop. It must tolerate lost, repeated and reordered frames.
 type Handler interface {
+	// PrepareFrame precedes HandleFrame, on the goroutine that has received frame. It must be safe for concurrent use.
+	PrepareFrame(frame *bufferpool.Buffer)
 	// HandleFrame passes a frame with a verified checksum from an authenticated node.
 	// The handler retains frame if it needs its bytes after the call.
 	HandleFrame(nodeID uint32, frame *bufferpool.Buffer)

@@ -21,7 +21,10 @@ var pools [maxSizeBits + 1]sync.Pool
 // A reference that is never released leaves the buffer to the garbage collector. Retain and Release accept nil,
 // which stands for memory that is not reused.
 type Buffer struct {
-	Data           []byte
+	Data []byte
+	// Attachment is memory that is reused together with Data. Allocate leaves it as it was.
+	Attachment any
+
 	referenceCount atomic.Int32
 	pool           *sync.Pool
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -62,6 +63,9 @@ func (m *memtable) loadEntry(loaded *entry, number uint32, end Boundary) {
 		restBytes -= int(next.length)
 	}
 }
+
+// PrefetchAdd prefetches what Add changes.
+func (s *Store) PrefetchAdd(logID uint64) { cpucache.PrefetchValue(s.logsByID.Get(logID)) }
 
 // Add indexes a committed append, whose stored form is the concatenation of pieces. It retains
 // neither argument. It ignores an append below the end offset, and panics on a gap: Trim sets the

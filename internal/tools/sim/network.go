@@ -130,6 +130,7 @@ func (p *process) deliverFrame(nodeID uint32, frame []byte, delay time.Duration)
 func (p *process) receiveFrame(senderID uint32, frame []byte) {
 	buffer := bufferpool.Allocate(len(frame))
 	copy(buffer.Data, frame)
+	p.handler.PrepareFrame(buffer)
 	p.handler.HandleFrame(senderID, buffer)
 	buffer.Release()
 }

@@ -2,7 +2,6 @@
 package leadertest
 
 import (
-	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -36,7 +36,7 @@ type Fixture struct {
 	indexes groupstate.Indexes
 	window  *admission.Window
 
-	unapplied                    [][]byte
+	unapplied                    []replica.Entry
 	appliedIndex                 uint64
 	startedRound, confirmedRound uint64
 }
@@ -100,19 +100,19 @@ func (f *Fixture) ChangeMetadata(command *metadatapb.Command) {
 // Commit runs the loop, commits every proposal and confirms every read round, until none remains.
 func (f *Fixture) Commit() {
 	for f.Loop.RunUntilIdle(); len(f.unapplied) > 0 || f.confirmedRound < f.startedRound; f.Loop.RunUntilIdle() {
-		payloads := f.unapplied
+		entries := f.unapplied
 		f.unapplied, f.confirmedRound = nil, f.startedRound
-		for _, payload := range payloads {
+		for _, entry := range entries {
 			f.appliedIndex++
-			f.State.Apply(&f.indexes, f.appliedIndex, 1, payload, f.store.WAL.Append(payload))
+			f.State.Apply(&f.indexes, f.appliedIndex, 1, entry.Data, entry.Decoded.(*groupstate.Scan), f.store.WAL.Append(entry.Data))
 			f.Term.HandleApplied(f.appliedIndex)
 		}
 	}
 }
 
 // Propose implements leader.Log.
-func (f *Fixture) Propose(payload []byte, _ *bufferpool.Buffer) {
-	f.unapplied = append(f.unapplied, bytes.Clone(payload))
+func (f *Fixture) Propose(payload []byte, buffer *bufferpool.Buffer, scan any) {
+	f.unapplied = append(f.unapplied, replica.Entry{Data: payload, Buffer: buffer.Retain(), Decoded: scan})
 }
 
 // GetLastIndex implements leader.Log.

@@ -1,0 +1,124 @@
+package groupstate
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// Scan has what Apply needs of an entry's point appends, decoded and hashed. It is made where the payload is in the CPU
+// cache: by the leader as it encodes the entry, and at a follower by the goroutine that receives it. Apply then
+// reads this array instead of the payload, and itself scans the appends that the array lacks.
+type Scan struct {
+	appends []scannedAppend // In the order of the payload.
+}
+
+type scannedAppend struct {
+	logID    uint64
+	tenantID uint64 // That key was hashed with.
+	key      keyindex.Key
+
+	commitTime                     int64
+	digest, firstOffset, firstByte uint64
+	recordCount                    uint32
+	// Offsets in the payload.
+	commandStart, envelopeStart, end uint32
+}
+
+// Reset empties the scan, and keeps its memory.
+func (s *Scan) Reset() { s.appends = s.appends[:0] }
+
+// AppendRecords is Batch.AppendRecords, and adds the append to the scan. key is the hash of envelope.Key for tenantID.
+func (s *Scan) AppendRecords(b Batch, logID, tenantID uint64, key keyindex.Key, envelope *record.Append, records [][]byte) Batch {
+	extended := b.AppendRecords(logID, envelope, records)
+	s.addAppend(logID, tenantID, keyindex.Key{Hash: key.Hash, Prefix: key.Prefix}, envelope, len(b), len(extended))
+	return extended
+}
+
+func (s *Scan) addAppend(logID, tenantID uint64, key keyindex.Key, envelope *record.Append, commandStart, end int) {
+	s.appends = append(s.appends, scannedAppend{
+		logID: logID, tenantID: tenantID, key: key,
+		commitTime: envelope.CommitTime, digest: envelope.Digest, recordCount: envelope.RecordCount,
+		firstOffset: envelope.FirstOffset, firstByte: envelope.FirstByte,
+		commandStart: uint32(commandStart), envelopeStart: uint32(end - envelope.GetStoredSize()), end: uint32(end),
+	})
+}
+
+// tenantHints remembers the tenant of recently applied logs, by the low bits of the log ID. Apply verifies each hint.
+type tenantHints [1 << 16]atomic.Uint32
+
+func (h *tenantHints) getSlot(logID uint64) *atomic.Uint32 { return &h[uint16(logID)] }
+
+// ScanEntry replaces scan by that of payload, which need not be valid. It is safe for concurrent use.
+func (x *Indexes) ScanEntry(scan *Scan, payload []byte) {
+	_ = x.scanFrom(scan, payload, 0) // Apply reports the error, if the entry commits.
+}
+
+// scanFrom scans payload from the command at start, up to the first command that a busy group seldom has.
+func (x *Indexes) scanFrom(scan *Scan, payload []byte, start int) error {
+	scan.Reset()
+	for reader := codec.NewReader(payload[start:]); reader.Len() > 0; start = len(payload) - reader.Len() {
+		switch kind, subject := reader.ReadUvarint(), reader.ReadUvarint(); kind {
+		case commandSetElapsed:
+		case commandChunk:
+			reader.ReadBytes()
+		case commandAppend:
+			envelope, envelopeBytes, err := record.DecodeEnvelope(reader.PeekRest())
+			reader.ReadRaw(uint64(envelopeBytes) + uint64(envelope.BodyBytes))
+			if err = cmp.Or(err, reader.Err()); err != nil {
+				return err
+			}
+			tenantID := uint64(x.tenantHints.getSlot(subject).Load())
+			scan.addAppend(subject, tenantID, x.Hasher.MakeKey(tenantID, envelope.Key), &envelope, start, len(payload)-reader.Len())
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// countConsecutive returns how many of the first appends follow each other in the payload, from the offset start.
+func countConsecutive(appends []scannedAppend, start int) (count int) {
+	for ; count < len(appends) && int(appends[count].commandStart) == start; count++ {
+		start = int(appends[count].end)
+	}
+	return count
+}
+
+// applyScanned applies up to cpucache.BatchSize appends of payload, which lies at location.
+func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload []byte, location wal.Location) {
+	var logs [cpucache.BatchSize]*Log
+	for index := range appends {
+		a := &appends[index]
+		indexes.Keys.PrefetchPut(a.logID, a.key.Hash)
+		indexes.Logs.PrefetchAdd(a.logID)
+	}
+	for index := range appends {
+		logs[index] = s.getLog(appends[index].logID)
+		cpucache.PrefetchValue(logs[index])
+	}
+	for index := range appends {
+		a, log := &appends[index], logs[index]
+		key := a.key
+		envelope := record.Append{
+			CommitTime: a.commitTime, Digest: a.digest, FirstOffset: a.firstOffset, FirstByte: a.firstByte, RecordCount: a.recordCount,
+		}
+		isKeyValid := a.tenantID == log.TenantID && log.KeyHasher == nil
+		if !isKeyValid || indexes.ObserveAppend != nil {
+			reader := codec.NewReader(payload[a.envelopeStart:])
+			decoded, _ := readEnvelope(&reader)
+			envelope.Key, envelope.Headers, envelope.BodyBytes = decoded.Key, decoded.Headers, decoded.BodyBytes
+		}
+		if !isKeyValid {
+			key = log.MakeKey(indexes.Hasher, envelope.Key)
+			indexes.tenantHints.getSlot(a.logID).Store(uint32(log.TenantID))
+		}
+		piece := location.Slice(int(a.envelopeStart), int(a.end-a.envelopeStart))
+		s.applyAppend(indexes, a.logID, log, key, &envelope, []wal.Location{piece})
+	}
+}
