@@ -5,6 +5,7 @@ run:
   build-tags:
     - browser
     - prometheus
+    - s3
 
 linters:
   default: standard

@@ -24,7 +24,7 @@ const segmentInterval, packInterval = "10ms", "500ms"
 func startArchivingCluster(t *testing.T, nodeCount int, address, interval string) *processCluster {
 	return startProcessCluster(t, localcluster.Options{
 		NodeCount: nodeCount, GroupCount: 2, EnableFaultInjection: true,
-		ExtraArguments: []string{"--archive-url=" + address, "--archive-interval=" + interval, "--archive-local-age=0"},
+		ArchiveURL: address, ExtraArguments: []string{"--archive-interval=" + interval, "--archive-local-age=0"},
 	})
 }
 
@@ -176,7 +176,9 @@ func checkRestore(t *testing.T, address, interval string, environment ...string)
 	_, err := first.appendWithKey("payments", "lost", nil)
 	first.requireNoError(err)
 	first.requireNoError(first.Kill(1))
-	positionOf := func(offset int) string { return fmt.Sprintf("payments --position %d:1:%d", expectedTenant.TenantId, offset) }
+	positionOf := func(offset int) string {
+		return fmt.Sprintf("payments --position %d:1:%d", expectedTenant.TenantId, offset)
+	}
 
 	checkTenant := func(c *processCluster) {
 		c.checkLog("payments", expected)
@@ -221,4 +223,64 @@ func checkRestore(t *testing.T, address, interval string, environment ...string)
 	checkTenant(third)
 	third.checkCommand("tenant create empty", "", 0, "")
 	third.checkCommand(commandLine, "", exitFailure, `tenant "empty" already exists`)
+}
+
+func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
+	address := "file://" + t.TempDir()
+	c := startArchivingCluster(t, 3, address, segmentInterval)
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.checkCommand("append payments", "kept\n", 0, "")
+	c.waitForEviction("payments")
+	c.applyToNodes(c.Terminate, 3)
+	c.checkCommand("append payments", "discarded\n", 0, "")
+	c.waitForUploads()
+	c.applyToNodes(c.Kill, 1, 2)
+	c.applyToNodes(c.Restart, 3)
+	c.waitForOutput("node recover 3 --accept-data-loss", "payments")
+	c.checkCommand("append payments", "later\n", 0, "")
+	c.waitForEviction("payments")
+	c.waitForUploads()
+	c.checkStdout("read payments", "kept\nlater\n")
+
+	for flag, expected := range map[string]string{"": "kept\nlater\n", "--before-recovery": "kept\ndiscarded\n"} {
+		restored := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
+		restored.checkCommand("restore "+flag+" --archive-url "+address, "", 0, "")
+		restored.checkStdout("read payments", expected)
+	}
+}
+
+func TestRestoreContinuesAfterADamagedObjectIsRepaired(t *testing.T) {
+	directory := t.TempDir()
+	c := startArchivingCluster(t, 1, "file://"+directory, segmentInterval)
+	c.checkCommand("tenant create payments", "", 0, "")
+	for _, key := range []string{"first", "second", "third"} {
+		_, err := c.appendWithKey("payments", key, bytes.Repeat([]byte(key), 200_000))
+		c.requireNoError(err)
+		c.waitForEviction("payments")
+	}
+	expected := c.readLog("payments")
+	c.waitForUploads()
+	segments, _ := filepath.Glob(directory + "/*/tenants/*/*")
+	original, err := os.ReadFile(segments[1])
+	c.requireNoError(err)
+	damaged := bytes.Clone(original)
+	damaged[20] ^= 1
+	c.requireNoError(os.WriteFile(segments[1], damaged, 0o600))
+	c.checkCommand("read payments --offset 1 --timeout 2s", "", exitFailure, "could not read the archive")
+
+	restored := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
+	restored.checkCommand("restore --archive-url file://"+directory, "", exitFailure, filepath.Base(segments[1]))
+	restored.checkCommand("read payments --timeout 2s", "", exitFailure, `the restore of tenant "payments" has not finished`)
+	restored.applyToNodes(restored.Kill, 1)
+	restored.applyToNodes(restored.Restart, 1)
+	c.requireNoError(os.WriteFile(segments[1], original, 0o600))
+	restored.waitForOutput("restore --archive-url file://"+directory, "3           restored")
+	restored.checkLog("payments", expected)
+}
+
+func TestCheckPassesWithAnArchive(t *testing.T) {
+	runner := newCommandRunner(t)
+	faults := " --faults kill,wipe,archive-errors,archive-outage,move-tenant,transfer-leader"
+	runner.checkCommand(smallCheck+faults, "", exitUsage, "needs an archive URL")
+	runner.checkCommand(smallCheck+"--groups 2 --duration 6s --data-dir . --archive-url file://"+t.TempDir()+faults, "", 0, "comparing a restored cluster")
 }

@@ -30,6 +30,7 @@ func newCheckCommand() *cobra.Command {
 		Long: `Check starts a cluster of local processes and injects faults drawn from a seed. With --endpoints and
 an admin token it uses a running cluster instead, injects nothing, and expects that cluster to recover
 after --duration and to have no other load. It ends by making each replica the leader and reading it.
+With --archive-url it then restores the archive into another cluster, and reads that too.
 Only the flags select a running cluster, never $FAIRLOG_ENDPOINTS or $FAIRLOG_CLUSTER_FILE.
 It exits 0 only if the history violates no guarantee. docs/guarantees.md describes the checks.
 
@@ -51,7 +52,9 @@ Faults: ` + strings.Join(checker.ListFaults(), ", "),
 				options.Seed = uint64(rand.Uint32())
 			}
 			if !command.Flags().Changed("faults") {
-				options.Faults = checker.ListFaults()
+				options.Faults = slices.DeleteFunc(checker.ListFaults(), func(name string) bool {
+					return checker.IsArchiveFault(name) && options.Local.ArchiveURL == ""
+				})
 			}
 			if err := options.Validate(); err != nil {
 				return newUsageError("%w", err)

@@ -60,14 +60,8 @@ cluster.json has the command that does.`,
 func addNodeFlags(command *cobra.Command, options *localcluster.Options) {
 	flags := command.Flags()
 	flags.StringVar(&options.NodeWrapper, "node-wrapper", "", "command that precedes each node's command; {id} becomes the node ID")
-	addArgumentFlag := func(name, prefix, usage string) {
-		flags.Func(name, usage, func(value string) error {
-			options.ExtraArguments = append(options.ExtraArguments, prefix+value)
-			return nil
-		})
-	}
-	addArgumentFlag("node-argument", "", "further `argument` of 'fairlog serve'; repeatable")
-	addArgumentFlag("archive-url", "--archive-url=", "`URL` of the nodes' archive, such as file:///tmp/archive")
+	flags.StringArrayVar(&options.ExtraArguments, "node-argument", nil, "further argument of 'fairlog serve'; repeatable")
+	flags.StringVar(&options.ArchiveURL, "archive-url", "", "the nodes' archive, such as file:///tmp/archive")
 	flags.StringVar(&options.Admission, "admission", "", "the nodes' admission policy: fair (default) or none")
 	flags.BoolVar(&options.TLS, "tls", false, "create certificates and use TLS on every connection")
 }

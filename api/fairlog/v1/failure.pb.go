@@ -79,7 +79,7 @@ type Reason int32
 
 const (
 	Reason_REASON_UNSPECIFIED Reason = 0
-	// The tenant is over its share or its limit_rate. retry_after is set.
+	// The tenant is over its share or its limit_rate, or a read needs the archive, which does not answer. retry_after is set.
 	Reason_THROTTLED Reason = 1
 	// The node does not lead the tenant's group, or the tenant is in another group.
 	Reason_NOT_LEADER Reason = 2
@@ -102,7 +102,7 @@ const (
 	// The offset is above end_offset.
 	Reason_OFFSET_OUT_OF_RANGE Reason = 12
 	Reason_TENANT_NOT_FOUND    Reason = 13
-	// The tenant is in the last step of a move. retry_after is set.
+	// The tenant is in the last step of a move, or its restore has not finished. retry_after is set.
 	Reason_TENANT_MOVING     Reason = 14
 	Reason_INVALID_ARGUMENT  Reason = 15
 	Reason_TOO_LARGE         Reason = 16

@@ -44,7 +44,8 @@ type Chain struct {
 // segment is the manifest of a segment.
 type segment struct {
 	Part
-	links []*archivepb.Link
+	links      []*archivepb.Link
+	laterLinks []*archivepb.Link // Set by findSegment, from the manifest that led to this one.
 }
 
 func (s segment) getLink() *archivepb.Link { return s.links[len(s.links)-1] }
@@ -61,7 +62,7 @@ func (a *Archive) loadSegment(name string) (segment, error) {
 		}
 		a.manifests.Add(name, manifest)
 	}
-	return segment{Part{manifest.Parts[0], name}, manifest.Links}, nil
+	return segment{Part: Part{manifest.Parts[0], name}, links: manifest.Links}, nil
 }
 
 func (c Chain) getName(id groupstate.SegmentID) string {
@@ -71,28 +72,44 @@ func (c Chain) getName(id groupstate.SegmentID) string {
 // findSegment returns the first segment that satisfies isReached, or else the head. isReached is monotonic along the
 // chain, and false for the segments that have been deleted.
 func (c Chain) findSegment(isReached func(*archivepb.Link) bool) (segment, error) {
+	var laterLinks []*archivepb.Link
 	for id := c.Head; ; {
 		found, err := c.Archive.loadSegment(c.getName(id))
 		index := slices.IndexFunc(found.links, isReached)
 		if index < 0 || found.links[index].Sequence >= id.Sequence {
+			found.laterLinks = laterLinks
 			return found, err
 		}
-		id = getSegmentID(found.links[index])
+		id, laterLinks = getSegmentID(found.links[index]), found.links[index+1:]
 	}
 }
 
-// FindBlocks returns the first block with an append that limit may not select, and the later blocks of its segment.
-// limit must select the trimmed appends, and not the whole chain.
-func (c Chain) FindBlocks(limit logstore.BoundaryLimit) ([]Block, error) {
+// Location is the result of a search in a chain.
+type Location struct {
+	// Blocks has the block that was found, and the later ones of its segment.
+	Blocks []Block
+	// NextOffsets has the first offsets of the next segments, as far as the search has seen them.
+	NextOffsets []uint64
+}
+
+// FindBlocks finds the first block with an append that limit may not select. limit must select the trimmed appends,
+// and not the whole chain.
+func (c Chain) FindBlocks(limit logstore.BoundaryLimit) (Location, error) {
 	found, err := c.findSegment(func(link *archivepb.Link) bool { return !limit.SelectsAllBelow(DecodeBoundary(link.End)) })
 	if err != nil {
-		return nil, err
+		return Location{}, err
 	}
 	blocks := slices.DeleteFunc(found.ListAppendBlocks(), func(b Block) bool { return limit.SelectsAllBelow(DecodeBoundary(b.End)) })
 	if len(blocks) == 0 {
-		return nil, newCorruptError(found.ObjectName, "has no append after %+v", limit)
+		return Location{}, newCorruptError(found.ObjectName, "has no append after %+v", limit)
 	}
-	return blocks, nil
+	location := Location{Blocks: blocks, NextOffsets: []uint64{found.EndOffset}}
+	for index, link := range found.laterLinks {
+		if link.Sequence == found.getLink().Sequence+1+uint64(index) {
+			location.NextOffsets = append(location.NextOffsets, link.End.GetOffset())
+		}
+	}
+	return location, nil
 }
 
 func isLinked(sequence, fromSequence uint64) bool {

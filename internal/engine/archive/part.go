@@ -41,9 +41,10 @@ func (p Part) GetProgress() groupstate.Progress {
 	}
 }
 
-// IsDiscarded reports whether a recovery of tenant has discarded records that p describes.
+// IsDiscarded reports whether a recovery of tenant has discarded records that p describes, or p is of a later epoch.
 func (p Part) IsDiscarded(tenant *metadatapb.Tenant) bool {
-	return max(p.EndOffset, p.DecodeLog().Start.Offset) > metadata.GetEpochEndOffset(tenant, p.LogEpoch)
+	endOffset := max(p.EndOffset, p.DecodeLog().Start.Offset)
+	return p.LogEpoch > metadata.GetLogEpoch(tenant) || endOffset > metadata.GetEpochEndOffset(tenant, p.LogEpoch)
 }
 
 func (p Part) listBlocks(blocks []*archivepb.Block) []Block {

@@ -114,7 +114,7 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	isRound := now >= g.nextRoundAt
 	if isRound {
-		g.nextRoundAt = now + eventloop.AddJitter(s.config.Random, s.config.Interval)
+		g.nextRoundAt = now + eventloop.AddJitter(s.config.Random, s.config.Interval/roundsPerInterval)
 	}
 	g.scanLogs(isRound)
 	if isRound && s.isAvailable {
@@ -141,13 +141,13 @@ func (g *Group) scanLogs(isRound bool) {
 				t.coveredAt[kind] = elapsed
 			}
 		}
-		if g.isSegmentDue(t, elapsed) && g.isArchivable(t) {
+		if g.isSegmentDue(t, elapsed) && !t.isUploading[kindSegment] && g.isArchivable(t) {
 			s.uploads.addRequest(g, kindSegment, t)
 		}
 		if !isRound {
 			continue
 		}
-		if t.hasPending(kindPack) && kindPack.estimatePendingBytes(t.log) < s.getObjectBytes() {
+		if g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) {
 			packed = append(packed, t)
 		}
 		g.evictArchived(t, elapsed)
@@ -171,14 +171,28 @@ func (t *tracker) getPendingAge(kind objectKind, elapsed int64) time.Duration {
 	return time.Duration(elapsed - max(t.coveredAt[kind], t.log.Timeline.FindElapsed(max(coveredTime, t.log.FirstTime))))
 }
 
-// isSegmentDue weighs the price of a request against local space: the less a log has, the longer it waits.
+// isUploadDue reports whether the bucket lacks a change that is one interval old.
+func (g *Group) isUploadDue(t *tracker, elapsed int64) bool {
+	return t.hasPending(kindPack) && t.getPendingAge(kindPack, elapsed) >= g.service.config.Interval
+}
+
+// hasSegmentBytes reports whether a log's chain lacks enough to be worth the price of a request.
+func (s *Service) hasSegmentBytes(t *tracker) bool {
+	return kindSegment.estimatePendingBytes(t.log) >= min(minSegmentBytes, s.getObjectBytes()/2)
+}
+
+// fillsSegment reports whether a log's chain lacks at least a whole object.
+func (s *Service) fillsSegment(t *tracker) bool {
+	return kindSegment.estimatePendingBytes(t.log) >= s.getObjectBytes()
+}
+
 func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
-	fullness := float64(kindSegment.estimatePendingBytes(t.log)) / float64(g.service.getObjectBytes())
-	if fullness >= 1 || !t.hasPending(kindSegment) {
-		return fullness >= 1
+	s := g.service
+	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) {
+		return true
 	}
-	intervalCount := float64(t.getPendingAge(kindSegment, elapsed)) / float64(g.service.config.Interval)
-	return fullness*intervalCount >= 1 || intervalCount >= maxSegmentDelayIntervals || t.coveredAt[kindSegment] < g.packs.flushedAt
+	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt
+	return t.hasPending(kindSegment) && (isFlushed || t.getPendingAge(kindSegment, elapsed) >= maxSegmentDelayIntervals*s.config.Interval)
 }
 
 // evictArchived drops the replicas' copies of the appends that are in the chain and older than Options.LocalAge.

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
@@ -12,10 +13,9 @@ import (
 type packCollector struct {
 	isRunning bool
 	mayExist  bool
-	// nextListingAt is when the packs are listed although none is known: an earlier leader's upload can arrive late.
-	nextListingAt time.Duration
-	// neededParts has one part that keeps each known pack, so that its manifest is not read in every round.
-	neededParts map[string]archive.Part
+	listedAt  time.Duration
+	// keepers has one part that keeps each known pack, so that its manifest is not read in every round.
+	keepers map[string]archive.Part
 
 	// Every log needs a segment that is at least as new as flushedAt, on the elapsed clock. That frees the packs with
 	// the tenants that were deleted up to the metadata version flushedVersion.
@@ -25,78 +25,90 @@ type packCollector struct {
 
 func (g *Group) collectPacks(now time.Duration) {
 	s, c := g.service, &g.packs
-	for _, deletion := range s.config.Metadata.ListUnerased(metadata.ArchiveNodeID) {
+	unerased := s.config.Metadata.ListUnerased(metadata.ArchiveNodeID)
+	for _, deletion := range unerased {
 		if deletion.GroupId == g.id && deletion.Version > c.flushedVersion {
 			c.flushedAt, c.flushedVersion = g.term.GetElapsed(), deletion.Version
 		}
 		c.mayExist = true
 	}
-	if c.isRunning || !c.mayExist && now < c.nextListingAt {
+	period := collectionIntervals * s.config.Interval
+	if !c.mayExist { // An earlier leader's upload can still arrive.
+		period = maxSegmentDelayIntervals * s.config.Interval
+	}
+	if c.isRunning || c.listedAt != 0 && now < c.listedAt+period {
 		return
 	}
-	c.isRunning, c.mayExist, c.nextListingAt = true, false, now+maxSegmentDelayIntervals*s.config.Interval
+	c.isRunning, c.mayExist, c.listedAt = true, false, now
 	pass := &collectionPass{
-		archive: s.archive, metadata: s.config.Metadata, chained: map[uint64]groupstate.Progress{}, neededParts: map[string]archive.Part{},
+		archive: s.archive, metadata: s.config.Metadata, chained: map[uint64]groupstate.Progress{},
+		knownKeepers: c.keepers, keepers: map[string]archive.Part{}, isErasurePending: len(unerased) > 0,
 	}
 	for _, log := range g.state.Logs {
 		if log.Phase == groupstate.Active {
 			pass.chained[log.TenantID] = log.GetArchive().Chained
 		}
 	}
-	s.runJob(func() error { return pass.deletePacks(g.id, c.neededParts) }, func(err error) {
-		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.neededParts) > 0
+	s.runJob(func() error { return pass.deletePacks(g.id) }, func(err error) {
+		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.keepers) > 0
 		if err == nil {
-			c.neededParts = pass.neededParts
+			c.keepers = pass.keepers
 		}
 	})
 }
 
 // collectionPass is the state of one job of a packCollector.
 type collectionPass struct {
-	archive     *archive.Archive
-	metadata    *metadata.State
-	chained     map[uint64]groupstate.Progress // By tenant ID.
-	neededParts map[string]archive.Part
+	archive               *archive.Archive
+	metadata              *metadata.State
+	chained               map[uint64]groupstate.Progress // By tenant ID.
+	knownKeepers, keepers map[string]archive.Part        // Before and after the pass.
+	isErasurePending      bool
 }
 
-func (p *collectionPass) deletePacks(groupID uint32, knownParts map[string]archive.Part) error {
+func (p *collectionPass) deletePacks(groupID uint32) error {
 	names, err := p.archive.ListPacks(groupID)
+	var obsoleteNames []string
+	for index := 0; err == nil && index < len(names); index++ {
+		var keeper archive.Part
+		if keeper, err = p.findKeeper(names[index]); keeper.Part != nil {
+			p.keepers[names[index]] = keeper
+		} else {
+			obsoleteNames = append(obsoleteNames, names[index])
+		}
+	}
 	if err != nil {
 		return err
-	}
-	var obsoleteNames []string
-	for _, name := range names {
-		var parts []archive.Part
-		if known, isKnown := knownParts[name]; isKnown {
-			parts = append(parts, known)
-		}
-		isNeeded, err := p.recordNeededPart(parts)
-		if !isNeeded && err == nil {
-			if parts, err = p.archive.ReadParts(name); err == nil {
-				isNeeded, err = p.recordNeededPart(parts)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if !isNeeded {
-			obsoleteNames = append(obsoleteNames, name)
-		}
 	}
 	return p.archive.DeleteObjects(obsoleteNames)
 }
 
-// recordNeededPart reports whether a restore needs one of a pack's parts, and adds the first such part to neededParts.
-func (p *collectionPass) recordNeededPart(parts []archive.Part) (bool, error) {
-	for _, part := range parts {
-		if isNeeded, err := p.checkNeeded(part); isNeeded || err != nil {
-			p.neededParts[part.ObjectName] = part
-			return true, err
+// findKeeper returns a part for which a pack must stay, or the zero value. A pack from before a recovery can have the
+// only copy of discarded records, so it stays unless it has a deleted tenant.
+func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
+	if known, isKnown := p.knownKeepers[name]; isKnown {
+		if isNeeded, err := p.checkNeeded(known); isNeeded || p.precedesRecovery(known) && !p.isErasurePending {
+			return known, err
 		}
 	}
-	return false, nil
+	parts, err := p.archive.ReadParts(name)
+	for _, part := range parts {
+		if isNeeded, err := p.checkNeeded(part); isNeeded {
+			return part, err
+		}
+	}
+	isDeleted := func(part archive.Part) bool { return p.metadata.GetTenant(part.TenantId) == nil }
+	if index := slices.IndexFunc(parts, p.precedesRecovery); index >= 0 && !slices.ContainsFunc(parts, isDeleted) {
+		return parts[index], nil
+	}
+	return archive.Part{}, err
 }
 
+func (p *collectionPass) precedesRecovery(part archive.Part) bool {
+	return part.LogEpoch < metadata.GetLogEpoch(p.metadata.GetTenant(part.TenantId))
+}
+
+// checkNeeded reports whether a restore needs part. After an error it returns true.
 func (p *collectionPass) checkNeeded(part archive.Part) (bool, error) {
 	isAllocated := part.TenantId < p.metadata.GetNextID()
 	tenant := p.metadata.GetTenant(part.TenantId)
@@ -115,7 +127,7 @@ func (p *collectionPass) checkNeeded(part archive.Part) (bool, error) {
 		}
 		p.chained[tenant.Id] = head.GetProgress()
 	}
-	if part.LogEpoch < metadata.GetLogEpoch(tenant) { // A recovery may have discarded its fences or its trim.
+	if p.precedesRecovery(part) { // The recovery may have discarded its fences or its trim.
 		return part.EndOffset > p.chained[tenant.Id].End.Offset, nil
 	}
 	return !p.chained[tenant.Id].Covers(part.DecodeLog()), nil

@@ -18,9 +18,9 @@ const (
 	readTimeout = 5 * time.Second
 	// maxTenantReadCount bounds a tenant's unanswered reads.
 	maxTenantReadCount = 256
-	// A read of at least minReadAheadBytes loads the next readAheadBlockCount blocks, if there is room.
-	minReadAheadBytes   = 256 << 10
-	readAheadBlockCount = 12
+	// A read of at least minReadAheadBytes loads the next readAheadBytes, if there is room.
+	minReadAheadBytes = 256 << 10
+	readAheadBytes    = 24 << 20
 )
 
 var (
@@ -65,7 +65,7 @@ func (s *Service) ReadAppends(
 			r.dropBlocks(func(other *cachedBlock) bool { return other.isUsed && other.End.Offset == block.Start.Offset })
 		}
 		if maxBytes >= minReadAheadBytes {
-			r.readAhead(block)
+			r.readAhead(block.End.Offset)
 		}
 		done(appends[:max(fittingCount, 1)], loadedBytes, nil)
 	})
@@ -109,11 +109,11 @@ func (s *Service) findBlock(log *groupstate.Log, limit logstore.BoundaryLimit, d
 		r.awaitBlock(request, block)
 		return
 	}
-	r.locateBlocks(limit, request, func(blocks []archive.Block, err error) {
+	r.locateBlocks(limit, request, func(found archive.Location, err error) {
 		if err != nil {
 			r.answerRequest(request, nil, err)
 		} else {
-			r.awaitBlock(request, r.loadBlock(blocks[0]))
+			r.awaitBlock(request, r.loadBlock(found.Blocks[0]))
 		}
 	})
 }
@@ -147,13 +147,13 @@ func (r *reader) findCached(limit logstore.BoundaryLimit) *cachedBlock {
 }
 
 // locateBlocks calls Chain.FindBlocks in a job, unless request, which may be nil, is answered first.
-func (r *reader) locateBlocks(limit logstore.BoundaryLimit, request *readRequest, done func([]archive.Block, error)) {
+func (r *reader) locateBlocks(limit logstore.BoundaryLimit, request *readRequest, done func(archive.Location, error)) {
 	chain := archive.Chain{Archive: r.service.archive, TenantID: r.log.TenantID, Head: r.log.GetArchive().Head}
-	var blocks []archive.Block
+	var found archive.Location
 	r.jobs = append(r.jobs, readJob{
 		request: request,
-		work:    func() (err error) { blocks, err = chain.FindBlocks(limit); return err },
-		done:    func(err error) { done(blocks, err) },
+		work:    func() (err error) { found, err = chain.FindBlocks(limit); return err },
+		done:    func(err error) { done(found, err) },
 	})
 	r.service.startReadJobs()
 }
@@ -161,7 +161,7 @@ func (r *reader) locateBlocks(limit logstore.BoundaryLimit, request *readRequest
 // loadBlock returns the cached form of located. If there is none, its download precedes the reader's other jobs.
 func (r *reader) loadBlock(located archive.Block) *cachedBlock {
 	s := r.service
-	if block := r.findCached(logstore.BoundaryLimit{Offset: located.Start.GetOffset()}); block != nil {
+	if block := r.findOffset(located.Start.GetOffset()); block != nil {
 		return block
 	}
 	block := &cachedBlock{Block: located}
@@ -184,23 +184,41 @@ func (r *reader) loadBlock(located archive.Block) *cachedBlock {
 	return block
 }
 
-// readAhead loads the blocks after current that only the chain has.
-func (r *reader) readAhead(current *cachedBlock) {
-	limit, missingCount := logstore.BoundaryLimit{}, readAheadBlockCount+1
-	for block := current; block != nil; block = r.findCached(limit) {
-		limit.Offset, missingCount = block.End.Offset, missingCount-1
+// readAhead loads the blocks from offset on that only the chain has.
+func (r *reader) readAhead(offset uint64) {
+	remainingBytes := readAheadBytes
+	for block := r.findOffset(offset); block != nil; block = r.findOffset(offset) {
+		offset, remainingBytes = block.End.Offset, remainingBytes-block.GetStoredBytes()
 	}
-	isArchived := limit.Offset >= r.log.Start.Offset && limit.Offset < r.log.GetLocalStart().Offset
-	if r.isReadingAhead || missingCount <= 0 || !isArchived || !r.hasRoomForBlock() {
+	r.loadSegment(offset, remainingBytes, func(found archive.Location, segmentBytes int) {
+		for _, nextOffset := range found.NextOffsets { // Those segments are taken to be of the same size.
+			remainingBytes -= segmentBytes
+			r.loadSegment(nextOffset, remainingBytes, func(archive.Location, int) {})
+		}
+	})
+}
+
+func (r *reader) findOffset(offset uint64) *cachedBlock {
+	return r.findCached(logstore.BoundaryLimit{Offset: offset})
+}
+
+// loadSegment loads up to maxBytes of a segment, from offset, unless that is under way or there is no room.
+func (r *reader) loadSegment(offset uint64, maxBytes int, onLocated func(found archive.Location, sizeBytes int)) {
+	isArchived := offset >= r.log.Start.Offset && offset < r.log.GetLocalStart().Offset
+	isUnderWay := r.findOffset(offset) != nil || slices.Contains(r.searchedOffsets, offset)
+	if maxBytes <= 0 || !isArchived || isUnderWay || !r.hasRoomForBlock() {
 		return
 	}
-	r.isReadingAhead = true
-	r.locateBlocks(limit, nil, func(blocks []archive.Block, _ error) {
-		r.isReadingAhead = false
-		for _, located := range blocks[:min(len(blocks), missingCount)] {
-			if r.hasRoomForBlock() {
+	r.searchedOffsets = append(r.searchedOffsets, offset)
+	r.locateBlocks(logstore.BoundaryLimit{Offset: offset}, nil, func(found archive.Location, _ error) {
+		r.searchedOffsets = slices.DeleteFunc(r.searchedOffsets, func(other uint64) bool { return other == offset })
+		sizeBytes := 0
+		for _, located := range found.Blocks {
+			if sizeBytes < maxBytes && r.hasRoomForBlock() {
 				r.loadBlock(located)
 			}
+			sizeBytes += located.GetStoredBytes()
 		}
+		onLocated(found, sizeBytes)
 	})
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 )
 
-// maxReadJobCount bounds the requests that a node's reads have in flight.
-const maxReadJobCount = 32
+const (
+	// maxReadJobCount bounds the requests that a node's reads have in flight.
+	maxReadJobCount = 32
+	// maxReaderBlockCount bounds the search of a reader's blocks.
+	maxReaderBlockCount = 64
+)
 
 // readSet divides a node's read jobs and cached blocks among tenants. A tenant gets more of either only while it has
 // less than remains free, so it never has more than half, and a tenant that has none does not wait for the others.
@@ -28,7 +32,7 @@ type reader struct {
 
 	downloads, jobs []readJob // Waiting.
 	runningCount    int
-	isReadingAhead  bool
+	searchedOffsets []uint64 // By read-ahead jobs.
 
 	blocks     []*cachedBlock // Oldest first.
 	blockBytes int
@@ -53,7 +57,9 @@ func (s *Service) getReader(log *groupstate.Log) *reader {
 
 func (s *Service) getFreeBlockBytes() int { return s.config.MemoryBytes/8*3 - s.reads.blockBytes }
 
-func (r *reader) hasRoomForBlock() bool { return r.blockBytes < r.service.getFreeBlockBytes() }
+func (r *reader) hasRoomForBlock() bool {
+	return r.blockBytes < r.service.getFreeBlockBytes() && len(r.blocks)+len(r.searchedOffsets) < maxReaderBlockCount
+}
 
 func isLoaded(block *cachedBlock) bool { return block.appends != nil }
 
@@ -62,14 +68,22 @@ func (r *reader) addBlock(block *cachedBlock) {
 	s := r.service
 	r.blocks, r.blockBytes = append(r.blocks, block), r.blockBytes+block.GetStoredBytes()
 	s.reads.blockBytes += block.GetStoredBytes()
+	if len(r.blocks) > maxReaderBlockCount {
+		r.dropOldestBlock()
+	}
 	for s.getFreeBlockBytes() < 0 {
 		largest := slices.MaxFunc(s.reads.readers, func(a, b *reader) int { return cmp.Compare(a.getDroppableBytes(), b.getDroppableBytes()) })
-		index := slices.IndexFunc(largest.blocks, isLoaded)
-		if index < 0 {
+		if largest.getDroppableBytes() == 0 {
 			return
 		}
-		oldest := largest.blocks[index]
-		largest.dropBlocks(func(other *cachedBlock) bool { return other == oldest })
+		largest.dropOldestBlock()
+	}
+}
+
+func (r *reader) dropOldestBlock() {
+	if index := slices.IndexFunc(r.blocks, isLoaded); index >= 0 {
+		oldest := r.blocks[index]
+		r.dropBlocks(func(other *cachedBlock) bool { return other == oldest })
 	}
 }
 

@@ -1,9 +1,9 @@
 // Package archiver copies the logs of the groups that a node leads to the cluster's archive, drops the local copies,
 // and reads archived records back. No commit waits for it.
 //
-// Once in each interval a Group uploads all its changes as one pack, which bounds the lag at a fixed cost. A log gets a
-// segment of its own when enough has accumulated. A replica drops an append only after a committed entry names a
-// verified segment with it. See journal/archive.md.
+// A change is uploaded once it is one interval old: in a segment of its log if that has gathered enough, and
+// otherwise in its group's next pack, which bounds the lag at a fixed cost. A replica drops an append only after
+// a committed entry names a verified segment with it. See journal/archive.md.
 //
 // The package runs on the node's event loop, and accesses the bucket in jobs.
 package archiver
@@ -36,14 +36,20 @@ const (
 	// maxSegmentDelayIntervals bounds the time until a change is in a segment, and so the life of a pack.
 	maxSegmentDelayIntervals = 240
 	// maxLagIntervals is the lag that is reported as a problem.
-	maxLagIntervals  = 8
-	scansPerInterval = 8
+	maxLagIntervals = 8
+	// collectionIntervals is the time between two searches for a group's obsolete packs.
+	collectionIntervals = 4
+	scansPerInterval    = 8
+	roundsPerInterval   = 2
 )
+
+// minSegmentBytes bounds the requests for each stored byte.
+const minSegmentBytes = 1 << 20
 
 // Options configures archiving. A node without a Bucket archives nothing.
 type Options struct {
 	Bucket objectstore.Bucket
-	// Interval is the time between two packs of a group. 0 selects DefaultInterval.
+	// Interval is the age at which a change is uploaded. 0 selects DefaultInterval.
 	Interval time.Duration
 	// LocalAge is the age up to which the replicas keep an archived append, unless space is low.
 	LocalAge time.Duration

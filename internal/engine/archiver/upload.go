@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"slices"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/archive"
@@ -12,11 +13,21 @@ import (
 // maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
 const maxUploadCount = 16
 
-// uploadQueue has a node's uploads. Packs start first, since they decide the lag, and segments in turn.
+// The classes of uploads, from the highest priority. A log with a backlog thus adds nothing to the lag of the others.
+const (
+	classPack = iota
+	classSegment
+	classFullSegment
+	classCount
+)
+
+// uploadQueue has a node's uploads.
 type uploadQueue struct {
-	waiting       [kindCount][]*upload
+	waiting       [classCount][]*upload
 	runningCount  int
 	reservedBytes int
+	// isPausing is set between two starts in classSegment. Many logs become due together, and would be a burst.
+	isPausing bool
 }
 
 // upload builds one object, stores it, and proposes the entry that names it.
@@ -43,25 +54,40 @@ func (q *uploadQueue) addRequest(g *Group, kind objectKind, trackers ...*tracker
 	for _, t := range trackers {
 		t.isQueued[kind] = true
 	}
-	q.waiting[kind] = append(q.waiting[kind], &upload{Service: g.service, group: g, kind: kind, trackers: trackers})
+	class := classPack
+	if kind == kindSegment && g.service.fillsSegment(trackers[0]) {
+		class = classFullSegment
+	} else if kind == kindSegment {
+		class = classSegment
+	}
+	q.waiting[class] = append(q.waiting[class], &upload{Service: g.service, group: g, kind: kind, trackers: trackers})
 }
 
 func (q *uploadQueue) removeGroup(g *Group) {
-	for kind := range q.waiting {
-		q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(u *upload) bool { return u.group == g })
+	for class := range q.waiting {
+		q.waiting[class] = slices.DeleteFunc(q.waiting[class], func(u *upload) bool { return u.group == g })
 	}
 }
 
-func (s *Service) hasRoomForUpload() bool {
-	return s.uploads.runningCount < maxUploadCount && s.uploads.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2
+func (s *Service) canStartUpload(class int) bool {
+	q := &s.uploads
+	hasRoom := q.runningCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2
+	return len(q.waiting[class]) > 0 && s.isAvailable && hasRoom && (class != classSegment || !q.isPausing)
 }
 
 func (s *Service) startUploads() {
-	for kind := range s.uploads.waiting {
-		for waiting := &s.uploads.waiting[kind]; len(*waiting) > 0 && s.isAvailable && s.hasRoomForUpload(); {
+	q := &s.uploads
+	for class := range q.waiting {
+		for waiting := &q.waiting[class]; s.canStartUpload(class); {
 			next := (*waiting)[0]
 			(*waiting)[0], *waiting = nil, (*waiting)[1:]
-			next.start()
+			if next.start(); class == classSegment && len(*waiting) > 0 {
+				q.isPausing = true
+				s.config.Loop.After(s.config.Interval/scansPerInterval/time.Duration(maxUploadCount+len(*waiting)), func() {
+					q.isPausing = false
+					s.startUploads()
+				})
+			}
 		}
 	}
 }
@@ -202,7 +228,7 @@ func (u *upload) finish(isCommitted bool) {
 	var remaining []*tracker
 	for _, p := range u.parts {
 		p.tracker.isUploading[u.kind] = false
-		isLeftOut := u.kind == kindSegment || !p.isComplete() && u.getFreeBytes() <= 0
+		isLeftOut := !p.isComplete() && u.getFreeBytes() <= 0 || u.kind == kindSegment && u.fillsSegment(p.tracker)
 		if isCommitted && isLeftOut || !u.isAvailable {
 			remaining = append(remaining, p.tracker)
 		}

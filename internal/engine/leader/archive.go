@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -25,7 +26,13 @@ func (term *Term) GetElapsed() int64 { return term.getElapsed() }
 // IsArchivable reports whether a log is the current one of its tenant, and nothing that ends it has been proposed.
 func (term *Term) IsArchivable(logID uint64) bool {
 	record := term.set.metadata.GetTenantByLog(logID)
-	return record.GetLogId() == logID && term.state.Logs[logID] != nil && term.getTenant(record, logID).phase != groupstate.Sealed
+	if record.GetLogId() != logID || term.state.Logs[logID] == nil {
+		return false
+	}
+	if metadata.IsRestoring(record) { // Once it is active, its next epoch is about to start.
+		return term.getTenant(record, logID).phase == groupstate.Importing
+	}
+	return term.getTenant(record, logID).phase == groupstate.Active
 }
 
 // endsInArchive reports whether the first retained append that limit does not select may be only in the archive.
@@ -39,7 +46,8 @@ func (t *tenant) checkArchiveResult(err error) *fairlogv1.Failure {
 		return t.checkStorageResult(err)
 	}
 	// The cause names the bucket, so only the node's log and the status have it.
-	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read the archive", t.set.nodeID).WithRetryAfter(time.Second)
+	// UNAVAILABLE would make clients look for another leader, which delays the appends of the whole group.
+	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "node %d could not read the archive", t.set.nodeID).WithRetryAfter(time.Second)
 }
 
 // findBoundary is logstore.Store.FindBoundary for the whole log. A search of the archive also returns the end of its block.

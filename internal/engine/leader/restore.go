@@ -29,7 +29,7 @@ func (op *operation) getRawKey() []byte {
 }
 
 func refuseAsRestoring(record *metadatapb.Tenant) *fairlogv1.Failure {
-	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the restore of tenant %q has not finished", record.Name).
+	return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_MOVING, "the restore of tenant %q has not finished", record.Name).
 		WithRetryAfter(time.Second)
 }
 

@@ -141,8 +141,8 @@ func (s *State) finishRestore(request *metadatapb.FinishRestore) *fairlogv1.Fail
 	if IsRestoring(tenant) {
 		updated := proto.CloneOf(tenant)
 		updated.LimitRate = cmp.Or(tenant.LimitRate, tenant.Origin.LimitRate)
-		updated.Origin.Restoring, updated.Origin.LimitRate = false, 0
-		updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: request.EndOffset})
+		updated.Origin.Restoring, updated.Origin.LimitRate, updated.Origin.LogEpoch = false, 0, s.allocateID()
+		updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: updated.Origin.LogEpoch, StartOffset: request.EndOffset})
 		s.replaceTenant(tenant, updated)
 	}
 	return nil

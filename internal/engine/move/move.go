@@ -152,7 +152,7 @@ func (m *move) finishRound(source *groupstate.Log, ages []byte, elapsed time.Dur
 // prepareNextRound follows a round of elapsed duration in which the source was not sealed.
 func (m *move) prepareNextRound(elapsed time.Duration) {
 	isOvertaking := m.roundCount == 0 || elapsed < longRoundTime || elapsed < m.lastRoundTime*3/4 ||
-m.roundBytes < minLimitedRoundBytes
+		m.roundBytes < minLimitedRoundBytes
 	m.roundCount++
 	m.lastRoundTime = elapsed
 	isLastRound := elapsed < shortRoundTime || m.roundCount >= maxMoveRounds && elapsed < longRoundTime

@@ -50,13 +50,13 @@ type Result struct {
 	Error            string `json:"error,omitempty"`
 }
 
-// Run restores the tenants with names, or all if names is empty. The failure of a tenant does not stop the others.
-func (r *Restore) Run(ctx context.Context, names []string) ([]Result, error) {
+// Run restores the tenants of Source. The failure of a tenant does not stop the others.
+func (r *Restore) Run(ctx context.Context) ([]Result, error) {
 	routes, err := r.Client.Cluster().GetRoutes(ctx, &fairlogv1.GetRoutesRequest{})
 	if err != nil {
 		return nil, err
 	}
-	tenants, err := r.Source.loadTenants(ctx, names)
+	tenants, err := r.Source.loadTenants(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
@@ -25,15 +26,15 @@ const (
 	cachedManifestCount  = 4096
 )
 
-// Source is an archive with its newest catalog.
+// Source is an archive with the selected tenants of its newest catalog.
 type Source struct {
 	ID      string
 	Catalog *archivepb.Catalog
 	archive *archive.Archive
 }
 
-// OpenSource returns the archive with id, or the only archive in bucket that has tenants if id is empty.
-func OpenSource(bucket objectstore.Bucket, id string) (*Source, error) {
+// OpenSource selects the tenants with names, or all if names is empty. id may be empty if only one archive has them.
+func OpenSource(bucket objectstore.Bucket, id string, names []string) (*Source, error) {
 	ids, err := archive.ListIDs(bucket)
 	if err != nil {
 		return nil, err
@@ -47,15 +48,22 @@ func OpenSource(bucket objectstore.Bucket, id string) (*Source, error) {
 		if source.Catalog, err = source.archive.ReadCatalog(); err != nil {
 			return nil, err
 		}
+		if source.Catalog != nil && len(names) > 0 {
+			source.Catalog.Tenants = slices.DeleteFunc(source.Catalog.Tenants, func(tenant *metadatapb.Tenant) bool {
+				return !slices.Contains(names, tenant.Name)
+			})
+		}
 		if len(source.Catalog.GetTenants()) > 0 {
 			sources = append(sources, source)
 		}
 	}
 	switch {
 	case len(sources) == 1:
-		return sources[0], nil
-	case id != "":
-		return nil, fmt.Errorf("the bucket has no archive %q with tenants", id)
+		return sources[0], sources[0].checkNames(names)
+	case id != "" && !slices.Contains(ids, id):
+		return nil, fmt.Errorf("the bucket has no archive %q", id)
+	case len(sources) == 0 && len(names) > 0:
+		return nil, fmt.Errorf("the archive has no tenant %q", names[0])
 	case len(sources) == 0:
 		return nil, errors.New("the bucket has no archive with tenants")
 	}
@@ -65,6 +73,26 @@ func OpenSource(bucket objectstore.Bucket, id string) (*Source, error) {
 			time.Unix(0, source.Catalog.Time).UTC().Format(time.RFC3339))
 	}
 	return nil, fmt.Errorf("the bucket has the archives of %d clusters; select one with --archive-id:%s", len(sources), &descriptions)
+}
+
+func (s *Source) checkNames(names []string) error {
+	for _, name := range names {
+		if !slices.ContainsFunc(s.Catalog.Tenants, func(tenant *metadatapb.Tenant) bool { return tenant.Name == name }) {
+			return fmt.Errorf("archive %s has no tenant %q", s.ID, name)
+		}
+	}
+	return nil
+}
+
+// SelectPreviousEpochs selects each tenant as it was before its last recovery, with the records that were discarded.
+func (s *Source) SelectPreviousEpochs() error {
+	for _, tenant := range s.Catalog.Tenants {
+		if metadata.GetLogEpoch(tenant) <= max(tenant.Origin.GetLogEpoch(), metadata.FirstLogEpoch) {
+			return fmt.Errorf("tenant %q has not been through a recovery", tenant.Name)
+		}
+		tenant.Epochs = tenant.Epochs[:len(tenant.Epochs)-1]
+	}
+	return nil
 }
 
 // archivedTenant is a tenant of the catalog, with its parts in packs.
@@ -86,23 +114,14 @@ func runConcurrently[Item any](ctx context.Context, limit int, items []Item, wor
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// loadTenants returns the tenants with names, or all if names is empty.
-func (s *Source) loadTenants(ctx context.Context, names []string) ([]*archivedTenant, error) {
-	var tenants []*archivedTenant
+func (s *Source) loadTenants(ctx context.Context) (tenants []*archivedTenant, err error) {
 	tenantsByID := map[uint64]*archivedTenant{}
 	for _, tenant := range s.Catalog.Tenants {
-		if len(names) == 0 || slices.Contains(names, tenant.Name) {
-			tenantsByID[tenant.Id] = &archivedTenant{Tenant: tenant}
-			tenants = append(tenants, tenantsByID[tenant.Id])
-		}
-	}
-	for _, name := range names {
-		if !slices.ContainsFunc(tenants, func(tenant *archivedTenant) bool { return tenant.Name == name }) {
-			return nil, fmt.Errorf("archive %s has no tenant %q", s.ID, name)
-		}
+		tenantsByID[tenant.Id] = &archivedTenant{Tenant: tenant}
+		tenants = append(tenants, tenantsByID[tenant.Id])
 	}
 	// Most parts of the packs are in the chains too, and all of them might not fit in memory.
-	err := runConcurrently(ctx, manifestRequestCount, tenants, func(tenant *archivedTenant) error {
+	err = runConcurrently(ctx, manifestRequestCount, tenants, func(tenant *archivedTenant) error {
 		_, head, _ := s.archive.FindChain(tenant.Tenant) // The tenant's restore reports the error.
 		tenant.chained = head.GetProgress()
 		return nil

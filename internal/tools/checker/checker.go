@@ -62,6 +62,9 @@ func (o *Options) Validate() error {
 		if !slices.Contains(ListFaults(), name) {
 			return fmt.Errorf("fault is %q, expected one of %v", name, ListFaults())
 		}
+		if IsArchiveFault(name) && o.Local.ArchiveURL == "" {
+			return fmt.Errorf("fault %q needs an archive URL", name)
+		}
 	}
 	return nil
 }
@@ -141,6 +144,11 @@ func (s *session) runPhases(ctx context.Context, sdks []*client.Client, faults *
 	s.printProgress("comparing replicas")
 	if err := s.compareReplicas(ctx); err != nil {
 		return err
+	}
+	if s.options.Local.ArchiveURL != "" {
+		if err := s.compareRestored(ctx); err != nil {
+			return err
+		}
 	}
 	if err := s.recordRest(ctx); err != nil || faults != nil {
 		return err

@@ -129,8 +129,6 @@ func (s *session) compareReplicas(ctx context.Context) error {
 }
 
 func (s *session) readReplica(ctx context.Context, t *tenant, groupID, nodeID uint32) error {
-	s.addOperation(&history.Operation{Kind: history.Replica, Tenant: t.name, NodeID: nodeID, Start: s.getElapsedTime()})
-	via := newGRPCRoute(s.admin, nodeID, false)
 	// Leader balancing, or the quarantine of a damaged replica, can take the leadership away again.
 	transferSlot := make(chan struct{}, 1)
 	transferLeader := func(ctx context.Context) (err error) {
@@ -142,8 +140,14 @@ func (s *session) readReplica(ctx context.Context, t *tenant, groupID, nodeID ui
 		}
 		return err
 	}
+	return s.readWholeLog(ctx, t, newGRPCRoute(s.admin, nodeID, false), transferLeader)
+}
+
+// readWholeLog reads every record and key of a tenant from one node. It calls onFailure, if set, after each failure.
+func (s *session) readWholeLog(ctx context.Context, t *tenant, via route, onFailure func(context.Context) error) error {
+	s.addOperation(&history.Operation{Kind: history.Replica, Tenant: t.name, NodeID: via.nodeID, Start: s.getElapsedTime()})
 	for offset := uint64(0); ; {
-		o, err := s.requireSuccess(ctx, via, history.Operation{Kind: history.Read, Tenant: t.name, Offset: offset, IsFinal: true}, transferLeader)
+		o, err := s.requireSuccess(ctx, via, history.Operation{Kind: history.Read, Tenant: t.name, Offset: offset, IsFinal: true}, onFailure)
 		if err != nil {
 			return err
 		}
@@ -155,7 +159,7 @@ func (s *session) readReplica(ctx context.Context, t *tenant, groupID, nodeID ui
 	}
 	keys, _ := s.listKeys(t)
 	return queryKeys(ctx, keys, func(ctx context.Context, key uint64) error {
-		_, err := s.requireSuccess(ctx, via, history.Operation{Kind: history.Lookup, Tenant: t.name, Key: key, IsFinal: true}, transferLeader)
+		_, err := s.requireSuccess(ctx, via, history.Operation{Kind: history.Lookup, Tenant: t.name, Key: key, IsFinal: true}, onFailure)
 		return err
 	})
 }

@@ -38,6 +38,8 @@ var faults = []fault{
 	{"disk-full", false, (*injector).fillDisks},
 	{"clock-skew", false, (*injector).skewOneClock},
 	{"clock-skew-all", false, (*injector).skewAllClocks},
+	{"archive-outage", false, (*injector).stopBucket},
+	{"archive-errors", false, (*injector).degradeBucket},
 	{"wipe", true, makeDiskFault((*injector).wipeDisk)},
 	{"restore", true, makeDiskFault((*injector).restoreOldCopy)},
 	{"rollback", true, (*injector).rollBackDisk},
@@ -92,6 +94,9 @@ func startInjector(ctx context.Context, s *session) (*injector, error) {
 	i := &injector{session: s, random: s.newRandom(1)}
 	options := s.options.Local
 	options.Temporary, options.EnableFaultInjection = true, true
+	if options.ArchiveURL != "" {
+		options.ExtraArguments = slices.Concat(archiveArguments, options.ExtraArguments)
+	}
 	options.OnExit = func(exit localcluster.Exit) {
 		if _, mayExit := i.mayExit.LoadAndDelete(exit.NodeID); !mayExit {
 			s.addEvent(history.Error, "%v", exit)

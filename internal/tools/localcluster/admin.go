@@ -138,7 +138,7 @@ func (c *Cluster) AddNode(ctx context.Context, zone string) (uint32, error) {
 	c.mutex.Lock()
 	spec := c.spec
 	c.mutex.Unlock()
-	basePort, err := findFreePorts(portsPerNode, listAddresses(spec.Nodes))
+	basePort, err := FindFreePorts(portsPerNode, listAddresses(spec.Nodes))
 	if err != nil {
 		return 0, err
 	}

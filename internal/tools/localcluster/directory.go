@@ -176,7 +176,7 @@ func makeSpec(options Options) (metadata.Spec, error) {
 	basePort := cmp.Or(options.BasePort, options.DefaultBasePort)
 	if basePort == 0 {
 		var err error
-		if basePort, err = findFreePorts(nodeCount*portsPerNode, nil); err != nil {
+		if basePort, err = FindFreePorts(nodeCount*portsPerNode, nil); err != nil {
 			return spec, err
 		}
 	}

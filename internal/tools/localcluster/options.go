@@ -43,6 +43,8 @@ type Options struct {
 	NodeCoreCount int
 	// Admission is the nodes' --admission.
 	Admission string
+	// ArchiveURL is the nodes' --archive-url.
+	ArchiveURL string
 	// TLS creates certificates and uses them on every listener. An existing cluster keeps its setting.
 	TLS bool
 	// EnableFaultInjection permits SetFaults. A nonzero Model implies it.

@@ -34,8 +34,8 @@ func checkAddressFree(address string) error {
 	return listener.Close()
 }
 
-// findFreePorts returns the first of portCount consecutive free ports outside reservedAddresses.
-func findFreePorts(portCount int, reservedAddresses []string) (int, error) {
+// FindFreePorts returns the first of portCount consecutive free ports outside reservedAddresses.
+func FindFreePorts(portCount int, reservedAddresses []string) (int, error) {
 search:
 	for range 100 {
 		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-portCount)

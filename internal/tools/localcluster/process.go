@@ -101,6 +101,9 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	addIf(model.BandwidthBytes > 0, "--model-disk-bandwidth", strconv.FormatUint(model.BandwidthBytes, 10))
 	addIf(model.OperationsPerSecond > 0, "--model-disk-iops", fmt.Sprint(model.OperationsPerSecond))
 	addIf(model.ZoneRoundTrip > 0, "--model-zone-rtt", model.ZoneRoundTrip.String())
+	if c.options.ArchiveURL != "" {
+		command = append(command, "--archive-url", c.options.ArchiveURL)
+	}
 	return append(command, c.options.ExtraArguments...)
 }
 

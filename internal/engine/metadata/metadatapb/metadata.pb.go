@@ -1902,8 +1902,10 @@ type Origin struct {
 	HashSecret   []byte `protobuf:"bytes,3,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
 	HashTenantId uint64 `protobuf:"varint,4,opt,name=hash_tenant_id,json=hashTenantId,proto3" json:"hash_tenant_id,omitempty"`
 	// Set until FinishRestore, which also applies limit_rate.
-	Restoring     bool   `protobuf:"varint,5,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	LimitRate     uint64 `protobuf:"varint,6,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
+	Restoring bool   `protobuf:"varint,5,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	LimitRate uint64 `protobuf:"varint,6,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
+	// The epoch that FinishRestore started.
+	LogEpoch      uint64 `protobuf:"varint,7,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1976,6 +1978,13 @@ func (x *Origin) GetRestoring() bool {
 func (x *Origin) GetLimitRate() uint64 {
 	if x != nil {
 		return x.LimitRate
+	}
+	return 0
+}
+
+func (x *Origin) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
 	}
 	return 0
 }
@@ -2707,7 +2716,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"endOffsets\"-\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\x01 \x01(\tR\tarchiveId\"\xc8\x01\n" +
+	"archive_id\x18\x01 \x01(\tR\tarchiveId\"\xe5\x01\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
@@ -2717,7 +2726,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ehash_tenant_id\x18\x04 \x01(\x04R\fhashTenantId\x12\x1c\n" +
 	"\trestoring\x18\x05 \x01(\bR\trestoring\x12\x1d\n" +
 	"\n" +
-	"limit_rate\x18\x06 \x01(\x04R\tlimitRate\"\x81\x01\n" +
+	"limit_rate\x18\x06 \x01(\x04R\tlimitRate\x12\x1b\n" +
+	"\tlog_epoch\x18\a \x01(\x04R\blogEpoch\"\x81\x01\n" +
 	"\rIDReservation\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x19\n" +

@@ -894,6 +894,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.HashTenantId = m.HashTenantId
 	r.Restoring = m.Restoring
 	r.LimitRate = m.LimitRate
+	r.LogEpoch = m.LogEpoch
 	if rhs := m.HashSecret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3214,6 +3215,11 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LimitRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitRate))
 		i--
@@ -4577,6 +4583,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.LimitRate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LimitRate))
+	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9763,6 +9772,25 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LimitRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15694,6 +15722,25 @@ func (m *Origin) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LimitRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
