@@ -13,10 +13,12 @@ const (
 	planInterval = time.Second
 	// buildReserveDivisor sets the part of the filters' memory that plans leave to flushes and merges.
 	buildReserveDivisor = 8
+	// maxConcurrentFilterSteps hides the latency of the reads, each of which has at most 80 KiB.
+	maxConcurrentFilterSteps = 8
 )
 
 // filterState is the part of Index that decides which filters are in memory, and with how many columns.
-// It alternates between a plan and its changes, and runs one job at a time.
+// It alternates between a plan and its changes.
 type filterState struct {
 	demands       map[uint64]demand
 	isMemoryShort bool // As of the last plan.
@@ -124,10 +126,22 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 		x.loop.After(delay, x.startFilterPlan)
 		return
 	}
-	var step filterStep
-	for ; len(changes) > 0 && step.workBytes < 4*stepBytes; changes = changes[1:] {
-		step.addChange(changes[0])
+	runningCount := 0
+	for ; len(changes) > 0 && runningCount < maxConcurrentFilterSteps; runningCount++ {
+		step := new(filterStep)
+		for ; len(changes) > 0 && step.workBytes < stepBytes; changes = changes[1:] {
+			step.addChange(changes[0])
+		}
+		x.runFilterStep(step, func() {
+			if runningCount--; runningCount == 0 {
+				x.changeFilters(changes, isPartial)
+			}
+		})
 	}
+}
+
+// runFilterStep calls done unless the step fails.
+func (x *Index) runFilterStep(step *filterStep, done func()) {
 	var err error
 	startJob := func(work, done func()) { x.pacer.Go(pacer.Read, step.readBytes, work, done) }
 	if len(x.waitingLogs) > 0 {
@@ -145,7 +159,7 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 			x.options.OnFatal(err)
 			return
 		}
-		x.changeFilters(changes, isPartial)
+		done()
 	})
 }
 
