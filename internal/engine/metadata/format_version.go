@@ -61,6 +61,5 @@ func (s *State) raiseFormatVersion(request *metadatapb.RaiseFormatVersion) *fair
 		}
 	}
 	s.formatVersion.Store(max(s.formatVersion.Load(), request.FormatVersion))
-	s.topologyVersion.Add(1)
 	return nil
 }
