@@ -22,7 +22,7 @@ type Node struct {
 	PathDelay   time.Duration // From a proposal here to its acknowledgment.
 
 	IsAvailable    bool // It is running, is not stopping, and has disk space.
-	IsStable       bool // It is ready and not excluded.
+	IsStable       bool // It is ready, has loaded its key filters, and is not excluded.
 	IsMisaddressed bool // It does not answer at its address, so clients probably cannot reach it.
 
 	reference time.Duration // The lowest among its groups.

@@ -71,7 +71,7 @@ func (n *Node) measureSelf(now time.Duration) {
 	status.Load = uint64(load)
 	status.CommitDelayMicroseconds = uint64(weightedDelay / max(measuredLoad, 1))
 	status.DiskDelayMicroseconds = uint64(n.store.WAL.GetDelay().Microseconds())
-	status.Stable = !n.balance.leaders.IsExcluded(now) && n.isReady()
+	status.Stable = !n.balance.leaders.IsExcluded(now) && n.isReady() && !n.store.Keys.IsWarmingUp()
 }
 
 // getPathDelay returns the recent time from a proposal here to its acknowledgment by a node, or 0.
