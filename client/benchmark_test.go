@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -13,7 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
-// sinkNode acknowledges every append at once. Node N leads group N, and tenant "N" is in that group.
+// sinkNode acknowledges every append at once. Node N leads group N.
 type sinkNode struct {
 	fairlogv1.UnimplementedLogServiceServer
 	fairlogv1.UnimplementedClusterServiceServer
@@ -39,7 +42,8 @@ func (s *sinkNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) 
 	return err
 }
 
-// BenchmarkAppendAsync drives one client with 1 KB appends. Its allocations include those of the 12 servers.
+// BenchmarkAppendAsync drives one client with 1 KB appends of 2,700 tenants.
+// Its allocations include those of the 12 servers.
 func BenchmarkAppendAsync(b *testing.B) {
 	routes := &fairlogv1.GetRoutesResponse{}
 	var servers []func()
@@ -47,12 +51,14 @@ func BenchmarkAppendAsync(b *testing.B) {
 		listener := listenLocally(b, "127.0.0.1:0")
 		routes.Nodes = append(routes.Nodes, &fairlogv1.GetRoutesResponse_Node{Id: id, GrpcAddress: listener.Addr().String()})
 		routes.Groups = append(routes.Groups, &fairlogv1.GetRoutesResponse_Group{Id: id, LeaderNodeId: id, ReplicaNodeIds: []uint32{id}})
-		routes.Routes = append(routes.Routes, &fairlogv1.GetRoutesResponse_Route{Tenant: fmt.Sprint(id), TenantId: uint64(id), GroupId: id})
 		server := grpc.NewServer(grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.StaticStreamWindowSize(2<<20), grpc.StaticConnWindowSize(16<<20))
 		fairlogv1.RegisterLogServiceServer(server, &sinkNode{routes: routes})
 		fairlogv1.RegisterClusterServiceServer(server, &sinkNode{routes: routes})
 		b.Cleanup(server.Stop)
 		servers = append(servers, func() { _ = server.Serve(listener) })
+	}
+	for id := range uint64(2700) {
+		routes.Routes = append(routes.Routes, &fairlogv1.GetRoutesResponse_Route{Tenant: fmt.Sprint(id), TenantId: id + 1, GroupId: uint32(id%12 + 1)})
 	}
 	for _, serve := range servers {
 		go serve()
@@ -69,13 +75,20 @@ func BenchmarkAppendAsync(b *testing.B) {
 		}
 		pending.Done()
 	}
-	records := [][]byte{make([]byte, 1000)}
-	b.SetBytes(1000)
-	b.ReportAllocs()
-	b.ResetTimer()
-	pending.Add(b.N)
-	for index := range b.N {
-		c.AppendAsync(ctx, client.AppendRequest{Tenant: routes.Routes[index%len(routes.Routes)].Tenant, Records: records}, done)
+	records := slices.Collect(slices.Chunk(bytes.Repeat([]byte{1}, 64e6), 1000))
+	for _, producerCount := range []int{1, 4} {
+		b.Run(fmt.Sprint("producers=", producerCount), func(b *testing.B) {
+			b.ReportAllocs()
+			pending.Add(b.N)
+			for producer := range producerCount {
+				go func() {
+					for index := producer; index < b.N; index += producerCount {
+						tenant := routes.Routes[rand.IntN(len(routes.Routes))].Tenant
+						c.AppendAsync(ctx, client.AppendRequest{Tenant: tenant, Records: records[rand.IntN(len(records)):][:1]}, done)
+					}
+				}()
+			}
+			pending.Wait()
+		})
 	}
-	pending.Wait()
 }

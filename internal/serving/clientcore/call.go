@@ -23,6 +23,7 @@ const (
 	classBulk                     // Uploaded on the node's bulk connection.
 	classRead                     // Read.
 	classControl                  // Every other unary RPC.
+	classLookup                   // GetRoutes.
 	classLocate                   // Finishes with the tenant's leader, and sends nothing.
 	classCount
 )

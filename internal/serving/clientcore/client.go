@@ -85,7 +85,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.preferredNode = c.nodes[rand.IntN(len(c.nodes))]
 	// gRPC validates the dial options without connecting.
-	if _, err := c.getConnection(c.preferredNode, laneMain); err != nil {
+	if _, err := c.getConnection(c.preferredNode, laneLookup); err != nil {
 		c.cancel()
 		c.sweepTimer.Stop()
 		return nil, fmt.Errorf("create client: %w", err)

@@ -104,8 +104,10 @@ func (a anyNodeConnection) Invoke(ctx context.Context, method string, request, r
 			return invokeMethod(ctx, connection, method, request, response, options...)
 		},
 	}
-	if isReadOnly {
-		call.class = classRead // Route lookups do not wait in the hold of a refused change.
+	if method == fairlogv1.ClusterService_GetRoutes_FullMethodName {
+		call.class = classLookup
+	} else if isReadOnly {
+		call.class = classRead // It does not wait in the hold of a refused change.
 	}
 	a.client.submitCall(call)
 	_, err := a.client.awaitCall(call)

@@ -22,10 +22,12 @@ const (
 	// window is also the most that an unread Tail buffers.
 	streamWindowBytes     = 4 << 20
 	connectionWindowBytes = 64 << 20
-	writeBufferBytes      = 256 << 10 // Pooled between connections while they are idle.
-	readBufferBytes       = 64 << 10
+	writeBufferBytes      = 64 << 10 // Pooled between connections while they are idle.
+	readBufferBytes       = 32 << 10
 	// maxResponseBytes covers 65,536 records that each repeat the largest key and headers.
 	maxResponseBytes = 512 << 20
+	// lookupIdleTimeout leaves a client that only appends with one connection to each leader.
+	lookupIdleTimeout = 2 * time.Second
 )
 
 // lane selects one of a node's connections. Uploads have their own, so that they do not queue ahead of point appends.
@@ -35,6 +37,7 @@ const (
 	laneMain lane = iota
 	laneBulk
 	laneAppend // The framed stream.
+	laneLookup // Route lookups and probes, while there is no main connection. It closes when idle.
 	laneCount
 )
 
@@ -43,11 +46,12 @@ type node struct {
 	address string
 
 	// Protected by Client.mutex.
-	stream       *appendStream
-	responseTime time.Duration
-	isDown       bool
-	downTime     time.Duration
-	isProbing    bool
+	stream        *appendStream
+	responseTime  time.Duration
+	isDown        bool
+	downTime      time.Duration
+	reconnectTime time.Duration // When its connections are replaced if it is still down.
+	isProbing     bool
 
 	lanes [laneCount]laneState
 
@@ -74,6 +78,8 @@ func (c *call) getLane() lane {
 		return laneAppend
 	case classBulk:
 		return laneBulk
+	case classLookup:
+		return laneLookup
 	default:
 		return laneMain
 	}
@@ -94,9 +100,15 @@ func (c *Client) getConnection(node *node, lane lane) (*grpc.ClientConn, error) 
 	if err := c.ctx.Err(); err != nil {
 		return nil, err
 	}
+	var options []grpc.DialOption
+	if lane == laneLookup && node.connections[laneMain] != nil {
+		lane = laneMain
+	} else if lane == laneLookup {
+		options = append(options, grpc.WithIdleTimeout(lookupIdleTimeout))
+	}
 	if node.connections[lane] == nil {
 		// Each dial looks the name up. gRPC's own resolver would keep a node's previous IP address for 30 s.
-		connection, err := grpc.NewClient("passthrough:///"+node.address, c.getDialOptions()...)
+		connection, err := grpc.NewClient("passthrough:///"+node.address, append(options, c.getDialOptions()...)...)
 		if err != nil {
 			return nil, fmt.Errorf("connect to %q: %w", node.address, err)
 		}
@@ -180,6 +192,7 @@ func (c *Client) markNodeDown(node *node, failure *fairlogv1.Failure) {
 	c.lastNodeError = fmt.Sprintf("node %s: %s", node.address, failure.Message)
 	if !node.isDown {
 		node.isDown, node.downTime = true, c.now
+		c.scheduleReconnection(node)
 	}
 	if node.stream != nil {
 		for _, call := range node.stream.inFlight.getCalls() {

@@ -14,7 +14,8 @@ const (
 	downProbeDelay   = 5 * time.Millisecond
 	downProbeTimeout = time.Second
 	// A connection that delivers nothing for reconnectFactor times SilenceTimeout is replaced, in case it is half-open.
-	reconnectFactor = 4
+	reconnectFactor     = 4
+	maxReconnectBackoff = 8 * time.Second
 )
 
 // probe is one connection of a node, for use without Client.mutex.
@@ -27,7 +28,9 @@ type probe struct {
 func (c *Client) newProbe(node *node, lane lane) probe {
 	if lane == laneAppend {
 		if node.stream == nil || node.stream.framed == nil {
-			return c.newProbe(node, laneMain)
+			lookup := c.newProbe(node, laneLookup)
+			lookup.closeConnection = func() { node.closeConnection(laneMain) }
+			return lookup
 		}
 		stream := node.stream
 		return probe{closeConnection: stream.cancel, sendRequest: func(timeout time.Duration, _ bool) error {
@@ -72,6 +75,11 @@ func (c *Client) probeLane(node *node, lane lane) {
 	}()
 }
 
+// scheduleReconnection backs off, because thousands of clients that repeat their handshakes can keep a slow node down.
+func (c *Client) scheduleReconnection(node *node) {
+	node.reconnectTime = c.now + reconnectFactor*c.config.SilenceTimeout + min(c.now-node.downTime, maxReconnectBackoff)
+}
+
 // probeNode tests whether node answers at all, unless a probe is running.
 func (c *Client) probeNode(node *node) {
 	if node.isProbing || c.isClosed {
@@ -79,9 +87,9 @@ func (c *Client) probeNode(node *node) {
 	}
 	node.isProbing = true
 	probe, startTime, wasDown := c.newProbe(node, laneAppend), c.now, node.isDown
-	mustReconnect := wasDown && c.now-node.downTime > reconnectFactor*c.config.SilenceTimeout
+	mustReconnect := wasDown && c.now >= node.reconnectTime
 	if mustReconnect {
-		node.downTime = c.now
+		c.scheduleReconnection(node)
 	}
 	go func() {
 		timeout := c.config.SilenceTimeout / 2

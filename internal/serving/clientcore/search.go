@@ -95,7 +95,7 @@ func (c *Client) startLookup(group *group, target *node) <-chan struct{} {
 	tenant, answered := group.waitingCalls.first.tenant, make(chan struct{})
 	group.queriedNodes = append(group.queriedNodes, target)
 	go func() {
-		response, err := c.requestRoutes(target, laneMain, max(lookupTimeout, c.config.SilenceTimeout), []string{tenant.name})
+		response, err := c.requestRoutes(target, laneLookup, max(lookupTimeout, c.config.SilenceTimeout), []string{tenant.name})
 		c.lock()
 		defer c.unlockAndDeliver()
 		group.queriedNodes = slices.DeleteFunc(group.queriedNodes, func(queried *node) bool { return queried == target })
