@@ -18,11 +18,13 @@ const (
 	// The required rates, per second, are available whatever the delay to the priorities that cannot be postponed.
 	requiredByteRate      = 32e6
 	requiredOperationRate = 500
+	minByteRate           = requiredByteRate / maxUnusedFactor
 )
 
 // budget is the allowed rate of one resource, per second.
 type budget struct {
 	rate, requiredRate, step float64
+	limit                    stallLimit
 	lastDecrease             time.Duration
 	intervalUsage            int
 	intervalRate             float64 // In the last interval.
@@ -51,6 +53,7 @@ func (b *budget) adjustRate(now, elapsed time.Duration, delayRatio float64) {
 type budgets struct {
 	bytes, operations budget
 	writeRate         float64       // Of the WAL, in bytes per second over about a second.
+	quietBaseline     time.Duration // The WAL's baseline, without a rise that a standing queue has just caused.
 	busyUntil         time.Duration // The WAL is idle from this time on.
 
 	intervalStart      time.Duration
@@ -74,12 +77,22 @@ func divideByRate(amount int, rate float64) time.Duration {
 	return time.Duration(float64(amount) / rate * float64(time.Second))
 }
 
-// getCostTime returns the time in which the budgets pay for cost. The priorities that cannot be
-// postponed get at least the WAL's write rate, because a lagging replica or reader must outrun the writes.
+// getByteRate returns the byte budget, within what the WAL leaves of the disk's limit.
+func (b *budgets) getByteRate() float64 {
+	if b.bytes.limit.rate == 0 {
+		return b.bytes.rate
+	}
+	return min(b.bytes.rate, max(b.bytes.limit.rate-b.writeRate, minByteRate))
+}
+
+// getCostTime returns the time in which the budgets pay for cost.
 func (b *budgets) getCostTime(priority Priority, cost Cost) time.Duration {
-	byteRate, operationRate := b.bytes.rate, b.operations.rate
+	byteRate, operationRate := b.getByteRate(), b.operations.rate
 	if priority < Sort {
-		byteRate, operationRate = max(byteRate, requiredByteRate, b.writeRate), max(operationRate, requiredOperationRate)
+		byteRate, operationRate = max(byteRate, requiredByteRate, b.writeRate/maxUnusedFactor), max(operationRate, requiredOperationRate)
+	}
+	if priority == Read || priority == CatchUp { // A lagging reader or replica must outrun the writes.
+		byteRate = max(byteRate, b.writeRate)
 	}
 	return max(divideByRate(cost.Bytes, byteRate), divideByRate(cost.OperationCount, operationRate))
 }
@@ -98,11 +111,12 @@ func (p *Pacer) GetJobBytes() int {
 func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
 
 // IsCongested reports whether delayed WAL flushes hold the byte budget below its required rate.
-func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.bytes.rate < requiredByteRate }
+func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.getByteRate() < requiredByteRate }
 
 // RecordWrite counts bytes that the WAL has made durable.
 func (p *Pacer) RecordWrite(sizeBytes uint64) {
 	p.intervalWriteBytes += sizeBytes
+	p.bytes.limit.usage += int(sizeBytes)
 	p.stalls.transferredBytes += int(sizeBytes)
 }
 
@@ -112,8 +126,14 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	p.busyUntil = now + 2*(adjustInterval+flushTime)
 	p.stalls.recordFlush(now, flushTime, baseline, p.writeRate)
-	delay, target := flushTime-baseline, max(delayTarget, baseline)
-	p.flushLimit.recordFlush(now, delay, delay > target)
+	if p.quietBaseline == 0 || baseline < p.quietBaseline {
+		p.quietBaseline = baseline
+	}
+	delay, target := flushTime-p.quietBaseline, max(delayTarget, p.quietBaseline)
+	p.operations.limit.usage += operationsPerFlush
+	p.operations.limit.recordFlush(now, delay, target, operationsPerFlush/maxFlushInterval.Seconds())
+	// Imports and floods keep the delay near the target, so that is no stall.
+	p.bytes.limit.recordFlush(now, delay, 2*target, p.writeRate+minByteRate)
 	p.intervalDelay += delay
 	p.intervalMaxDelay = max(p.intervalMaxDelay, delay)
 	p.intervalFlushCount++
@@ -126,6 +146,7 @@ func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	stallDelay := float64(p.intervalMaxDelay) * min(float64(p.intervalMaxDelay)/float64(elapsed), 1) / 2
 	p.bytes.adjustRate(now, elapsed, meanDelay/float64(target))
 	p.operations.adjustRate(now, elapsed, max(meanDelay, stallDelay)/float64(target))
+	p.quietBaseline += time.Duration(float64(baseline-p.quietBaseline) * min(float64(elapsed)/float64(growthTime), 1))
 	p.writeRate = updateMean(p.writeRate, float64(p.intervalWriteBytes)/elapsed.Seconds(), elapsed)
 	p.intervalStart, p.intervalDelay, p.intervalMaxDelay, p.intervalFlushCount, p.intervalWriteBytes = now, 0, 0, 0, 0
 }

@@ -67,8 +67,7 @@ type Pacer struct {
 	loop    eventloop.Loop
 	classes [priorityCount]class
 	budgets
-	flushLimit flushLimit
-	stalls     stallTracker
+	stalls stallTracker
 
 	virtualTime time.Duration // Of the job that started last.
 	nextStart   time.Duration // When the budgets have paid for the jobs that have started.
@@ -109,7 +108,8 @@ func (p *Pacer) Charge(priority Priority, cost Cost) {
 	class.virtualTime = max(class.virtualTime, p.virtualTime) + costTime
 	p.bytes.intervalUsage += cost.Bytes
 	p.operations.intervalUsage += cost.OperationCount
-	p.flushLimit.operationCount += cost.OperationCount
+	p.bytes.limit.usage += cost.Bytes
+	p.operations.limit.usage += cost.OperationCount
 }
 
 // selectPriority returns the priority whose job is next, and when that job may start.

@@ -22,6 +22,9 @@ type modelDisk struct {
 	writeRate               float64
 	addedDelay              time.Duration // Of each flush, whatever the load.
 	queueEnd                time.Duration
+	bucketByteRate          float64 // If not 0, the disk stalls when it has transferred this much per second in a slice of 100 ms.
+	sliceEnd                time.Duration
+	sliceBytes              float64
 	jobCost                 Cost // Set by the work of the job that is starting.
 
 	flushTimes []time.Duration
@@ -37,6 +40,13 @@ func newModelDisk(byteRate, operationRate, writeRate float64) *modelDisk {
 
 func (d *modelDisk) runOperation(sizeBytes int, done func()) {
 	d.queueEnd = max(d.queueEnd, d.Now()) + max(divideByRate(sizeBytes, d.byteRate), divideByRate(1, d.operationRate))
+	const sliceTime = 100 * time.Millisecond
+	isEmpty := d.bucketByteRate > 0 && d.sliceBytes >= d.bucketByteRate*sliceTime.Seconds()
+	if isEmpty || d.queueEnd >= d.sliceEnd {
+		d.queueEnd = max(d.queueEnd, d.sliceEnd)
+		d.sliceEnd, d.sliceBytes = d.queueEnd+sliceTime, 0
+	}
+	d.sliceBytes += float64(sizeBytes)
 	d.After(d.queueEnd-d.Now(), done)
 }
 

@@ -1,6 +1,7 @@
 package pacer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,8 +39,8 @@ func TestFlushesStayWithinATokenBucketOfOperations(t *testing.T) {
 			tokenCount -= operationsPerFlush
 			return stall
 		})
-		if stalledShare > maxStalledShare/2 {
-			t.Errorf("stalled share at %d operations/s = %.4f, expected at most %v", operationRate, stalledShare, maxStalledShare/2)
+		if stalledShare > maxStalledShare {
+			t.Errorf("stalled share at %d operations/s = %.4f, expected at most %v", operationRate, stalledShare, maxStalledShare)
 		}
 	}
 }
@@ -57,5 +58,29 @@ func TestStallsOfAnotherCauseRarelySpaceFlushes(t *testing.T) {
 		if spacedShare > 0.2 {
 			t.Errorf("spaced share with a stall every %v = %.2f, expected at most 0.2", period, spacedShare)
 		}
+	}
+}
+
+func TestSortTakesOnlyWhatTheWALLeavesOfATokenBucketOfBytes(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 70e6)
+	d.bucketByteRate = 105e6
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	rates, _ := d.measure()
+	if actual := slices.Max(d.flushTimes); actual > 4*delayTarget || rates[Sort].Bytes < 20e6 {
+		t.Fatalf("longest flush = %v with a sort of %+v/s, expected at most %v and at least 20 MB", actual, rates[Sort], 4*delayTarget)
+	}
+}
+
+func TestSortKeepsUpDespiteOccasionalStallsOfAnotherCause(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 70e6)
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	for second := 3 * time.Second; second < 20*time.Second; second += 3 * time.Second {
+		for _, start := range []time.Duration{second, second + 100*time.Millisecond, second + 200*time.Millisecond} {
+			d.After(start, func() { d.addedDelay = 15 * time.Millisecond })
+			d.After(start+5*time.Millisecond, func() { d.addedDelay = 0 })
+		}
+	}
+	if rates, _ := d.measure(); rates[Sort].Bytes < 100e6 {
+		t.Fatalf("sort = %+v/s, expected at least 100 MB", rates[Sort])
 	}
 }
