@@ -96,9 +96,17 @@ groups:
           summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} free"
           description: Trim logs, set retention or storage quotas, or add nodes.
 
+      - alert: FairlogArchiveLagging
+        expr: fairlog_archive_lag_seconds > 8 * fairlog_archive_interval_seconds
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive lacks the last {{ $value | humanizeDuration }} of groups that {{ $labels.instance }} leads"
+          description: A restore would lose them, and the disks fill meanwhile. `fairlog status` has the cause.
+
       # The metric has the severity label.
       - alert: FairlogNodeProblem
-        expr: fairlog_node_problems{severity!="info"} > 0
+        expr: fairlog_node_problems{severity!="info", kind!="archive_lagging"} > 0
         for: 1m
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}"

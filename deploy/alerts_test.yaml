@@ -24,6 +24,11 @@ tests:
       - {series: 'fairlog_repaired_appends_total{instance="impaired"}', values: 0+1x10}
       - {series: 'fairlog_repaired_appends_total{instance="healthy"}', values: 5x10}
       - {series: 'fairlog_node_problems{instance="impaired", kind="clock_skew", severity="warning"}', values: 1x10}
+      - {series: 'fairlog_node_problems{instance="impaired", kind="archive_lagging", severity="critical"}', values: 1x10}
+      - {series: 'fairlog_archive_lag_seconds{instance="impaired"}', values: 0+60x10}
+      - {series: 'fairlog_archive_lag_seconds{instance="healthy"}', values: 25x10}
+      - {series: 'fairlog_archive_interval_seconds{instance="impaired"}', values: 15x10}
+      - {series: 'fairlog_archive_interval_seconds{instance="healthy"}', values: 15x10}
       - {series: 'fairlog_certificate_expiry_timestamp_seconds{job="fairlog", instance="impaired"}', values: 60 stale}
       - {series: 'fairlog_certificate_expiry_timestamp_seconds{job="fairlog", instance="removed"}', values: 60 stale}
       - {series: 'fairlog_certificate_expiry_timestamp_seconds{job="fairlog", instance="healthy"}', values: 3000000x10}
@@ -45,4 +50,5 @@ tests:
           - {labels: '{alertname="FairlogUnrepairedDamage"}', value: 1}
           - {labels: '{alertname="FairlogDiskDamagesData"}', value: 1}
           - {labels: '{alertname="FairlogNodeProblem"}', value: 1}
+          - {labels: '{alertname="FairlogArchiveLagging"}', value: 1}
           - {labels: '{alertname="FairlogCertificateExpired"}', value: 1}

@@ -119,8 +119,6 @@ func TestArchivedRecordsAreServedAsBefore(t *testing.T) {
 	c.waitForEviction("payments")
 	c.checkLog("payments", expected)
 	c.checkLog(since, expectedSince)
-	c.checkCommand("tenant move payments 2", "", 0, "")
-	c.checkLog("payments", expected)
 	c.checkCommand("trim payments 5 --yes", "", 0, "deletes 4 of the 16 records")
 	c.checkLog("payments", expectedSince)
 	c.checkCommand("read payments --offset 3", "", exitFailure, "OFFSET_TRIMMED")
@@ -283,4 +281,22 @@ func TestCheckPassesWithAnArchive(t *testing.T) {
 	faults := " --faults kill,wipe,archive-errors,archive-outage,move-tenant,transfer-leader"
 	runner.checkCommand(smallCheck+faults, "", exitUsage, "needs an archive URL")
 	runner.checkCommand(smallCheck+"--groups 2 --duration 6s --data-dir . --archive-url file://"+t.TempDir()+faults, "", 0, "comparing a restored cluster")
+}
+
+func TestDirectoryOfOneNodeIsNoReasonToDropRecords(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{
+		GroupCount: 1, NodeWrapper: "env FAIRLOG_ARCHIVE_URL=file://" + t.TempDir() + "/{id}",
+		ExtraArguments: []string{"--archive-interval=" + segmentInterval, "--archive-local-age=0"},
+	})
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.waitForOutput("status", "--archive-url differs between nodes")
+	for nodeID := range 3 {
+		c.waitForOutput(fmt.Sprint("group transfer-leader 1 ", nodeID+1), "transferred")
+		_, err := c.appendWithKey("payments", fmt.Sprint(nodeID), make([]byte, 2<<20))
+		c.requireNoError(err)
+		time.Sleep(time.Second) // The time of many rounds.
+	}
+	if usage := c.fetchTenant("payments").Usage; usage.GetLocalStartOffset() != 0 {
+		t.Errorf("usage = {%v}, expected every record on the disks", usage)
+	}
 }

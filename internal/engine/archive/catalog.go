@@ -42,7 +42,7 @@ func (a *Archive) Create() error {
 func (a *Archive) CheckCreated() error {
 	_, err := a.ReadManifest(markerName)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		return fmt.Errorf("the bucket lacks the cluster's archive, so --archive-url differs between nodes or has changed: %w", err)
+		return fmt.Errorf("the bucket lacks the cluster's archive, so --archive-url differs between nodes or has changed: %s", err.Error())
 	}
 	return err
 }

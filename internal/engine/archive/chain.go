@@ -139,7 +139,10 @@ func (c Chain) PutSegment(id groupstate.SegmentID, b *Builder, part *archivepb.P
 		}
 	}
 	manifest.Links = append(manifest.Links, added)
-	return c.Archive.PutObject(b, manifest)
+	if sizeBytes, err = c.Archive.PutObject(b, manifest); err != nil {
+		return 0, err
+	}
+	return sizeBytes, c.Archive.CheckCreated() // A directory also accepts objects after its filesystem has been unmounted.
 }
 
 // findFirstNeeded returns the first segment that may have a record or a key which the head's state retains.
@@ -154,42 +157,47 @@ func (c Chain) findFirstNeeded() (segment, error) {
 	})
 }
 
-// DeleteExpired deletes the segments whose records are trimmed and whose keys have expired, and returns the sequence
-// number of the first other one. firstSequence is an earlier result, or 0.
-func (c Chain) DeleteExpired(firstSequence uint64) (uint64, error) {
+// DeleteExpired deletes the segments whose records are trimmed and whose keys have expired.
+func (c Chain) DeleteExpired() error {
 	first, err := c.findFirstNeeded()
-	if err != nil || first.getLink().Sequence <= max(firstSequence, 1) {
-		return firstSequence, err
+	if err != nil || first.getLink().Sequence == 1 {
+		return err
 	}
-	id, directory := getSegmentID(first.getLink()), c.Archive.root+getTenantDirectory(c.TenantID)
-	if err := objectstore.DeleteAfter(c.Archive.bucket, directory, getSegmentBaseName(id)); err != nil {
-		return firstSequence, err
-	}
-	return id.Sequence, nil
+	directory := c.Archive.root + getTenantDirectory(c.TenantID)
+	return objectstore.DeleteAfter(c.Archive.bucket, directory, getSegmentBaseName(getSegmentID(first.getLink())))
 }
 
-// FindChain returns the longest chain of tenant in the bucket, and the part of its head, which is the zero value if
-// there is no segment. No entry may name that head, but it has only committed appends, and its predecessors were named.
-func (a *Archive) FindChain(tenant *metadatapb.Tenant) (chain Chain, head Part, err error) {
-	chain = Chain{Archive: a, TenantID: tenant.Id}
+// findHeads returns the segments of tenant with the highest sequence number, from the least to the most complete.
+// An entry names at most one of them, but each has only committed data, and all continue the same chain.
+func (a *Archive) findHeads(tenant *metadatapb.Tenant) (heads []segment, err error) {
 	directory, headPrefix := getTenantDirectory(tenant.Id), ""
 	for names, err := range objectstore.IteratePages(a.bucket, a.root+directory, "") {
 		if err != nil {
-			return chain, head, err
+			return nil, err
 		}
 		for _, name := range names {
 			prefix := name[:min(len(name), sequencePrefixBytes)]
 			if cmp.Or(headPrefix, prefix) != prefix {
-				return chain, head, nil
+				return heads, nil
 			}
 			candidate, err := a.loadSegment(directory + name)
 			if err != nil {
-				return chain, head, err
+				return nil, err
 			}
-			if !candidate.IsDiscarded(tenant) && (headPrefix == "" || compareParts(candidate.Part, head) > 0) {
-				chain.Head, head, headPrefix = getSegmentID(candidate.getLink()), candidate.Part, prefix
+			if !candidate.IsDiscarded(tenant) {
+				heads, headPrefix = append(heads, candidate), prefix
+				slices.SortStableFunc(heads, func(a, b segment) int { return compareParts(a.Part, b.Part) })
 			}
 		}
 	}
-	return chain, head, nil
+	return heads, nil
+}
+
+// FindChained returns what the segments of tenant in the bucket are known to hold.
+func (a *Archive) FindChained(tenant *metadatapb.Tenant) (groupstate.Progress, error) {
+	heads, err := a.findHeads(tenant)
+	if len(heads) == 0 {
+		return groupstate.Progress{}, err
+	}
+	return heads[len(heads)-1].GetProgress(), nil
 }

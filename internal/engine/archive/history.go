@@ -23,16 +23,24 @@ type History struct {
 // FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
 // a pack that has been deleted since is then covered by the chain.
 func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*History, error) {
-	chain, head, err := a.FindChain(tenant)
+	heads, err := a.findHeads(tenant)
 	if err != nil {
 		return nil, err
 	}
-	h := &History{chain: chain, packed: slices.DeleteFunc(slices.Clone(packed), func(part Part) bool {
+	h := &History{chain: Chain{Archive: a, TenantID: tenant.Id}, packed: slices.Clone(packed)}
+	var head Part
+	var lastKeyTime int64
+	for _, candidate := range heads { // One can have more appends, and another more keys.
+		if head.Part != nil {
+			h.packed = append(h.packed, head)
+		}
+		head, h.chain.Head, lastKeyTime = candidate.Part, getSegmentID(candidate.getLink()), candidate.getLink().LastTime
+	}
+	h.packed = slices.DeleteFunc(h.packed, func(part Part) bool {
 		return part.IsDiscarded(tenant) || head.GetProgress().Covers(part.DecodeLog())
-	})}
+	})
 	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
 	h.includePart(head)
-	lastKeyTime := head.GetLastKeyTime()
 	for _, part := range h.packed {
 		if part.PreviousOffset > h.Log.EndOffset {
 			return nil, newCorruptError(part.ObjectName, "continues tenant %q at offset %d, but the earlier objects end at offset %d",

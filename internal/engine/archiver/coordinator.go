@@ -7,7 +7,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
 // erasureDelayIntervals lets the uploads that were in progress at a deletion arrive before the erasure.
@@ -60,8 +59,7 @@ func (c *coordinator) createArchive(now time.Duration) {
 			c.isWriting, c.nextWriteAt = false, now+c.config.Interval
 			return
 		}
-		command := &metadatapb.Command{Operation: &metadatapb.Command_StartArchive{StartArchive: &metadatapb.StartArchive{ArchiveId: id}}}
-		c.config.Host.ProposeMetadata(command, func(*fairlogv1.Failure) { c.isWriting = false })
+		c.announceArchive(id, func() { c.isWriting = false })
 	})
 }
 

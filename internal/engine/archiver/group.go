@@ -37,10 +37,11 @@ type Group struct {
 	state      *groupstate.State // Applied.
 	hasEnded   bool
 
-	trackers    map[uint64]*tracker // By log ID.
-	scannedAt   int64               // The elapsed clock at the last scan, or 0.
-	nextScanAt  time.Duration
-	nextRoundAt time.Duration
+	trackers     map[uint64]*tracker // By log ID.
+	scannedAt    int64               // The elapsed clock at the last scan, or 0.
+	nextScanAt   time.Duration
+	nextRoundAt  time.Duration
+	nextExpiryAt time.Duration
 
 	packs       packCollector
 	coordinator *coordinator // Set in the metadata group.
@@ -71,10 +72,11 @@ func (k objectKind) estimatePendingBytes(log *groupstate.Log) int {
 
 // tracker is the leader's knowledge of one log's uploads.
 type tracker struct {
-	logID uint64
-	log   *groupstate.Log
-	// firstSequence is that of the first segment that has not been deleted, or 0 if it is unknown.
-	firstSequence uint64
+	logID   uint64
+	log     *groupstate.Log
+	retryAt int64 // The elapsed clock before which a failed segment is not repeated.
+	// expired is Archive.Chained at the last deletion of expired segments.
+	expired groupstate.Progress
 
 	// By objectKind:
 	isQueued, isUploading [kindCount]bool
@@ -119,6 +121,7 @@ func (g *Group) Tick(now time.Duration) {
 	g.scanLogs(isRound)
 	if isRound && s.isAvailable {
 		g.collectPacks(now)
+		g.deleteExpiredSegments(now)
 	}
 	s.startUploads()
 }
@@ -130,6 +133,7 @@ func (g *Group) scanLogs(isRound bool) {
 	s, elapsed := g.service, g.term.GetElapsed()
 	maps.DeleteFunc(g.trackers, func(logID uint64, t *tracker) bool { return g.state.Logs[logID] != t.log })
 	var packed []*tracker
+	mayEvict := isRound && g.isArchiveShared()
 	for _, logID := range g.state.ListLogIDs() {
 		t := g.trackers[logID]
 		if t == nil {
@@ -141,16 +145,15 @@ func (g *Group) scanLogs(isRound bool) {
 				t.coveredAt[kind] = elapsed
 			}
 		}
-		if g.isSegmentDue(t, elapsed) && !t.isUploading[kindSegment] && g.isArchivable(t) {
+		if g.isSegmentDue(t, elapsed) && !t.isUploading[kindSegment] && elapsed >= t.retryAt && g.isArchivable(t) {
 			s.uploads.addRequest(g, kindSegment, t)
 		}
-		if !isRound {
-			continue
-		}
-		if g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) {
+		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) {
 			packed = append(packed, t)
 		}
-		g.evictArchived(t, elapsed)
+		if mayEvict {
+			g.evictArchived(t, elapsed)
+		}
 	}
 	s.uploads.addRequest(g, kindPack, packed...)
 	g.scannedAt = elapsed
@@ -193,6 +196,14 @@ func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 	}
 	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt
 	return t.hasPending(kindSegment) && (isFlushed || t.getPendingAge(kindSegment, elapsed) >= maxSegmentDelayIntervals*s.config.Interval)
+}
+
+// isArchiveShared reports whether each replica's node has reached the archive, so that it is not one node's directory.
+func (g *Group) isArchiveShared() bool {
+	state := g.service.config.Metadata
+	return !slices.ContainsFunc(state.GetGroup(g.id).GetMemberReplicas(), func(replicaID uint64) bool {
+		return !state.HasReachedArchive(metadata.GetNodeID(replicaID))
+	})
 }
 
 // evictArchived drops the replicas' copies of the appends that are in the chain and older than Options.LocalAge.

@@ -121,11 +121,11 @@ func (p *collectionPass) checkNeeded(part archive.Part) (bool, error) {
 		return false, nil
 	}
 	if _, isKnown := p.chained[tenant.Id]; !isKnown { // The tenant has moved.
-		_, head, err := p.archive.FindChain(tenant)
+		chained, err := p.archive.FindChained(tenant)
 		if err != nil {
 			return true, err
 		}
-		p.chained[tenant.Id] = head.GetProgress()
+		p.chained[tenant.Id] = chained
 	}
 	if p.precedesRecovery(part) { // The recovery may have discarded its fences or its trim.
 		return part.EndOffset > p.chained[tenant.Id].End.Offset, nil

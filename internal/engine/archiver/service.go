@@ -10,6 +10,7 @@ package archiver
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -86,10 +87,11 @@ type Service struct {
 	reads   readSet
 
 	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.
-	isAvailable bool
-	isProbing   bool
-	failedAt    time.Duration
-	lastError   error
+	isAvailable             bool
+	isProbing, isAnnouncing bool
+	nextProbeAt             time.Duration
+	failedAt                time.Duration
+	lastError               error
 
 	errorCount, uploadedBytes, uploadedObjectCount, downloadedBytes uint64
 }
@@ -116,24 +118,36 @@ func (s *Service) getArchive() *archive.Archive {
 // Tick checks a bucket that has failed, and frees the blocks of idle readers.
 func (s *Service) Tick(now time.Duration) {
 	s.expireReaders(now)
-	isRetryDue := s.lastError == nil || now >= s.failedAt+s.config.Interval/4
-	if s.isAvailable || s.isProbing || !isRetryDue || s.getArchive() == nil {
-		return
+	switch {
+	case s.isProbing || now < s.nextProbeAt || s.getArchive() == nil:
+	case !s.isAvailable:
+		s.isProbing = true
+		s.runJob(s.archive.CheckCreated, func(err error) {
+			s.isProbing, s.isAvailable = false, err == nil
+			s.startUploads()
+		})
+	case !s.isAnnouncing && !s.config.Metadata.HasReachedArchive(s.config.NodeID):
+		s.isAnnouncing = true
+		s.announceArchive(s.config.Metadata.GetArchiveID(), func() { s.isAnnouncing = false })
 	}
-	s.isProbing = true
-	s.runJob(s.archive.CheckCreated, func(err error) {
-		s.isProbing, s.isAvailable = false, err == nil
-		s.startUploads()
-	})
 }
 
-// runJob runs work, which accesses the bucket. After an error, uploads pause until the bucket answers again.
+// announceArchive records in the metadata that this node's bucket has the archive with id.
+func (s *Service) announceArchive(id string, done func()) {
+	start := &metadatapb.Command_StartArchive{StartArchive: &metadatapb.StartArchive{ArchiveId: id, NodeId: s.config.NodeID}}
+	s.config.Host.ProposeMetadata(&metadatapb.Command{Operation: start}, func(*fairlogv1.Failure) { done() })
+}
+
+// runJob runs work, which accesses the bucket. After an error that is not about one object, uploads pause until the
+// bucket answers again.
 func (s *Service) runJob(work func() error, done func(error)) {
 	var err error
 	s.config.Loop.Go(func() { err = work() }, func() {
 		if err != nil {
 			s.recordError(err)
-			s.isAvailable = false
+		}
+		if err != nil && !errors.Is(err, archive.ErrCorrupt) && !errors.Is(err, objectstore.ErrNotFound) {
+			s.isAvailable, s.nextProbeAt = false, s.failedAt+s.config.Interval/scansPerInterval
 		}
 		done(err)
 	})

@@ -172,6 +172,7 @@ func (u *upload) storeObject() {
 	}, func(err error) {
 		g.packs.mayExist = g.packs.mayExist || u.kind == kindPack
 		if err != nil {
+			first.tracker.retryAt = u.startedAt + int64(u.config.Interval)
 			u.finish(false)
 			return
 		}
@@ -202,22 +203,7 @@ func (u *upload) commitObject(id groupstate.SegmentID) {
 				p.recordCommit()
 			}
 		}
-		if isCommitted && u.kind == kindSegment && parts[0].progress.KeyHorizon > 0 {
-			u.deleteExpired(first)
-		} else {
-			u.config.Loop.Post(func() { u.finish(isCommitted) })
-		}
-	})
-}
-
-func (u *upload) deleteExpired(t *tracker) {
-	chain, sequence := archive.Chain{Archive: u.archive, TenantID: t.log.TenantID, Head: t.log.GetArchive().Head}, t.firstSequence
-	u.runJob(func() (err error) {
-		sequence, err = chain.DeleteExpired(sequence)
-		return err
-	}, func(error) {
-		t.firstSequence = sequence
-		u.finish(true)
+		u.config.Loop.Post(func() { u.finish(isCommitted) })
 	})
 }
 

@@ -22,9 +22,10 @@ const (
 
 // archiveState is the part of State that archiving, restores and erasure use. Its messages are immutable.
 type archiveState struct {
-	archiveID     string
-	idReservation *metadatapb.IDReservation
-	erasures      *metadatapb.Erasures
+	archiveID      string
+	idReservation  *metadatapb.IDReservation
+	erasures       *metadatapb.Erasures
+	archiveNodeIDs []uint32 // Copied on write.
 }
 
 // GetArchiveID returns the ID of the cluster's archive, or "".
@@ -32,6 +33,13 @@ func (s *State) GetArchiveID() string {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.archiveID
+}
+
+// HasReachedArchive reports whether a node has ever found the cluster's archive in its bucket.
+func (s *State) HasReachedArchive(nodeID uint32) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Contains(s.archiveNodeIDs, nodeID)
 }
 
 // IsRestoring reports whether a restore has created tenant and has not finished.
@@ -53,7 +61,11 @@ func (s *State) applyArchiveCommand(command *metadatapb.Command) *fairlogv1.Fail
 	}
 	switch operation := command.Operation.(type) {
 	case *metadatapb.Command_StartArchive:
-		s.archiveID = cmp.Or(s.archiveID, operation.StartArchive.GetArchiveId())
+		request := operation.StartArchive
+		s.archiveID = cmp.Or(s.archiveID, request.ArchiveId)
+		if s.archiveID == request.ArchiveId && !slices.Contains(s.archiveNodeIDs, request.NodeId) {
+			s.archiveNodeIDs = append(slices.Clip(s.archiveNodeIDs), request.NodeId)
+		}
 	case *metadatapb.Command_StartRestore:
 		return s.startRestore(operation.StartRestore)
 	case *metadatapb.Command_FinishRestore:

@@ -76,7 +76,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.movingTenants, s.shares = nil, shareTable{}
 	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
-	s.archiveState = archiveState{cluster.ArchiveId, cluster.IdReservation, cluster.Erasures}
+	s.archiveState = archiveState{cluster.ArchiveId, cluster.IdReservation, cluster.Erasures, cluster.ArchiveNodeIds}
 	s.setGroups(cluster.Groups)
 	for _, tenant := range cluster.Tenants {
 		s.insertTenant(tenant)
@@ -97,7 +97,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		Version: s.version.Load(), Term: s.term.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(), BalancingPaused: s.IsBalancingPaused(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
-		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures,
+		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {

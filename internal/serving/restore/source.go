@@ -122,8 +122,7 @@ func (s *Source) loadTenants(ctx context.Context) (tenants []*archivedTenant, er
 	}
 	// Most parts of the packs are in the chains too, and all of them might not fit in memory.
 	err = runConcurrently(ctx, manifestRequestCount, tenants, func(tenant *archivedTenant) error {
-		_, head, _ := s.archive.FindChain(tenant.Tenant) // The tenant's restore reports the error.
-		tenant.chained = head.GetProgress()
+		tenant.chained, _ = s.archive.FindChained(tenant.Tenant) // The tenant's restore reports the error.
 		return nil
 	})
 	packNames, listErr := s.archive.ListAllPacks()

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,12 +28,21 @@ type directoryBucket struct{ root string }
 
 func (b directoryBucket) getPath(name string) string { return filepath.Join(b.root, name) }
 
-func (b directoryBucket) Put(name string, data []byte) error {
-	path, temporaryPath := b.getPath(name), b.getPath(temporaryDirectory)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.MkdirAll(temporaryPath, 0o700)); err != nil {
+func (b directoryBucket) writeFile(path string, data []byte) error {
+	temporaryPath := b.getPath(temporaryDirectory)
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.MkdirAll(temporaryPath, 0o700)); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(temporaryPath)); err != nil {
+	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(temporaryPath))
+}
+
+func (b directoryBucket) Put(name string, data []byte) error {
+	path := b.getPath(name)
+	err := b.writeFile(path, data)
+	if errors.Is(err, fs.ErrNotExist) { // A Delete has removed the empty directory.
+		err = b.writeFile(path, data)
+	}
+	if err != nil {
 		return err
 	}
 	for top := filepath.Dir(b.root); path != top; { // Another Put may have created a directory and not yet synced it.

@@ -11,7 +11,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
 // With these options, an object is full at objectBytes.
@@ -46,16 +45,6 @@ func (s *script) archiveSegments(segmentCount int) {
 		s.store(s.newWrite(s.tenant, 1, objectBytes))
 	}
 	s.waitForEviction()
-}
-
-func (s *script) listObjects(directory string) []string {
-	names, err := objectstore.ListAll(&s.bucket.Memory, s.metadata.GetArchiveID()+"/"+directory)
-	mustSucceed(err)
-	return names
-}
-
-func (s *script) listSegments() []string {
-	return s.listObjects(fmt.Sprintf("tenants/%d/", s.tenant.id))
 }
 
 func TestArchivingSurvivesAFaultAtEachStep(t *testing.T) {
@@ -137,12 +126,12 @@ func TestRetentionDeletesSegmentsOnceTheirKeysHaveExpired(t *testing.T) {
 		s.archiveSegments(20)
 		s.skipIdleTime(2 * time.Hour)
 		s.advance(30 * time.Second)
-		s.assertTrue(s.getAppliedLog().Start.Offset == 20 && len(s.listSegments()) > 20,
-			"after 2 hours, the log is %+v and has %d segments, expected all records trimmed and no segment deleted", s.getAppliedLog(), len(s.listSegments()))
+		s.assertTrue(s.getAppliedLog().Start.Offset == 20 && len(s.listSegments(s.tenant)) > 20,
+			"after 2 hours, the log is %+v and has %d segments, expected all records trimmed and no segment deleted", s.getAppliedLog(), len(s.listSegments(s.tenant)))
 		s.skipIdleTime(24 * time.Hour)
-		s.advance(30 * time.Second)
-		s.assertTrue(len(s.listSegments()) == 1 && len(s.listObjects("packs/")) == 0,
-			"after a day, the segments are %v and the packs %v, expected only the head", s.listSegments(), s.listObjects("packs/"))
+		s.advance(2 * 30 * time.Second) // One segment records the expiry, and a later pass deletes.
+		s.assertTrue(len(s.listSegments(s.tenant)) == 1 && len(s.listObjects("packs/")) == 0,
+			"after a day, the segments are %v and the packs %v, expected only the head", s.listSegments(s.tenant), s.listObjects("packs/"))
 	})
 }
 
@@ -168,7 +157,7 @@ func TestKeysOfAppendsThatWereTrimmedBeforeTheirUploadAreArchived(t *testing.T) 
 		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
 		s.bucket.isDown = false
 		s.waitFor("the export", func() bool { return s.getAppliedLog().GetArchive().Chained.End.Offset == s.tenant.endOffset })
-		s.assertTrue(len(s.listSegments()) >= 3, "segments = %v, expected at least 2 with keys", s.listSegments())
+		s.assertTrue(len(s.listSegments(s.tenant)) >= 3, "segments = %v, expected at least 2 with keys", s.listSegments(s.tenant))
 	})
 }
 
@@ -191,5 +180,24 @@ func TestArchivedReadsOfOneTenantDoNotDelayAnother(t *testing.T) {
 		// One step reads the manifest, and two the block.
 		s.assertTrue(s.now-startedAt < 3*maxStepDelay+10*time.Millisecond && answeredCount < flooder.endOffset/2,
 			"the read took %v, in which %d of the other tenant's ended", s.now-startedAt, answeredCount)
+	})
+}
+
+func TestDamagedChainStopsOnlyItsOwnTenant(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		damaged, healthy := s.tenant, s.addTenant(&fairlogv1.CreateTenantRequest{})
+		name := fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), damaged.id, s.listSegments(s.tenant)[0])
+		original, err := s.bucket.Memory.GetSuffix(name, 2*objectBytes)
+		mustSucceed(err)
+		s.advance(archiveAuditPeriod - s.now%archiveAuditPeriod) // The next audit must find the object again.
+		mustSucceed(s.bucket.Memory.Delete(name))
+		s.store(s.newWrite(damaged, 1, objectBytes))
+		s.tenant = healthy
+		s.archiveSegments(10)
+		s.tenant = damaged
+		report := s.findLeader(scriptGroupID).process.engine.GetReport().Archive
+		s.assertTrue(report.ErrorCount > 0 && s.getAppliedLog().GetLocalBytes() > objectBytes, "report = {%v}, expected errors and no eviction", report)
+		mustSucceed(s.bucket.Memory.Put(name, original))
 	})
 }

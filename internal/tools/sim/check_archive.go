@@ -11,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
 const (
@@ -46,6 +47,16 @@ func (v *bucketView) requireReadable(err error) {
 	if err != nil {
 		v.fail(checkArchive, "%v", err)
 	}
+}
+
+func (s *simulation) listObjects(directory string) []string {
+	names, err := objectstore.ListAll(&s.bucket.Memory, s.metadata.GetArchiveID()+"/"+directory)
+	mustSucceed(err)
+	return names
+}
+
+func (s *simulation) listSegments(t *tenant) []string {
+	return s.listObjects(fmt.Sprintf("tenants/%d/", t.id))
 }
 
 // listReplicaLogs returns the applied state of a tenant's log on each running node.
@@ -123,13 +134,19 @@ func (s *simulation) auditArchive() {
 	}
 }
 
+func (s *simulation) waitForArchive() {
+	if s.hasArchive() {
+		s.waitUntil(checkArchive, archiveTimeout, func() string {
+			s.advance(s.settings.archive.Interval)
+			return s.findUnarchivedChange()
+		})
+	}
+}
+
 // compareArchive waits until the bucket is current, and verifies that a restore would give the model's logs and keys.
 func (s *simulation) compareArchive() {
 	s.advance(maxLateUploadDelay)
-	s.waitUntil(checkArchive, archiveTimeout, func() string {
-		s.advance(s.settings.archive.Interval)
-		return s.findUnarchivedChange()
-	})
+	s.waitForArchive()
 	s.auditArchive()
 	v := s.openBucketView()
 	catalog, err := v.archive.ReadCatalog()
@@ -179,7 +196,7 @@ func (s *simulation) findUnarchivedChange() string {
 		if s.metadata.GetTenant(t.id) != nil || s.model.hasSoleVoters { // A recovery can lose a tenant, whose objects then stay.
 			continue
 		}
-		if chain, _, err := v.archive.FindChain(&metadatapb.Tenant{Id: t.id}); err != nil || chain.Head.Sequence != 0 || v.packed[t.id] != nil {
+		if len(s.listSegments(t)) > 0 || v.packed[t.id] != nil {
 			return fmt.Sprintf("the bucket has an object of the deleted tenant %d", t.id)
 		}
 	}

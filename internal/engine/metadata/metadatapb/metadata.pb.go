@@ -92,10 +92,12 @@ type Cluster struct {
 	LatencyTargetNs int64        `protobuf:"varint,9,opt,name=latency_target_ns,json=latencyTargetNs,proto3" json:"latency_target_ns,omitempty"`
 	Tombstones      []*Tombstone `protobuf:"bytes,30,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Names the cluster's objects in the bucket. Empty until the cluster has an archive.
-	ArchiveId       string         `protobuf:"bytes,40,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	IdReservation   *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
-	Erasures        *Erasures      `protobuf:"bytes,42,opt,name=erasures,proto3" json:"erasures,omitempty"`
-	BalancingPaused bool           `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	ArchiveId     string         `protobuf:"bytes,40,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	IdReservation *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
+	Erasures      *Erasures      `protobuf:"bytes,42,opt,name=erasures,proto3" json:"erasures,omitempty"`
+	// The nodes that have found the archive in their bucket.
+	ArchiveNodeIds  []uint32 `protobuf:"varint,43,rep,packed,name=archive_node_ids,json=archiveNodeIds,proto3" json:"archive_node_ids,omitempty"`
+	BalancingPaused bool     `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *Cluster) GetIdReservation() *IDReservation {
 func (x *Cluster) GetErasures() *Erasures {
 	if x != nil {
 		return x.Erasures
+	}
+	return nil
+}
+
+func (x *Cluster) GetArchiveNodeIds() []uint32 {
+	if x != nil {
+		return x.ArchiveNodeIds
 	}
 	return nil
 }
@@ -1848,10 +1857,11 @@ func (x *FinishRecovery) GetEndOffsets() []uint64 {
 	return nil
 }
 
-// StartArchive sets the cluster's archive_id, unless it has one.
+// StartArchive sets the cluster's archive_id, unless it has one, and records that node_id can reach that archive.
 type StartArchive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ArchiveId     string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1891,6 +1901,13 @@ func (x *StartArchive) GetArchiveId() string {
 		return x.ArchiveId
 	}
 	return ""
+}
+
+func (x *StartArchive) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 // Origin is what a restored tenant keeps from the cluster that archived it.
@@ -2548,7 +2565,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x90\x05\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xba\x05\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -2566,7 +2583,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"archive_id\x18( \x01(\tR\tarchiveId\x12F\n" +
 	"\x0eid_reservation\x18) \x01(\v2\x1f.fairlog.metadata.IDReservationR\ridReservation\x126\n" +
-	"\berasures\x18* \x01(\v2\x1a.fairlog.metadata.ErasuresR\berasures\x12)\n" +
+	"\berasures\x18* \x01(\v2\x1a.fairlog.metadata.ErasuresR\berasures\x12(\n" +
+	"\x10archive_node_ids\x18+ \x03(\rR\x0earchiveNodeIds\x12)\n" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\"\xca\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2713,10 +2731,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
-	"endOffsets\"-\n" +
+	"endOffsets\"F\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\x01 \x01(\tR\tarchiveId\"\xe5\x01\n" +
+	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\xe5\x01\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
