@@ -80,6 +80,9 @@ func (m *member) findHighestTerm() (term uint64) {
 // findFloor returns the highest log position of a voter. A learner's can be uncommitted, and no leader could reach it.
 func (m *member) findFloor() (floor replica.Position) {
 	voters, _ := m.findNewestVoters()
+	if m.isSoleVoter() { // Nobody else need know that it has committed a promotion.
+		voters = m.listVoters()
+	}
 	for _, replicaID := range voters {
 		answer := m.answers[replicaID]
 		if last := (replica.Position{Term: answer.GetLastTerm(), Index: answer.GetLastIndex()}); floor.IsBefore(last) {
@@ -98,6 +101,12 @@ func (m *member) findNewestVoters() (voters []uint64, appliedIndex uint64) {
 		}
 	}
 	return voters, appliedIndex
+}
+
+// isSoleVoter reports whether m is the only one of the newest voters.
+func (m *member) isSoleVoter() bool {
+	voters, _ := m.findNewestVoters()
+	return len(voters) == 1 && voters[0] == m.replica.GetID()
 }
 
 // listVoters returns, sorted, the newest voters and the pending voters of every log that continues beyond them.

@@ -149,6 +149,13 @@ func (s *Set) coverNewReplicas() {
 	})
 }
 
+// HandleRecovery follows a recovery of the metadata group by this node, which had no quorum for coverNewReplicas.
+func (s *Set) HandleRecovery() {
+	if !s.Mark.CoversNewReplicas() {
+		s.Mark.CoverNewReplicas(s.Metadata.GetGroup(metadata.GroupID).GetRecovery().GetReplicaId())
+	}
+}
+
 // HandleTestimony follows a change of a peer's testimony.
 func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) {
 	if testimony := s.Witnesses.GetTestimony(nodeID); testimony.ProvesRollback() {

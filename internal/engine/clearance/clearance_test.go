@@ -210,3 +210,12 @@ func TestPendingVoterMustAnswerButSetsNoFloor(t *testing.T) {
 		t.Fatalf("floor = %v, expected index 11", f.replica.GetFloor())
 	}
 }
+
+func TestPendingVoterSetsTheFloorOfASoleVoter(t *testing.T) {
+	f, promoted := newFixture(t, 1, 2, 3), makeState(2, 10, 1)
+	promoted.LastIndex, promoted.PendingVoters = 12, []uint64{2, 3}
+	f.receiveAnswers(promoted, makeState(3, 10, 1))
+	if f.expectStarted(true); f.replica.GetFloor().Index != 12 {
+		t.Fatalf("floor = %v, expected index 12", f.replica.GetFloor())
+	}
+}

@@ -73,6 +73,8 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 		obstacle = "it waits for an answer from " + formatNodes(missing)
 	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && verdict == continuity.RolledBack {
 		obstacle = fmt.Sprintf("node %d has lost writes too", nodeID)
+	} else if m.stage == waiting && m.isSoleVoter() {
+		obstacle = "it knows of no other voter"
 	}
 	if verdict.IsOld() {
 		return KindRolledBack, fmt.Sprintf("its disk is an old copy, and %s. "+

@@ -10,8 +10,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 )
 
-// minorityTimeout is how long a replica for which a majority suffices waits for the other members nevertheless.
-const minorityTimeout = 300 * time.Millisecond
+const (
+	// minorityTimeout is how long a replica for which a majority suffices waits for the other members nevertheless.
+	minorityTimeout = 300 * time.Millisecond
+	// unknownMemberTimeout is how long a replica with nobody to ask waits for members that have joined since its disk
+	// was copied. They redial several times in it, and bring the metadata that lists them.
+	unknownMemberTimeout = time.Second
+)
 
 // AdvanceReplicas starts the replicas that may start, and extends the continuity mark to those that have caught up.
 func (s *Set) AdvanceReplicas(now time.Duration) {
@@ -33,11 +38,12 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	}
 	hasMajority := m.quorumSince != 0
 	hasWaited := hasMajority && now-m.quorumSince >= minorityTimeout
+	knowsMembers := len(others) > 0 || !m.isSoleVoter() || now-m.quorumSince >= unknownMemberTimeout
 	hasAllMarks := hasMajority && len(slices.DeleteFunc(others, s.hasReturnedMark)) == 0
 	verdict := s.getVerdict(m)
 	switch {
 	case verdict == continuity.Current && (hasAllMarks || hasWaited):
-	case verdict != continuity.Current && s.hasAllAnswers(m):
+	case verdict != continuity.Current && knowsMembers && s.hasAllAnswers(m):
 		m.replica.AbstainThrough(m.findHighestTerm())
 		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isVouchedFor(m):
@@ -55,7 +61,11 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 // weighTestimonies changes the verdict of m if another member has witnessed writes that its disk lacks.
 func (s *Set) weighTestimonies(m *member, others []uint64) {
 	for _, replicaID := range others {
-		if !s.getTestimony(replicaID).ProvesRollback() {
+		testimony := s.getTestimony(replicaID)
+		if testimony.HasAmbiguousMark && s.getVerdict(m) == continuity.Current {
+			s.setVerdict(m, continuity.Unknown)
+		}
+		if !testimony.ProvesRollback() {
 			continue
 		}
 		if s.getVerdict(m) == continuity.Unknown {
@@ -100,8 +110,10 @@ func (s *Set) isVouchedFor(m *member) bool {
 
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
 func (s *Set) hasAllAnswers(m *member) bool {
+	// An entry that only failed disks have committed is in no answer.
 	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0
-	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed // An entry that those two committed is in no answer.
+	hasSoleVoterFailed := s.getVerdict(m).IsOld() && m.isSoleVoter()
+	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed
 }
 
 // listMissingAnswers returns the replicas that must answer and have not.
@@ -110,8 +122,9 @@ func (s *Set) listMissingAnswers(m *member) []uint64 {
 	hasLeft := func(replicaID uint64) bool {
 		return !slices.Contains(members, replicaID) && slices.ContainsFunc(members, func(id uint64) bool { return id > replicaID })
 	}
-	// The members know a newer configuration than one that is empty, or whose voters have been deleted.
-	if len(voters) == 0 || slices.ContainsFunc(voters, hasLeft) {
+	// Only the members know the successor of a configuration that is empty, that m could change alone, or whose
+	// voters have been deleted.
+	if len(voters) == 0 || m.isSoleVoter() || slices.ContainsFunc(voters, hasLeft) {
 		voters = append(slices.DeleteFunc(voters, hasLeft), members...)
 	}
 	return slices.DeleteFunc(voters, func(replicaID uint64) bool {
@@ -175,11 +188,11 @@ func (s *Set) hasLegacyMember(m *member) bool {
 		!slices.ContainsFunc(others, hasNewerMetadata) && slices.ContainsFunc(others, mayBeLegacy)
 }
 
-// isFounding reports whether this is the directory's first use, and a majority has never held an election.
-// So two of three founding nodes can start a new cluster.
+// isFounding reports whether this is the directory's first use, and the group's first two voters have never held an
+// election. Any majority would not do: a copy from before the first use would found the group again with the third.
 func (s *Set) isFounding(m *member) bool {
+	voters := m.replica.GetConfiguration().Voters
+	isSilent := func(replicaID uint64) bool { return replicaID != m.replica.GetID() && m.answers[replicaID] == nil }
 	return s.Mark.IsFromFirstBoot() && m.findHighestTerm() == 1 && m.replica.GetTerm() == 1 &&
-		m.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
-			return replicaID == m.replica.GetID() || m.answers[replicaID] != nil
-		})
+		len(voters) > 0 && !slices.ContainsFunc(voters[:len(voters)/2+1], isSilent)
 }

@@ -35,6 +35,7 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 	default: // Nothing can commit the command. Its version makes every other node fetch it, the lost members too.
 		start := recovery.SkipLostHistory(n.getMetadataPosition())
 		n.metadataCache.ApplyCommand(start.Index, start.Term, codec.MustMarshal(command))
+		n.clearance.HandleRecovery()
 		n.store.RequestCheckpoint(func() { done(nil) })
 	}
 }

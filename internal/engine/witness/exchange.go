@@ -18,6 +18,9 @@ type Testimony struct {
 	DiskID uint64
 	// LostMark is the last mark outside this disk's history that the peer has returned.
 	LostMark Mark
+	// HasAmbiguousMark is set if the peer has returned a mark outside this disk's history that an earlier rollback
+	// can explain. It can also be that of a later copy, because a rollback repeats boot numbers.
+	HasAmbiguousMark bool
 	// IsLegacy is set if the peer has format version 1. It admits any boot with a higher number, and no other.
 	IsLegacy bool
 
@@ -106,6 +109,7 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 	case testimony.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
 		testimony.LostMark, testimony.DiskID = witnessed, 0
 	case witnessed.isImpliedBy(e.earlierLostMark):
+		testimony.HasAmbiguousMark = true
 	case witnessed.isImpliedBy(e.GetMark(lostMarkNodeID, e.own.DiskID)):
 		testimony.LostMark = witnessed
 	case testimony.hasAdmitted:

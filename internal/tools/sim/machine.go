@@ -37,7 +37,6 @@ type machine struct {
 	isDamaged bool   // A fault has changed the content of diskID.
 
 	runtimeMemory [continuity.WordCount]uint64 // The content of the runtime directory.
-	hasBooted     bool
 	backups       []*backup
 	isRolledBack  bool // The node has not been ready in all its groups since a rollback.
 	hasForked     bool // Peers can hold the mark of a boot that the disk has lost.
@@ -81,7 +80,6 @@ func (m *machine) startProcess() {
 	var err error
 	if p.store, err = storage.Open(options); err == nil {
 		m.checkDiskID(p.store.GetDiskID())
-		m.hasBooted = true
 		p.engine, err = node.New(node.Config{
 			Archive:          s.getArchiveOptions(),
 			AssumeNoRollback: s.settings.assumesNoRollback,

@@ -43,9 +43,9 @@ func (m *machine) takeBackup() *backup {
 }
 
 // keepBackup adds a backup to those that restoreAnyBackup draws from, and returns it. It returns nil for a directory
-// that has never been started, because two of those found a new cluster.
+// that is empty or damaged.
 func (m *machine) keepBackup() *backup {
-	if !m.hasBooted || m.diskID == 0 || m.isDamaged {
+	if m.diskID == 0 || m.isDamaged {
 		return nil
 	}
 	if len(m.backups) == maxBackupCount {

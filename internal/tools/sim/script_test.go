@@ -50,6 +50,20 @@ func runScript(t *testing.T, body func(s *script)) { runScriptWith(t, makeScript
 
 func runScriptWith(t *testing.T, sizes settings, body func(s *script)) {
 	t.Helper()
+	runBareScript(t, sizes, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.appendRecords(3)
+		s.waitForRest()
+		s.a = s.waitForLeader()
+		followers := slices.DeleteFunc(s.listMachines()[:3], func(m *machine) bool { return m == s.a })
+		s.b, s.c = followers[0], followers[1]
+		body(s)
+	})
+}
+
+// runBareScript runs body before any node has started, and sets none of tenant, a, b and c.
+func runBareScript(t *testing.T, sizes settings, body func(s *script)) {
+	t.Helper()
 	t.Parallel()
 	var trace io.Writer
 	if *isTracing {
@@ -57,12 +71,6 @@ func runScriptWith(t *testing.T, sizes settings, body func(s *script)) {
 	}
 	s := &script{simulation: newSimulation(newRandom(1), sizes, trace), t: t}
 	if err := s.runScenario(func() {
-		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
-		s.appendRecords(3)
-		s.waitForRest()
-		s.a = s.waitForLeader()
-		followers := slices.DeleteFunc(s.listMachines()[:3], func(m *machine) bool { return m == s.a })
-		s.b, s.c = followers[0], followers[1]
 		body(s)
 		s.finishRun()
 	}); err != nil {

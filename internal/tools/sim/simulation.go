@@ -137,6 +137,7 @@ func (s *simulation) startCluster() {
 	s.firstMetadata = cluster
 	for _, m := range s.machines {
 		m.initializeDirectory()
+		m.keepBackup()
 		s.after(s.drawDuration(0, 100*time.Millisecond), m.startProcess)
 	}
 	s.repeat(auditPeriod, s.checkBounds)

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/clearance"
+)
+
+func runFromFirstBoot(t *testing.T, nodeCount int, body func(s *script, isReboot bool)) {
+	t.Parallel()
+	sizes := makeScriptSettings()
+	sizes.nodeCount = nodeCount
+	for _, isReboot := range []bool{false, true} {
+		t.Run(fmt.Sprint("reboot=", isReboot), func(t *testing.T) {
+			runBareScript(t, sizes, func(s *script) { body(s, isReboot) })
+		})
+	}
+}
+
+// For each pair of nodes: if it founds the cluster, neither of the two may found it again with the third.
+func TestCopyFromBeforeTheFirstStartFoundsNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][3]uint32{{1, 2, 3}, {2, 1, 3}, {1, 3, 2}, {2, 3, 1}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			runFromFirstBoot(t, 3, func(s *script, isReboot bool) {
+				s.a, s.b, s.c = s.getMachine(order[0]), s.getMachine(order[1]), s.getMachine(order[2])
+				s.c.stopNode(false)
+				absent := s.c
+				if s.c.id == 3 {
+					b := s.b.takeBackup()
+					s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
+					s.appendRecords(20)
+					s.a.stopNode(false)
+					s.b.rollBackDisk(b, isReboot)
+					s.b.restartNode()
+					s.c.restartNode()
+					absent = s.a
+				}
+				s.expectNoLeader(5 * time.Second)
+				s.expectProblem(s.b, clearance.KindUnconfirmed, fmt.Sprintf("an answer from node %d.", absent.id))
+			})
+		})
+	}
+}
+
+func TestCopyOfARecoveredSoleVoterWaitsForTheOtherNodes(t *testing.T) {
+	runWithAndWithoutReboot(t, func(s *script, isReboot bool) {
+		s.a.eraseDisk()
+		s.b.eraseDisk()
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.appendRecords(1)
+		b := s.c.takeBackup()
+		s.a.restartNode()
+		s.b.restartNode()
+		s.waitForRest()
+		s.appendRecords(20)
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		s.c.rollBackDisk(b, isReboot)
+		s.c.restartNode()
+		s.expectNoLeader(5 * time.Second)
+	})
+}
+
+func TestCopyOfAOneNodeClusterDoesNotLeadAfterTheClusterHasGrown(t *testing.T) {
+	runFromFirstBoot(t, 1, func(s *script, isReboot bool) {
+		s.a, s.tenant = s.machines[0], s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.appendRecords(3)
+		b := s.a.takeBackup()
+		s.addNode("b")
+		s.addNode("c")
+		s.waitFor("the new nodes", func() bool { return len(s.machines) == 3 && s.machines[2].hasAnyMember() })
+		s.waitForRest()
+		s.appendRecords(20)
+		s.a.rollBackDisk(b, isReboot)
+		s.a.setIsolated(!isReboot) // After a reboot, only the other nodes can show that they exist.
+		s.a.restartNode()
+		for end := s.now + 3*time.Second; s.now < end; s.advance(time.Millisecond) {
+			report := s.a.getReplicaReport()
+			s.assertTrue(report.Role != "leader" || len(report.Voters) > 1, "the old disk leads alone")
+		}
+	})
+}
+
+// The directory is copied to another machine and used there. The first machine keeps the original and its mark.
+func TestOriginalOfAMovedDirectoryWaitsEvenAfterAnEarlierRollback(t *testing.T) {
+	runScript(t, func(s *script) {
+		restartB := func() {
+			s.b.restartNode()
+			s.waitFor("the clearance", s.b.isReadyInAllGroups)
+			s.advance(time.Second)
+			s.b.stopNode(false)
+		}
+		first := s.b.takeBackup()
+		for range 6 {
+			restartB()
+		}
+		s.b.rollBackDisk(first, true) // The boot numbers of the next starts are below that of the lost boot.
+		restartB()
+		original, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
+		s.b.stopNode(true)
+		s.b.restartNode()
+		s.waitFor("the clearance", s.b.isReadyInAllGroups)
+		s.c.setIsolated(true)
+		s.appendRecords(20)
+		s.a.stopNode(false)
+		s.b.rollBackDisk(original, false)
+		s.b.runtimeMemory = runtimeMemory
+		s.c.setIsolated(false)
+		s.b.restartNode()
+		s.expectNoLeader(5 * time.Second)
+	})
+}
