@@ -61,11 +61,7 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 // weighTestimonies changes the verdict of m if another member has witnessed writes that its disk lacks.
 func (s *Set) weighTestimonies(m *member, others []uint64) {
 	for _, replicaID := range others {
-		testimony := s.getTestimony(replicaID)
-		if testimony.HasAmbiguousMark && s.getVerdict(m) == continuity.Current {
-			s.setVerdict(m, continuity.Unknown)
-		}
-		if !testimony.ProvesRollback() {
+		if !s.getTestimony(replicaID).ProvesRollback() {
 			continue
 		}
 		if s.getVerdict(m) == continuity.Unknown {

@@ -18,9 +18,6 @@ type Testimony struct {
 	DiskID uint64
 	// LostMark is the last mark outside this disk's history that the peer has returned.
 	LostMark Mark
-	// HasAmbiguousMark is set if the peer has returned a mark outside this disk's history that an earlier rollback
-	// can explain. It can also be that of a later copy, because a rollback repeats boot numbers.
-	HasAmbiguousMark bool
 	// IsLegacy is set if the peer has format version 1. It admits any boot with a higher number, and no other.
 	IsLegacy bool
 
@@ -56,11 +53,19 @@ const lostMarkNodeID = 0
 func (e *Exchange) Merge(reader *codec.Reader) {
 	e.Registry.Merge(reader)
 	e.earlierLostMark = e.GetMark(lostMarkNodeID, e.own.DiskID)
+	e.raiseBootNumberAbove(e.earlierLostMark)
+}
+
+// raiseBootNumberAbove keeps the marks in the order of time, although a rollback repeats the disk's boot numbers.
+func (e *Exchange) raiseBootNumberAbove(earlier Mark) {
+	if earlier.BootID != e.own.BootID {
+		e.own.BootNumber = max(e.own.BootNumber, earlier.BootNumber+1)
+	}
 }
 
 // isImpliedBy reports whether the loss of m follows from that of lost.
 func (m Mark) isImpliedBy(lost Mark) bool {
-	return m.BootID == lost.BootID || m.BootNumber < lost.BootNumber
+	return m.BootID == lost.BootID || m.BootNumber <= lost.BootNumber
 }
 
 // NewExchange returns the exchange of the last of boots.
@@ -109,7 +114,6 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 	case testimony.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
 		testimony.LostMark, testimony.DiskID = witnessed, 0
 	case witnessed.isImpliedBy(e.earlierLostMark):
-		testimony.HasAmbiguousMark = true
 	case witnessed.isImpliedBy(e.GetMark(lostMarkNodeID, e.own.DiskID)):
 		testimony.LostMark = witnessed
 	case testimony.hasAdmitted:
@@ -118,6 +122,7 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 		testimony.LostMark = witnessed
 		e.putMark(lostMarkNodeID, heldMark{Mark: witnessed})
 	}
+	e.raiseBootNumberAbove(witnessed)
 	e.testimonies[nodeID] = testimony
 	change.HasNewTestimony = testimony.DiskID != previous.DiskID || testimony.LostMark != previous.LostMark
 	change.NeedsReply = change.HasNewTestimony || witnessed != previous.verifiedMark && witnessed.BootID != e.own.BootID

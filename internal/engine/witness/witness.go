@@ -21,7 +21,7 @@ import (
 type Mark struct {
 	DiskID     uint64
 	BootID     uint64
-	BootNumber uint64
+	BootNumber uint64 // At least that of the boot on disk, and above that of each earlier boot that a peer has named.
 	Position   uint64
 }
 
@@ -41,7 +41,7 @@ func (m Mark) IsWithin(boots []storage.Boot) bool {
 		return true
 	}
 	for index, boot := range boots {
-		if boot.ID == m.BootID && boot.Number == m.BootNumber {
+		if boot.ID == m.BootID {
 			return index == len(boots)-1 || m.Position <= boot.EndPosition
 		}
 	}
