@@ -20,7 +20,15 @@ func runFromFirstBoot(t *testing.T, nodeCount int, body func(s *script, isReboot
 	}
 }
 
-// For each pair of nodes: if it founds the cluster, neither of the two may found it again with the third.
+// restartUntilReady also leaves time for the witnessed marks to become durable.
+func (s *script) restartUntilReady(m *machine) {
+	m.stopNode(false)
+	m.restartNode()
+	s.waitFor("the clearance", m.isReadyInAllGroups)
+	s.advance(time.Second)
+}
+
+// Only nodes 1 and 2 found the cluster without the third, and neither founds it again with node 3.
 func TestCopyFromBeforeTheFirstStartFoundsNoSecondHistory(t *testing.T) {
 	t.Parallel()
 	for _, order := range [][3]uint32{{1, 2, 3}, {2, 1, 3}, {1, 3, 2}, {2, 3, 1}} {
@@ -89,22 +97,16 @@ func TestCopyOfAOneNodeClusterDoesNotLeadAfterTheClusterHasGrown(t *testing.T) {
 // The directory is copied to another machine and used there. The first machine keeps the original and its mark.
 func TestOriginalOfAMovedDirectoryWaitsEvenAfterAnEarlierRollback(t *testing.T) {
 	runScript(t, func(s *script) {
-		restartB := func() {
-			s.b.restartNode()
-			s.waitFor("the clearance", s.b.isReadyInAllGroups)
-			s.advance(time.Second)
-			s.b.stopNode(false)
-		}
 		first := s.b.takeBackup()
 		for range 6 {
-			restartB()
+			s.restartUntilReady(s.b)
 		}
 		s.b.rollBackDisk(first, true) // The boot numbers of the next starts are below that of the lost boot.
-		restartB()
+		s.restartUntilReady(s.b)
+		s.b.stopNode(false)
 		original, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
 		s.b.stopNode(true)
-		s.b.restartNode()
-		s.waitFor("the clearance", s.b.isReadyInAllGroups)
+		s.restartUntilReady(s.b)
 		s.c.setIsolated(true)
 		s.appendRecords(20)
 		s.a.stopNode(false)
@@ -113,5 +115,24 @@ func TestOriginalOfAMovedDirectoryWaitsEvenAfterAnEarlierRollback(t *testing.T) 
 		s.c.setIsolated(false)
 		s.b.restartNode()
 		s.expectNoLeader(5 * time.Second)
+	})
+}
+
+// c's copy holds the mark of a boot that b lost two rollbacks ago, and that had a higher number on b's disk.
+func TestOldWitnessDoesNotStopANodeThatHasCaughtUp(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.b.takeBackup()
+		for range 4 {
+			s.restartUntilReady(s.b)
+		}
+		oldWitness := s.c.takeBackup()
+		for range 2 {
+			s.b.rollBackDisk(first, true)
+			s.restartUntilReady(s.b)
+		}
+		healthy := s.b.process
+		s.c.rollBackDisk(oldWitness, true)
+		s.restartUntilReady(s.c)
+		s.assertTrue(healthy.isServing(), "node %d has exited", s.b.id)
 	})
 }
