@@ -49,13 +49,14 @@ func (s *State) checkRecovery(request *metadatapb.RecoverGroups) *fairlogv1.Fail
 }
 
 // recoverGroups gives every replica of the lost groups a new ID. Their old members thus share no group with the new ones.
-func (s *State) recoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
+func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64) *fairlogv1.Failure {
 	if failure := s.checkRecovery(request); failure != nil {
 		return failure
 	}
 	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
 	if request.Groups[0].Id == GroupID {
-		s.nextID += skippedIDCount
+		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
+		s.nextID += skippedIDCount + version%skippedIDCount
 	}
 	for _, lost := range request.LostNodes {
 		updated := proto.CloneOf(findNode(s.nodes, lost.Id))

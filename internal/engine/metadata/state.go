@@ -161,7 +161,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_UpdateNode:
 		return s.updateNode(operation.UpdateNode)
 	case *metadatapb.Command_RecoverGroups:
-		return s.recoverGroups(operation.RecoverGroups)
+		return s.recoverGroups(operation.RecoverGroups, version)
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)
 	case *metadatapb.Command_StartArchive, *metadatapb.Command_StartRestore, *metadatapb.Command_FinishRestore,

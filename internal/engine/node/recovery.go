@@ -33,7 +33,7 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 	case request.Groups[0].Id != metadata.GroupID:
 		n.ProposeMetadata(command, done)
 	default: // Nothing can commit the command. Its version makes every other node fetch it, the lost members too.
-		start := recovery.SkipLostHistory(n.getMetadataPosition())
+		start := recovery.SkipLostHistory(n.getMetadataPosition(), n.random)
 		n.metadataCache.ApplyCommand(start.Index, start.Term, codec.MustMarshal(command))
 		n.clearance.HandleRecovery()
 		n.store.RequestCheckpoint(func() { done(nil) })
@@ -103,7 +103,8 @@ func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 
 func (g *group) becomeSoleVoter(replicaID, metadataVersion uint64, last replica.Position) {
 	n, known := g.node, g.node.getMetadataPosition() // The metadata group must continue beyond it.
-	start := recovery.SkipLostHistory(replica.Position{Term: max(last.Term, known.Term), Index: max(last.Index, known.Index)})
+	last = replica.Position{Term: max(last.Term, known.Term), Index: max(last.Index, known.Index)}
+	start := recovery.SkipLostHistory(last, n.random)
 	g.replica, g.leaderCommit = replica.NewSoleVoter(g.getReplicaOptions(), replicaID, start), 0
 	g.state.MetadataVersion = metadataVersion
 	n.membership.requiredVersion = max(n.membership.requiredVersion, metadataVersion)

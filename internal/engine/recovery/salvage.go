@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -20,9 +21,13 @@ const (
 	readWeight = 8
 )
 
-// SkipLostHistory returns the position at which a group continues whose survivor has reached last.
-func SkipLostHistory(last replica.Position) replica.Position {
-	return replica.Position{Term: last.Term + skippedTermCount, Index: last.Index + skippedIndexCount}
+// SkipLostHistory returns the position at which a group continues whose survivor has reached last. It is random,
+// because the lost history can include an earlier recovery from the same position.
+func SkipLostHistory(last replica.Position, random *rand.Rand) replica.Position {
+	return replica.Position{
+		Term:  last.Term + skippedTermCount + random.Uint64N(skippedTermCount),
+		Index: last.Index + skippedIndexCount + random.Uint64N(skippedIndexCount),
+	}
 }
 
 // Salvage makes the applied state of a dissolved replica describe what its node stores. The two differ during a

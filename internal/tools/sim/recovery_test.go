@@ -248,3 +248,24 @@ func (s *simulation) runQuorumLoss() {
 	s.advance(2 * time.Second)
 	s.finishRun()
 }
+
+func TestSecondRecoveryFromTheSameStateStartsAnotherEpoch(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.eraseDisk()
+		s.b.eraseDisk()
+		s.advance(3 * time.Second)
+		b := s.c.takeBackup()
+		s.recoverLostGroups()
+		s.appendRecords(5)
+		discarded := nodeapi.ReadRequest{
+			Offset: s.tenant.endOffset, LogEpoch: metadata.GetLogEpoch(s.metadata.GetTenant(s.tenant.id)), MaxBytes: 1,
+		}
+		s.c.rollBackDisk(b, true)
+		s.c.restartNode()
+		s.metadata = s.c.process.metadata
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.appendRecords(10)
+		s.readFrom(s.c, discarded).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
+	})
+}
