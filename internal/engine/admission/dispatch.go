@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -55,8 +56,10 @@ func (s *Scheduler) refreshWindows() {
 
 func (s *Scheduler) advanceClocks(elapsed time.Duration) {
 	promotionTime := s.promotionTime + elapsed.Seconds()
-	if first := s.findLowestTag(promotionQueue); first != nil {
-		promotionTime = min(promotionTime, first.tag+s.latencyTarget.Seconds())
+	s.hasOverduePromotion = false
+	if first := s.findLowestTag(promotionQueue); first != nil && first.tenant.IsBacklogged() {
+		s.hasOverduePromotion = promotionTime > first.tag+s.getSeconds(1)
+		promotionTime = min(promotionTime, first.tag+s.getSeconds(steadyBurstTime))
 	}
 	s.promotionTime = max(s.promotionTime, promotionTime)
 	if first := s.findLowestTag(pointQueue); first != nil {
@@ -75,14 +78,42 @@ func (s *Scheduler) DequeueItem() *Item {
 	if t := s.findNextTenant(promotionQueue); t != nil {
 		return t.dequeuePromotion()
 	}
-	if t := s.findNextTenant(pointQueue); t != nil {
-		s.pointTime = max(s.pointTime, t.pointEntry.tag)
-		return t.dequeueWaitingPoint(OverShare)
+	if item := s.dequeueInFairOrder(); item != nil {
+		return item
 	}
 	if t := s.findNextTenant(chunkQueue); t != nil {
 		return t.dequeueChunk()
 	}
 	return nil
+}
+
+// dequeueInFairOrder serves the group with the lowest tag for a quantum. Its tags then lead, so the others follow.
+func (s *Scheduler) dequeueInFairOrder() *Item {
+	if s.servedQuantumBytes <= 0 || !s.servedGroup.canServe(pointQueue) {
+		t := s.findNextTenant(pointQueue)
+		if t == nil {
+			return nil
+		}
+		s.servedGroup, s.servedQuantumBytes, s.pointTime = t.group, maxPointBytes/2, max(s.pointTime, t.pointEntry.tag)
+	}
+	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(OverShare)
+	s.servedQuantumBytes -= item.Cost
+	return item
+}
+
+// FindPacingDeadline returns when pacing may release a queued item, or 0 if it holds none. The caller starts a round then.
+func (s *Scheduler) FindPacingDeadline() (deadline time.Duration) {
+	for _, g := range s.groups {
+		hasQueue := [bandCount]bool{OverShare: len(g.queues[pointQueue]) > 0, Bulk: len(g.queues[chunkQueue]) > 0}
+		for _, member := range g.members {
+			for band := OverShare; band < bandCount; band++ {
+				if window := &member.Window.bands[band]; hasQueue[band] && window.isPacing(s.now) {
+					deadline = min(cmp.Or(deadline, window.pacedUntil), window.pacedUntil)
+				}
+			}
+		}
+	}
+	return deadline
 }
 
 // dequeueArrival returns an in-share append that need not wait, and schedules the arrivals before it.
@@ -117,16 +148,12 @@ func (s *Scheduler) popArrival() *Tenant {
 
 // findNextTenant returns the first tenant in the queues of kind that may be served now, or nil.
 func (s *Scheduler) findNextTenant(kind queueKind) *Tenant {
-	isExhausted := func(g *Group) bool {
-		queue := g.queues[kind]
-		return len(queue) == 0 || kind == promotionQueue && queue[0].tag > s.promotionTime || !g.hasRoom(kind)
-	}
 	for len(s.candidates[kind]) > 0 {
-		if first := s.findLowestTag(kind); first != nil && !isExhausted(first.tenant.group) {
+		if first := s.findLowestTag(kind); first != nil && first.tenant.group.canServe(kind) {
 			return first.tenant
 		}
 		s.candidates[kind] = slices.DeleteFunc(s.candidates[kind], func(g *Group) bool {
-			g.isCandidate[kind] = !isExhausted(g)
+			g.isCandidate[kind] = g.canServe(kind)
 			return !g.isCandidate[kind]
 		})
 	}

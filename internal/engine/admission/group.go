@@ -73,7 +73,7 @@ func (g *Group) RecordAdmission(item *Item) {
 	}
 	for index := range g.members {
 		if member := &g.members[index]; member.State == Current {
-			member.Window.bands[item.band].addOutstanding(item.Cost)
+			member.Window.bands[item.band].recordAdmission(g.scheduler, item.Cost)
 		}
 	}
 }
@@ -148,41 +148,41 @@ func (g *Group) countOutstanding(now time.Duration) {
 	}
 }
 
-// hasRoom reports whether an item from the queue of kind may be proposed.
-func (g *Group) hasRoom(kind queueKind) bool {
-	switch kind {
-	case promotionQueue:
-		return g.hasInShareRoom(1)
-	case pointQueue, chunkQueue:
-		return g.hasSpareRoom(queueBands[kind])
+// canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
+func (g *Group) canServe(kind queueKind) bool {
+	queue := g.queues[kind]
+	switch {
+	case len(queue) == 0 || g.isBlocked || kind == promotionQueue && queue[0].tag > g.scheduler.promotionTime:
+		return false
+	case g.scheduler.policy == None || kind >= firstUploadQueue:
+		return true
+	case kind == chunkQueue:
+		return g.hasSpareRoom(Bulk)
 	default:
-		return !g.isBlocked
+		return kind == promotionQueue && queue[0].tenant.canUseInShareBand() || g.hasSpareRoom(OverShare)
 	}
 }
 
 // hasInShareRoom reports whether the group commits, and less than factor times the in-share window is outstanding.
 func (g *Group) hasInShareRoom(factor float64) bool {
 	s := g.scheduler
-	hasRoom := !g.isStalled && float64(s.inShare.outstandingBytes) < factor*s.inShare.sizeBytes
-	return !g.isBlocked && (hasRoom || s.policy == None)
+	return !g.isBlocked && !g.isStalled && float64(s.inShare.outstandingBytes) < factor*s.inShare.sizeBytes
 }
 
-// hasSpareRoom reports whether band has room on a majority and on every healthy replica, since another group's
-// majority may depend on that disk.
+// hasSpareRoom reports whether band has room on a majority, and is not far ahead of any healthy replica, since
+// another group's majority may depend on that disk.
 func (g *Group) hasSpareRoom(band Band) bool {
-	if g.isBlocked || g.scheduler.policy == None {
-		return !g.isBlocked
-	}
-	isCatchingUp, margin := g.isCatchingUp(band), 0
+	s, isCatchingUp, margin := g.scheduler, g.isCatchingUp(band), 0
 	for _, member := range g.members {
-		isCurrent := member.State == Current
-		hasRoom := isCurrent && member.Window.hasRoom(g.scheduler.now, band, isCatchingUp)
+		window, isCurrent := &member.Window.bands[band], member.State == Current
+		outstandingBytes, allowedBytes := float64(window.outstandingBytes), member.Window.getAllowedBytes(s, band, isCatchingUp)
 		switch {
-		case isCurrent && !hasRoom && !member.Window.Slow:
+		case isCurrent && !member.Window.Slow && outstandingBytes >= stallWindowFactor*allowedBytes:
 			return false
-		case member.IsVoter && hasRoom:
+		case !member.IsVoter:
+		case isCurrent && outstandingBytes < allowedBytes && !window.isPacing(s.now):
 			margin++
-		case member.IsVoter:
+		default:
 			margin--
 		}
 	}

@@ -10,13 +10,13 @@ import (
 type inShareWindow struct {
 	PathDelay
 	bandWindow
-	// testedBaseline is a delay that a cut has shown the band not to cause. Probes do not pause this band, so their
+	// testedLimit allows for a delay that a cut has shown the band not to cause. Probes do not pause this band, so their
 	// baseline would rise without bound under a queue of in-share appends that grows slowly.
-	testedBaseline time.Duration
-	cut            windowCut
+	testedLimit time.Duration
+	cut         windowCut
 }
 
-// windowCut is a series of round trips in which a window shrinks.
+// windowCut is a series of round trips in which the window shrinks, and the other bands are held at their minimum.
 type windowCut struct {
 	isActive     bool
 	startedAt    time.Duration
@@ -24,40 +24,47 @@ type windowCut struct {
 	initialDelay time.Duration
 }
 
-func (w *inShareWindow) getBaseline(t timing) time.Duration {
-	return max(min(w.baseline, t.getTime(maxProbedBaseline)), w.testedBaseline)
-}
-
 func (w *inShareWindow) getDelayLimit(t timing) time.Duration {
-	return t.getDelayLimit(w.getBaseline(t), queueAllowances[InShare])
+	return max(t.getDelayLimit(min(w.baseline, t.getTime(maxProbedBaseline)), queueAllowances[InShare]), w.testedLimit)
 }
 
-// recordCommit resizes the window once per round trip. It undoes a cut that has halved the load and left the delay,
-// since throttling does not cure that delay.
+// recordCommit resizes the window once per round trip.
 func (w *inShareWindow) recordCommit(t timing, now, proposedAt time.Duration) {
 	if !w.recordDelay(now, proposedAt) {
 		return
 	}
-	cut := &w.cut
-	if hasProbedSinceCut := !w.isSampling && w.sampleStart > cut.startedAt; hasProbedSinceCut {
-		w.testedBaseline = min(w.testedBaseline, slices.Max(w.probeDelays[:]))
+	if hasProbedSinceCut := !w.isSampling && w.sampleStart > w.cut.startedAt; hasProbedSinceCut {
+		w.testedLimit = min(w.testedLimit, t.getDelayLimit(slices.Max(w.probeDelays[:]), queueAllowances[InShare]))
 	}
 	delayLimit, standingDelay := w.getDelayLimit(t), w.GetStandingDelay()
-	isHalved := w.peakBytes <= cut.initial.peakBytes/2 || w.sizeBytes <= idleWindowBytes
+	isHalved := w.peakBytes <= w.cut.initial.peakBytes/2 || w.sizeBytes <= idleWindowBytes
 	switch {
 	case standingDelay <= delayLimit:
-		cut.isActive = false
+		w.cut.isActive = false
 		w.resize(min(w.roundDelays[0], delayLimit), delayLimit)
-		return
-	case cut.isActive && isHalved && standingDelay > time.Duration(cutFactor*float64(cut.initialDelay)):
-		// A delay just above the limit can be another leader's queue, so the margin is at most the excess.
-		margin := t.getDelayLimit(standingDelay, queueAllowances[InShare]) - standingDelay
-		w.testedBaseline, cut.isActive = standingDelay-max(0, margin-2*(standingDelay-delayLimit)), false
-		w.sizeBytes = min(cut.initial.sizeBytes*float64(w.getDelayLimit(t))/float64(delayLimit), maxWindowBytes)
-		return
-	case !cut.isActive || isHalved:
-		*cut = windowCut{isActive: true, startedAt: now, initial: w.bandWindow, initialDelay: standingDelay}
+	case !w.cut.isActive: // For one round trip, only the other bands give way.
+		w.startCut(now)
+	case isHalved && standingDelay > scaleDuration(w.cut.initialDelay, cutFactor):
+		w.undoCut(t)
+	default:
+		if isHalved {
+			w.startCut(now)
+		}
+		// A gradual cut would let the other leaders fill the queue as fast as it drains.
+		w.sizeBytes, w.peakBytes = max(w.sizeBytes*cutFactor, idleWindowBytes), 0
 	}
-	// A gradual cut would let the other leaders fill the queue as fast as it drains.
-	w.sizeBytes, w.peakBytes = max(w.sizeBytes*cutFactor, idleWindowBytes), 0
+}
+
+func (w *inShareWindow) startCut(now time.Duration) {
+	w.cut = windowCut{isActive: true, startedAt: now, initial: w.bandWindow, initialDelay: w.GetStandingDelay()}
+}
+
+// undoCut ends a cut that has halved the load and left the delay, which throttling therefore does not cure.
+// A delay just above the limit can be another leader's queue, so the limit rises in proportion to the excess.
+func (w *inShareWindow) undoCut(t timing) {
+	delayLimit, standingDelay := w.getDelayLimit(t), w.GetStandingDelay()
+	w.testedLimit = min(t.getDelayLimit(standingDelay, queueAllowances[InShare]), delayLimit+excessGain*(standingDelay-delayLimit))
+	initialBytes := max(w.cut.initial.sizeBytes, float64(w.cut.initial.peakBytes))
+	w.sizeBytes = min(initialBytes*float64(w.testedLimit)/float64(delayLimit), maxWindowBytes)
+	w.cut.isActive = false
 }

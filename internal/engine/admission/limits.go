@@ -66,3 +66,7 @@ func (t *Tenant) estimateDrainTime(now time.Duration, queuedBytes int) time.Dura
 func (t *Tenant) estimateLimitDelay(queuedBytes int) time.Duration {
 	return convertToDuration((t.pointLimit.spent + float64(queuedBytes) - t.getBurstBytes(t.limitRate)) / t.limitRate)
 }
+
+func convertToDuration(seconds float64) time.Duration {
+	return scaleDuration(time.Second, min(seconds, time.Hour.Seconds()))
+}

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -20,8 +19,8 @@ type PathDelay struct {
 	probeStart, sampleStart, probeEnd time.Duration
 	probe                             delaySum
 	isSampling                        bool
-	probeDelays                       [2]time.Duration // Newest first.
-	baseline                          time.Duration    // The lower of the last two probes, as one can meet a stall.
+	probeDelays                       [3]time.Duration // Newest first.
+	baseline                          time.Duration    // The median of probeDelays, as one can meet a stall.
 }
 
 type delaySum struct {
@@ -42,6 +41,14 @@ func (s *delaySum) takeMean() time.Duration {
 
 // GetDelays returns the mean delay of the last round trip, and the baseline. Each is 0 until it has been measured.
 func (p *PathDelay) GetDelays() (delay, baseline time.Duration) { return p.roundDelays[0], p.baseline }
+
+// GetDelaySince returns the mean delay of the last round trip if that ended at or after since, and otherwise 0.
+func (p *PathDelay) GetDelaySince(since time.Duration) time.Duration {
+	if p.roundStart < since {
+		return 0
+	}
+	return p.roundDelays[0]
+}
 
 // GetStandingDelay returns the lowest delay of the last round trips, which a single stall does not raise.
 func (p *PathDelay) GetStandingDelay() time.Duration { return slices.Min(p.roundDelays[:]) }
@@ -78,6 +85,12 @@ func (p *PathDelay) recordProbeSample(delay time.Duration, isAfterProbe bool) {
 		return
 	}
 	probeDelay := p.probe.takeMean()
-	p.probeDelays = [2]time.Duration{probeDelay, cmp.Or(p.probeDelays[0], probeDelay)}
-	p.baseline, p.isSampling = slices.Min(p.probeDelays[:]), false
+	copy(p.probeDelays[1:], p.probeDelays[:])
+	p.probeDelays[0], p.isSampling = probeDelay, false
+	if p.probeDelays[1] == 0 {
+		p.probeDelays[1] = probeDelay
+	}
+	sorted := p.probeDelays
+	slices.Sort(sorted[:])
+	p.baseline = sorted[len(sorted)/2]
 }

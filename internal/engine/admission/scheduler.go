@@ -10,6 +10,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -47,8 +48,7 @@ const (
 	bandCount
 )
 
-// queueBands is the band that each queue's items use.
-var queueBands = [queueKindCount]Band{promotionQueue: InShare, pointQueue: OverShare, chunkQueue: Bulk}
+const unlimitedRate = 1e18
 
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
@@ -68,11 +68,16 @@ type Scheduler struct {
 	pointTime, chunkTime, uploadTime float64
 	// promotionTime is the clock of the promotion queues, in seconds. It slows down while the shares exceed the capacity,
 	// so that each backlogged tenant gets the same fraction of its share.
-	promotionTime float64
+	promotionTime       float64
+	hasOverduePromotion bool
+	// servedGroup gets the next servedQuantumBytes of the over-share band, so that a small window makes few entries.
+	servedGroup        *Group
+	servedQuantumBytes int
 
 	inShare          inShareWindow
 	fairRate         fairRateMeter
 	neighborFairRate float64
+	lowestFairRate   float64 // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
 	probeClockOffset time.Duration
 	uploads          uploadSlots
 }
@@ -91,7 +96,10 @@ type fairRateMeter struct {
 
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
-	return &Scheduler{policy: policy, timing: timing{latencyTarget}, inShare: inShareWindow{bandWindow: newBandWindow()}}
+	return &Scheduler{
+		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate,
+		inShare: inShareWindow{bandWindow: newBandWindow()},
+	}
 }
 
 // SetLatencyTarget changes the commit latency from which the delay limits and the other times derive.
@@ -145,33 +153,26 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 	}
 	average := sample + (meter.average-sample)*math.Exp(-float64(period)/float64(rateTimeConstant))
 	*meter = fairRateMeter{
-		highestRate: meter.highestRate / 2, average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
+		average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
 	}
+	s.lowestFairRate = min(cmp.Or(s.GetFairRate(), unlimitedRate), cmp.Or(neighborFairRate, unlimitedRate))
 }
 
 func (s *Scheduler) hasWaitingPoints() bool {
 	return slices.ContainsFunc(s.groups, func(g *Group) bool { return len(g.queues[pointQueue]) > 0 && !g.isBlocked })
 }
 
-// getLowestFairRate returns the lowest fair rate among this scheduler and its neighbors, or +Inf if none has a backlog.
-func (s *Scheduler) getLowestFairRate() float64 {
-	lowest := math.Inf(1)
-	if s.fairRate.latest > 0 {
-		lowest = s.fairRate.average
-	}
-	if s.neighborFairRate > 0 && s.neighborFairRate < lowest {
-		return s.neighborFairRate
-	}
-	return lowest
-}
-
-// getYieldFactor scales the over-share allowance of a leader whose backlog is served faster than a neighbor's.
-// That neighbor's window then grows at the expense of this one's, until the rates are equal.
-func (s *Scheduler) getYieldFactor() float64 {
+// getOverShareAllowance divides a disk among its leaders: the window of the one with the higher allowance grows at the
+// expense of the others'. It is higher for a leader that owes a backlogged tenant its share, and lower for one whose
+// backlog is served faster than a neighbor's.
+func (s *Scheduler) getOverShareAllowance() float64 {
 	// The latest rate is noisy, and the average alone would yield for too long.
-	fairRate := min(s.fairRate.latest, s.fairRate.average)
-	if s.neighborFairRate == 0 || fairRate <= s.neighborFairRate {
-		return 1
+	switch fairRate := min(s.fairRate.latest, s.fairRate.average); {
+	case s.hasOverduePromotion:
+		return queueAllowances[InShare]
+	case s.neighborFairRate > 0 && fairRate > s.neighborFairRate:
+		return queueAllowances[OverShare] * s.neighborFairRate / fairRate
+	default:
+		return queueAllowances[OverShare]
 	}
-	return (1 + s.neighborFairRate/fairRate) / 2
 }

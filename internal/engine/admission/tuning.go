@@ -2,64 +2,81 @@ package admission
 
 import "time"
 
-// This file has every tuned number of the package. journal/shares.md has their measurements.
+// This file has the tuned numbers of the shares and the windows. journal/shares.md has their measurements.
 
 // Times, as multiples of the latency target.
 const (
-	// minBaseline is the least baseline delay. Leaders with faster paths therefore have equal delay limits.
+	// minBaseline is the least baseline delay, so leaders with faster paths have equal delay limits. It is also the
+	// longest wait that counts as none.
 	minBaseline = 0.125
 	// maxProbedBaseline bounds the baseline that the in-share band takes from the probes.
-	maxProbedBaseline = 0.25
+	maxProbedBaseline = 2 * minBaseline
+	// Above maxUsableBaseline the target is out of reach. Each further millisecond of baseline then adds
+	// goodputSlope milliseconds to the target that the allowances are fractions of, to keep the goodput.
+	maxUsableBaseline = 0.4
+	goodputSlope      = 8
 	// probePeriod is the time between two measurements of a path's baseline.
 	probePeriod = 32
-	// stallTime is the age of an unacknowledged entry at which its replica counts as unreachable.
+	// stallTime is how long a replica, a group or a started upload may make no progress before nothing waits for it.
 	stallTime = 10
 	// burstTime sizes a tenant's token buckets, in time at their rates.
 	burstTime = 12.5
-	// promptTime is the longest wait of an append that counts toward its tenant's established rate.
-	promptTime = 0.25
-	// uploadStartTime is how long a started upload may reserve queue space without sending.
-	uploadStartTime = 5
+	// steadyBurstTime is the lead over its share up to which a tenant is not bursting.
+	steadyBurstTime = 3
 )
 
 // queueAllowances is the delay above the baseline that each band may cause, as a multiple of the latency target.
 // The band with the smallest allowance gives way first.
-var queueAllowances = [bandCount]float64{InShare: 0.3, OverShare: 0.25, Bulk: 0.125}
+var queueAllowances = [bandCount]float64{InShare: 0.3, OverShare: 0.2, Bulk: 0.125}
 
 const (
 	// rateTimeConstant is the time over which a Rate and the fair rate are averaged.
 	rateTimeConstant = 500 * time.Millisecond
-	// A share is at most establishedRateFactor times the established rate, and fairRateFactor times the fair rate.
+	// A share above the guaranteed rate is at most each of these multiples.
 	establishedRateFactor = 2
 	fairRateFactor        = 8
+	pointCapacityFactor   = 0.25
 
-	// minWindowBytes is the least size of a window, and the unit of its additive increase.
+	// minWindowBytes is the least size of a window, and its additive increase.
 	minWindowBytes = 16 << 10
-	// standingRoundCount is the number of consecutive round trips with a high delay that shrinks a window.
-	standingRoundCount   = 3
-	steadyWindowFactor   = 2
+	// standingRoundCount is the number of round trips for which a delay must last to count as a queue.
+	// It is also the number of probes whose median is the baseline.
+	standingRoundCount = 3
+	// cutFactor is the decrease of the in-share window per round trip, and the most that one late round trip takes
+	// from the load that another window aims for.
+	cutFactor = 0.75
+	// excessGain raises the in-share delay limit, as a multiple of the excess that a cut has not cured.
+	excessGain = 4
+	// unusedWindowFactor is the decrease per round trip of an over-share or bulk window that is not used.
+	unusedWindowFactor = 0.95
+	// stallWindowFactor extends a window for the work that a short stall must not stop: the appends of steady
+	// tenants, and all work when only a minority of the replicas is late.
+	stallWindowFactor = 2
+	// pacingGain is the rate of the over-share and bulk bands, in windows per round trip.
+	pacingGain = 1.25
+	// bulkToOverShareRatio is what floods leave to imports.
 	bulkToOverShareRatio = 1.0 / 3
-	cutFactor            = 0.75
-	// catchUpWindowBytes limits the other bands of a group while one of its replicas catches up.
+	// catchUpWindowBytes limits those two bands of a group while one of its replicas catches up.
 	catchUpWindowBytes = 128 << 10
 )
 
-// timing converts multiples of the latency target to durations.
+// timing converts multiples of the latency target.
 type timing struct{ latencyTarget time.Duration }
 
 func (t timing) getTime(multiple float64) time.Duration {
-	return time.Duration(multiple * float64(t.latencyTarget))
+	return scaleDuration(t.latencyTarget, multiple)
 }
 
 func (t timing) getSeconds(multiple float64) float64 {
 	return multiple * float64(t.latencyTarget) * (1 / float64(time.Second))
 }
 
-// getDelayLimit returns the delay at which a band stops growing. A baseline above the latency target replaces that target.
+// getDelayLimit returns the delay at which a band with allowance stops growing.
 func (t timing) getDelayLimit(baseline time.Duration, allowance float64) time.Duration {
-	return max(baseline, t.getTime(minBaseline)) + time.Duration(allowance*float64(max(baseline, t.latencyTarget)))
+	effectiveTarget := t.latencyTarget + goodputSlope*max(0, baseline-t.getTime(maxUsableBaseline))
+	return max(baseline, t.getTime(minBaseline)) + scaleDuration(effectiveTarget, allowance)
 }
 
-func convertToDuration(seconds float64) time.Duration {
-	return time.Duration(min(seconds, time.Hour.Seconds()) * float64(time.Second))
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(factor * float64(duration))
 }

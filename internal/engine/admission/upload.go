@@ -79,7 +79,7 @@ func (s *Scheduler) StartUpload() *Upload {
 		return nil
 	}
 	reservations := &s.uploads.reservations
-	for !reservations.isEmpty() && s.now-reservations.first.ArrivedAt >= s.getTime(uploadStartTime) {
+	for !reservations.isEmpty() && s.now-reservations.first.ArrivedAt >= s.getTime(stallTime) {
 		reservations.pop()
 	}
 	if reservations.queuedBytes+s.countQueuedChunkBytes() >= maxQueuedBytes {

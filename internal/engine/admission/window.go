@@ -10,15 +10,14 @@ type Window struct {
 	PathDelay
 	// Slow is set while the disk's fsync service time is far above normal.
 	Slow bool
-	// Headroom is the fraction by which a disk that has been stalling lowers the over-share band's load.
-	Headroom float64
 
-	bands [bandCount]bandWindow // Of OverShare and Bulk.
+	bands [bandCount]pacedWindow // Of OverShare and Bulk.
 }
 
 // NewWindow returns the window of an idle disk.
 func NewWindow() *Window {
-	return &Window{bands: [bandCount]bandWindow{OverShare: newBandWindow(), Bulk: newBandWindow()}}
+	idle := pacedWindow{bandWindow: newBandWindow()}
+	return &Window{bands: [bandCount]pacedWindow{OverShare: idle, Bulk: idle}}
 }
 
 // GetSize returns the larger of the over-share and bulk windows, in bytes of cost.
@@ -28,30 +27,54 @@ func (w *Window) GetSize() int {
 
 func (w *Window) recordAcknowledgment(s *Scheduler, now, proposedAt time.Duration) {
 	isProbeRound := w.roundStart < w.probeEnd
-	if !w.recordDelay(now, proposedAt) || isProbeRound {
-		return
-	}
-	// These bands must give way before the in-share band does. A disk that commits do not wait for keeps its distance.
-	maxLimit := s.getDelayLimit(s.inShare.getBaseline(s.timing), queueAllowances[OverShare]) + max(0, w.baseline-s.inShare.baseline)
-	allowances := queueAllowances
-	allowances[OverShare] *= s.getYieldFactor() * (1 - w.Headroom) * (1 - w.Headroom)
-	for band := OverShare; band < bandCount; band++ {
-		w.bands[band].resize(w.roundDelays[0], min(s.getDelayLimit(w.baseline, allowances[band]), maxLimit))
+	if w.recordDelay(now, proposedAt) && !isProbeRound {
+		overShareBytes := w.bands[OverShare].peakBytes
+		w.resizeBand(s, &w.bands[OverShare], s.getOverShareAllowance(), 0)
+		w.resizeBand(s, &w.bands[Bulk], queueAllowances[Bulk], bulkToOverShareRatio*float64(overShareBytes))
 	}
 }
 
-// hasRoom reports whether one more item fits in band.
-func (w *Window) hasRoom(now time.Duration, band Band, isCatchingUp bool) bool {
-	sizeBytes := w.bands[band].sizeBytes
-	switch {
-	case now < w.probeEnd:
-		sizeBytes = minWindowBytes
-	case isCatchingUp:
-		sizeBytes = min(sizeBytes, catchUpWindowBytes)
-	case band == Bulk:
-		sizeBytes = max(sizeBytes, bulkToOverShareRatio*float64(w.bands[OverShare].outstandingBytes))
+func (w *Window) resizeBand(s *Scheduler, band *pacedWindow, allowance, minBytes float64) {
+	delay, delayLimit := w.roundDelays[0], s.getDelayLimit(w.baseline, allowance)
+	// A disk with a token bucket shows no delay until its tokens are spent, so the size doubles at most once per
+	// latency target. Under the delay limit it falls slowly, so that it outlasts a pause of the load.
+	maxBytes := band.sizeBytes * (1 + float64(max(delay, s.getTime(minBaseline)))/float64(s.latencyTarget))
+	if delay < delayLimit && !s.inShare.cut.isActive {
+		minBytes = max(minBytes, band.sizeBytes*unusedWindowFactor)
 	}
-	return float64(w.bands[band].outstandingBytes) < sizeBytes
+	band.resize(max(min(delay, scaleDuration(delayLimit, 1/cutFactor)), w.GetStandingDelay()), delayLimit)
+	band.sizeBytes = max(min(band.sizeBytes, maxBytes), minBytes)
+	band.nanosecondsPerByte = float64(min(delay, delayLimit)) / (pacingGain * band.sizeBytes)
+}
+
+// getAllowedBytes returns what band may have outstanding now.
+func (w *Window) getAllowedBytes(s *Scheduler, band Band, isCatchingUp bool) float64 {
+	switch sizeBytes := w.bands[band].sizeBytes; {
+	case s.now < w.probeEnd || s.inShare.cut.isActive:
+		return minWindowBytes
+	case isCatchingUp:
+		return min(sizeBytes, catchUpWindowBytes)
+	default:
+		return sizeBytes
+	}
+}
+
+// pacedWindow spreads a window over its round trip. A disk that gets a whole window at once idles during its sync.
+type pacedWindow struct {
+	bandWindow
+	nanosecondsPerByte float64
+	pacedUntil         time.Duration
+}
+
+// recordAdmission keeps the unused time of at most one short round trip.
+func (p *pacedWindow) recordAdmission(s *Scheduler, cost int) {
+	p.addOutstanding(cost)
+	start := min(max(p.pacedUntil, s.now-s.getTime(minBaseline)), s.now)
+	p.pacedUntil = start + time.Duration(float64(cost)*p.nanosecondsPerByte)
+}
+
+func (p *pacedWindow) isPacing(now time.Duration) bool {
+	return now < p.pacedUntil && p.outstandingBytes > 0
 }
 
 const (
@@ -63,9 +86,11 @@ const (
 
 // bandWindow is the delay controller of one band.
 type bandWindow struct {
-	sizeBytes        float64
-	outstandingBytes int // Derived from log positions at each Scheduler.StartRound.
-	peakBytes        int // The highest outstandingBytes of this round trip.
+	sizeBytes          float64
+	nanosecondsPerByte float64
+	pacedUntil         time.Duration
+	outstandingBytes   int // Derived from log positions at each Scheduler.StartRound.
+	peakBytes          int // The highest outstandingBytes of this round trip.
 }
 
 func newBandWindow() bandWindow { return bandWindow{sizeBytes: idleWindowBytes} }
@@ -83,6 +108,6 @@ func (b *bandWindow) resize(delay, delayLimit time.Duration) {
 	if delay < delayLimit {
 		desiredBytes += minWindowBytes // The additive increase makes the windows of a disk's leaders converge.
 	}
-	b.sizeBytes = min(max(math.Sqrt(b.sizeBytes*desiredBytes), minWindowBytes), 2*b.sizeBytes, maxWindowBytes)
+	b.sizeBytes = min(max(math.Sqrt(b.sizeBytes*desiredBytes), minWindowBytes), maxWindowBytes)
 	b.peakBytes = 0
 }

@@ -48,6 +48,19 @@ func (s *Set) proposeAdmitted(now time.Duration) {
 	if hasProposed {
 		s.rounds.recordRound(now, s.metadata.GetLatencyTarget())
 	}
+	s.schedulePacedRound(now)
+}
+
+func (s *Set) schedulePacedRound(now time.Duration) {
+	if s.hasPacingTimer {
+		return
+	}
+	if deadline := s.scheduler.FindPacingDeadline(); deadline > 0 {
+		s.hasPacingTimer = true
+		s.loop.After(min(max(deadline, s.rounds.deadline)-now, s.metadata.GetLatencyTarget()/roundTimeoutDivisor), func() {
+			s.hasPacingTimer = false
+		})
+	}
 }
 
 // admitItems adds what the scheduler releases to the Terms' entries, and reports whether it stopped at its budget.

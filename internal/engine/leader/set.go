@@ -77,8 +77,9 @@ type Set struct {
 	rounds         roundClock
 	idleProposals  []proposal
 	idleOperations []*operation // Ended, for reuse.
-	hasSpentBudget bool         // The last round stopped at maxAdmittedPerRound.
-	queuedBytes    int          // Sum of the tenants' pendingBytes.
+	hasPacingTimer bool
+	hasSpentBudget bool // The last round stopped at maxAdmittedPerRound.
+	queuedBytes    int  // Sum of the tenants' pendingBytes.
 	uploads        uploadSet
 	statistics     statistics
 }

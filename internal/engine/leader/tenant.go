@@ -50,7 +50,8 @@ type tenant struct {
 func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	t := term.tenantsByLog[logID]
 	share := admission.Share{
-		Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record), LimitRate: metadata.GetLimitRate(record),
+		Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record),
+		LimitRate: metadata.GetLimitRate(record), PointCapacity: term.set.metadata.GetPointCapacity(),
 	}
 	if t == nil {
 		t = &tenant{set: term.set, term: term, logID: logID, share: term.credits.AddTenant(share), keyHasher: metadata.NewKeyHasher(record)}

@@ -219,6 +219,7 @@ func (n *Node) runTick() {
 	n.archiver.Tick(now)
 	n.tickErasure()
 	n.scheduler.SetLatencyTarget(n.metadata.GetLatencyTarget())
+	n.store.WAL.SetLatencyTarget(n.metadata.GetLatencyTarget())
 	n.scheduler.Tick(now, n.findNeighborFairRate(now))
 	n.tickBalance(now)
 	n.tickPeers(now)

@@ -33,9 +33,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change witness.C
 
 // applyStatus passes the condition of a node's disk to its window.
 func (n *Node) applyStatus(p *peers.Peer) {
-	status := p.Status
-	p.Window.Slow = status.Slow
-	p.Window.Headroom = status.Headroom
+	p.Window.Slow = p.Status.Slow
 }
 
 // announceChanges sends a status at once if the disk has turned slow or fast, or the metadata has changed.
@@ -56,7 +54,7 @@ func (n *Node) announceChanges(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel = uint32(n.store.GetSpace().Level)
-	status.Headroom, status.FairRate = n.store.GetPacer().GetHeadroom(), n.scheduler.GetFairRate()
+	status.FairRate = n.scheduler.GetFairRate()
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {

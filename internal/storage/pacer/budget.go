@@ -3,9 +3,9 @@ package pacer
 import "time"
 
 const (
-	// delayTarget bounds the mean WAL flush time above the baseline in one adjustInterval.
-	delayTarget    = 3 * time.Millisecond
-	adjustInterval = 50 * time.Millisecond
+	// delayTargetPercent is budgets.delayTarget as a percentage of the latency target.
+	delayTargetPercent = 15
+	adjustInterval     = 50 * time.Millisecond
 	// An interval above the target multiplies the budgets by rateDecrease, or by as little as half of it for a
 	// long delay. Any other adds a fixed step, and
 	// the fraction of growthTime that has passed since the last decrease. So a budget approaches the rate
@@ -51,6 +51,7 @@ func (b *budget) adjustRate(now, elapsed time.Duration, delayRatio float64) {
 
 // budgets derives the rates of background I/O from the WAL's flushes.
 type budgets struct {
+	delayTarget       time.Duration // Bounds the mean WAL flush time above the baseline in one adjustInterval.
 	bytes, operations budget
 	writeRate         float64       // Of the WAL, in bytes per second over about a second.
 	quietBaseline     time.Duration // The WAL's baseline, without a rise that a standing queue has just caused.
@@ -100,11 +101,16 @@ func (b *budgets) getCostTime(priority Priority, cost Cost) time.Duration {
 // getSortRate returns the limit of Sort, which keeps up with the WAL without being a burst on the disk.
 func (b *budgets) getSortRate() float64 { return 2 * max(b.writeRate, requiredByteRate) }
 
+// SetLatencyTarget sets the commit latency of which background jobs may take a part.
+func (p *Pacer) SetLatencyTarget(latencyTarget time.Duration) {
+	p.delayTarget = latencyTarget * delayTargetPercent / 100
+}
+
 // GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in delayTarget. A
 // flush waits for a whole operation, and each job waits for a turn of the event loop.
 func (p *Pacer) GetJobBytes() int {
 	const unitBytes = OperationBytes / 4
-	return (1 + int(p.writeRate*delayTarget.Seconds())/unitBytes) * unitBytes
+	return (1 + int(p.writeRate*min(p.delayTarget, adjustInterval).Seconds())/unitBytes) * unitBytes
 }
 
 // IsIdle reports whether the WAL has not flushed recently, so that the budgets do not apply.
@@ -117,7 +123,6 @@ func (p *Pacer) IsCongested() bool { return !p.IsIdle() && p.getByteRate() < req
 func (p *Pacer) RecordWrite(sizeBytes uint64) {
 	p.intervalWriteBytes += sizeBytes
 	p.bytes.limit.usage += int(sizeBytes)
-	p.stalls.transferredBytes += int(sizeBytes)
 }
 
 // RecordFlush adjusts the budgets for a WAL flush that took flushTime on a disk whose unloaded
@@ -125,11 +130,10 @@ func (p *Pacer) RecordWrite(sizeBytes uint64) {
 func (p *Pacer) RecordFlush(flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	p.busyUntil = now + 2*(adjustInterval+flushTime)
-	p.stalls.recordFlush(now, flushTime, baseline, p.writeRate)
 	if p.quietBaseline == 0 || baseline < p.quietBaseline {
 		p.quietBaseline = baseline
 	}
-	delay, target := flushTime-p.quietBaseline, max(delayTarget, p.quietBaseline)
+	delay, target := flushTime-p.quietBaseline, max(p.delayTarget, p.quietBaseline)
 	p.operations.limit.usage += operationsPerFlush
 	p.operations.limit.recordFlush(now, delay, target, operationsPerFlush/maxFlushInterval.Seconds())
 	// Imports and floods keep the delay near the target, so that is no stall.

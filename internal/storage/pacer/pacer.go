@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/diskmonitor"
 )
 
 // Priority is a class of jobs. Jobs of one priority start in FIFO order.
@@ -67,7 +68,6 @@ type Pacer struct {
 	loop    eventloop.Loop
 	classes [priorityCount]class
 	budgets
-	stalls stallTracker
 
 	virtualTime time.Duration // Of the job that started last.
 	nextStart   time.Duration // When the budgets have paid for the jobs that have started.
@@ -76,7 +76,11 @@ type Pacer struct {
 }
 
 // New returns a Pacer that runs its jobs on loop.
-func New(loop eventloop.Loop) *Pacer { return &Pacer{loop: loop, budgets: newBudgets()} }
+func New(loop eventloop.Loop) *Pacer {
+	p := &Pacer{loop: loop, budgets: newBudgets()}
+	p.SetLatencyTarget(diskmonitor.DefaultLatencyTarget)
+	return p
+}
 
 // Go is like eventloop.Loop.Go, but starts work when the budgets allow. costBytes estimates the
 // bytes that work reads and writes sequentially. The caller bounds the number of its jobs.
@@ -97,7 +101,7 @@ func (p *Pacer) Charge(priority Priority, cost Cost) {
 		return
 	}
 	class, costTime := &p.classes[priority], p.getCostTime(priority, cost)
-	earliest := p.loop.Now() - delayTarget // The unused budget that is kept absorbs late timers.
+	earliest := p.loop.Now() - p.delayTarget // The unused budget that is kept absorbs late timers.
 	p.nextStart = max(p.nextStart, earliest) + costTime
 	if priority == Sort {
 		class.nextStart = max(class.nextStart, earliest) + divideByRate(cost.Bytes, p.getSortRate())
@@ -117,7 +121,7 @@ func (p *Pacer) selectPriority(now time.Duration) (selected Priority, start time
 	isIdle := now >= p.busyUntil
 	for priority := range priorityCount {
 		class := &p.classes[priority]
-		isDeviceQueueFull := !isIdle && class.runningCount > 0 && p.queuedTime >= delayTarget/2
+		isDeviceQueueFull := !isIdle && class.runningCount > 0 && p.queuedTime >= p.delayTarget/2
 		if len(class.queue) == 0 || class.runningCount == maxJobCount || isDeviceQueueFull {
 			continue
 		}
@@ -159,7 +163,6 @@ func (p *Pacer) startJob(priority Priority) {
 	p.loop.Go(next.work, func() {
 		class.runningCount--
 		p.queuedTime -= operationTime
-		p.stalls.transferredBytes += next.cost.Bytes
 		next.done()
 		p.startJobs()
 	})

@@ -124,9 +124,9 @@ func TestBackgroundWorkUsesTheScarceResourceWithoutDelayingFlushes(t *testing.T)
 		d := newModelDisk(test.byteRate, test.operationRate, 20e6)
 		d.keepBusy(Read, test.cost)
 		rates, flushP99 := d.measure()
-		if rates[Read].Bytes < test.minRate.Bytes || rates[Read].OperationCount < test.minRate.OperationCount || flushP99 > 3*delayTarget {
+		if rates[Read].Bytes < test.minRate.Bytes || rates[Read].OperationCount < test.minRate.OperationCount || flushP99 > 9*time.Millisecond {
 			t.Errorf("%s: reads = %+v/s with a flush p99 of %v, expected at least %+v and at most %v",
-				name, rates[Read], flushP99, test.minRate, 3*delayTarget)
+				name, rates[Read], flushP99, test.minRate, 9*time.Millisecond)
 		}
 	}
 }

@@ -66,8 +66,8 @@ func TestSortTakesOnlyWhatTheWALLeavesOfATokenBucketOfBytes(t *testing.T) {
 	d.bucketByteRate = 105e6
 	d.keepBusy(Sort, GetSequentialCost(stepBytes))
 	rates, _ := d.measure()
-	if actual := slices.Max(d.flushTimes); actual > 4*delayTarget || rates[Sort].Bytes < 20e6 {
-		t.Fatalf("longest flush = %v with a sort of %+v/s, expected at most %v and at least 20 MB", actual, rates[Sort], 4*delayTarget)
+	if actual := slices.Max(d.flushTimes); actual > 12*time.Millisecond || rates[Sort].Bytes < 20e6 {
+		t.Fatalf("longest flush = %v with a sort of %+v/s, expected at most %v and at least 20 MB", actual, rates[Sort], 12*time.Millisecond)
 	}
 }
 

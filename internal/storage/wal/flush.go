@@ -64,7 +64,7 @@ func (w *WAL) startJobs() {
 		pendingBytes := w.endPosition - min(w.submittedPosition, w.endPosition)
 		last := w.flushes[len(w.flushes)-1]
 		age := w.loop.Now() - last.start
-		isOverdue := w.health.baseline >= overlapDelay && age >= overlapDelay
+		isOverdue := w.health.monitor.GetBaseline() >= overlapDelay && age >= overlapDelay
 		isWritingBacklog := last.writeBytes > 2*maxBufferBytes && age.Seconds()*backlogRate < float64(last.writeBytes)
 		if !isWritingBacklog && (pendingBytes >= minOverlapBytes || pendingBytes > 0 && isOverdue) {
 			w.startFlush()

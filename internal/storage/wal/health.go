@@ -3,16 +3,13 @@ package wal
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/diskmonitor"
 )
 
 const (
-	// A flush is slow after max(minSlowThreshold, slowFactor * baseline) for each maxBufferBytes
-	// that it writes, so a backlog on a healthy disk is not slow.
-	minSlowThreshold = 20 * time.Millisecond
-	slowFactor       = 5
-	// recoveryTime is how long flushes must be fast before the disk stops being slow.
-	recoveryTime  = 200 * time.Millisecond
-	probeInterval = 50 * time.Millisecond
+	// probesPerRecovery is the number of syncs with which an idle disk shows that it is no longer slow.
+	probesPerRecovery = 4
 
 	flushSampleCount   = 512
 	percentileLifetime = 250 * time.Millisecond
@@ -28,15 +25,9 @@ type Health struct {
 }
 
 type healthState struct {
-	// isWaiting is true while a flush runs or waits for a segment, which began at waitStart.
-	isWaiting, isProbe bool
-	waitStart          time.Duration
-	threshold          time.Duration
-	baseline           time.Duration // A low quantile of the flush times that were not slow.
-
-	isSlow                 bool
-	slowStart, lastSlowEnd time.Duration
-	hasTimer               bool
+	monitor  diskmonitor.Monitor
+	isProbe  bool // The running flush writes nothing.
+	hasTimer bool
 
 	flushCount       uint64
 	samples          [flushSampleCount]time.Duration
@@ -44,22 +35,17 @@ type healthState struct {
 	percentileExpiry time.Duration
 }
 
-// IsSlow reports whether a flush exceeds the slow threshold now, or did within recoveryTime.
-func (w *WAL) IsSlow() bool {
-	health := &w.health
-	if !health.isSlow && health.isWaiting && w.loop.Now()-health.waitStart >= health.threshold {
-		health.isSlow, health.slowStart = true, health.waitStart+health.threshold
-	}
-	return health.isSlow
+// SetLatencyTarget sets the commit latency by which flushes count as slow, and background jobs as delaying them.
+func (w *WAL) SetLatencyTarget(latencyTarget time.Duration) {
+	w.health.monitor.SetLatencyTarget(latencyTarget)
+	w.options.Pacer.SetLatencyTarget(latencyTarget)
 }
 
+// IsSlow reports whether a flush exceeds the slow threshold now, or did recently.
+func (w *WAL) IsSlow() bool { return w.health.monitor.IsSlow(w.loop.Now()) }
+
 // GetSlowDuration returns how long IsSlow has been true without interruption.
-func (w *WAL) GetSlowDuration() time.Duration {
-	if !w.IsSlow() {
-		return 0
-	}
-	return w.loop.Now() - w.health.slowStart
-}
+func (w *WAL) GetSlowDuration() time.Duration { return w.health.monitor.GetSlowDuration(w.loop.Now()) }
 
 // GetHealth returns the current Health. The percentiles are up to 250 ms old.
 func (w *WAL) GetHealth() Health {
@@ -69,75 +55,53 @@ func (w *WAL) GetHealth() Health {
 		slices.Sort(sorted[:count])
 		health.p50, health.p99, health.percentileExpiry = sorted[count/2], sorted[count*99/100], now+percentileLifetime
 	}
-	result := Health{
-		FlushCount:    health.flushCount,
-		UnsyncedBytes: w.endPosition - w.durablePosition,
-		Slow:          w.IsSlow(),
-		FlushP50:      health.p50,
-		FlushP99:      health.p99,
+	return Health{
+		OldestFlushAge: health.monitor.GetFlushAge(now),
+		FlushCount:     health.flushCount,
+		UnsyncedBytes:  w.endPosition - w.durablePosition,
+		Slow:           health.monitor.IsSlow(now),
+		FlushP50:       health.p50,
+		FlushP99:       health.p99,
 	}
-	if health.isWaiting {
-		result.OldestFlushAge = now - health.waitStart
-	}
-	return result
 }
 
 // recordStall counts the wait for a segment as part of the next flush.
 func (w *WAL) recordStall() { w.recordFlushStart(w.loop.Now(), 0, false) }
 
 func (w *WAL) recordFlushStart(start time.Duration, writeBytes uint64, isProbe bool) {
-	health := &w.health
-	if !health.isWaiting {
-		health.isWaiting, health.waitStart = true, start
-	}
-	health.isProbe = isProbe
-	health.threshold = max(minSlowThreshold, slowFactor*health.baseline) * time.Duration(max(writeBytes, maxBufferBytes)) / maxBufferBytes
+	w.health.monitor.RecordFlushStart(start, writeBytes)
+	w.health.isProbe = isProbe
 	w.scheduleHealthCheck()
 }
 
 func (w *WAL) recordFlushEnd(deviceTime time.Duration) {
-	health, now := &w.health, w.loop.Now()
-	flushTime := now - health.waitStart
-	w.IsSlow()
-	health.isWaiting = false
-	if flushTime >= health.threshold {
-		health.lastSlowEnd = now
-	} else if now-health.lastSlowEnd >= recoveryTime {
-		health.isSlow = false
-	}
+	health := &w.health
+	flushTime := health.monitor.RecordFlushEnd(w.loop.Now(), !health.isProbe)
 	w.scheduleHealthCheck()
 	if health.isProbe {
 		return
 	}
 	health.samples[health.flushCount%flushSampleCount] = flushTime
 	health.flushCount++
-	switch {
-	case health.isSlow:
-	case health.baseline == 0:
-		health.baseline = min(flushTime, minSlowThreshold/slowFactor)
-	case flushTime < health.baseline:
-		health.baseline -= (health.baseline - flushTime) / 8
-	default:
-		health.baseline += min(flushTime-health.baseline, health.baseline) / 256
-	}
-	w.options.Pacer.RecordFlush(deviceTime, health.baseline)
+	w.options.Pacer.RecordFlush(deviceTime, health.monitor.GetBaseline())
 }
 
 // scheduleHealthCheck wakes the loop when the running flush becomes slow, and probes a slow disk
 // that is idle.
 func (w *WAL) scheduleHealthCheck() {
 	health := &w.health
-	if health.hasTimer || w.isStopped || w.IsSlow() == health.isWaiting {
+	deadline, isFlushing := health.monitor.GetDeadline()
+	if health.hasTimer || w.isStopped || w.IsSlow() == isFlushing {
 		return
 	}
-	delay := probeInterval
-	if health.isWaiting {
-		delay = health.waitStart + health.threshold - w.loop.Now()
+	delay := health.monitor.GetRecoveryTime() / probesPerRecovery
+	if isFlushing {
+		delay = deadline - w.loop.Now()
 	}
 	health.hasTimer = true
 	w.loop.After(delay, func() {
 		health.hasTimer = false
-		if health.isSlow && !health.isWaiting && !w.isWritingAhead && !w.isStopped {
+		if _, isFlushing := health.monitor.GetDeadline(); !isFlushing && w.IsSlow() && !w.isWritingAhead && !w.isStopped {
 			w.startProbe()
 		}
 		w.scheduleHealthCheck()

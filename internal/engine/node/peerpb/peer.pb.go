@@ -209,8 +209,6 @@ type Status struct {
 	CommitDelayMicroseconds uint64 `protobuf:"varint,19,opt,name=commit_delay_microseconds,json=commitDelayMicroseconds,proto3" json:"commit_delay_microseconds,omitempty"`
 	// The time that a write to the sender's WAL takes now.
 	DiskDelayMicroseconds uint64 `protobuf:"varint,110,opt,name=disk_delay_microseconds,json=diskDelayMicroseconds,proto3" json:"disk_delay_microseconds,omitempty"`
-	// The fraction by which elastic work should stay below its limits on the sender's disk, which has been stalling.
-	Headroom float64 `protobuf:"fixed64,20,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// The cost per second and unit of weight at which the sender serves a backlog of point writes; 0 without one.
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
@@ -375,13 +373,6 @@ func (x *Status) GetCommitDelayMicroseconds() uint64 {
 func (x *Status) GetDiskDelayMicroseconds() uint64 {
 	if x != nil {
 		return x.DiskDelayMicroseconds
-	}
-	return 0
-}
-
-func (x *Status) GetHeadroom() float64 {
-	if x != nil {
-		return x.Headroom
 	}
 	return 0
 }
@@ -1196,7 +1187,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xba\x06\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xa4\x06\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1218,12 +1209,11 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12*\n" +
 	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12:\n" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x126\n" +
-	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12\x1a\n" +
-	"\bheadroom\x18\x14 \x01(\x01R\bheadroom\x12\x1b\n" +
+	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
-	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"I\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13\"I\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"b\n" +

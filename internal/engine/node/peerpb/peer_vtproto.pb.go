@@ -63,7 +63,6 @@ func (m *Status) CloneVT() *Status {
 	r.SendWindowBytes = m.SendWindowBytes
 	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
 	r.DiskDelayMicroseconds = m.DiskDelayMicroseconds
-	r.Headroom = m.Headroom
 	r.FairRate = m.FairRate
 	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
@@ -515,14 +514,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa9
-	}
-	if m.Headroom != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Headroom))))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa1
 	}
 	if m.CommitDelayMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitDelayMicroseconds))
@@ -1425,9 +1416,6 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.CommitDelayMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitDelayMicroseconds))
-	}
-	if m.Headroom != 0 {
-		n += 10
 	}
 	if m.FairRate != 0 {
 		n += 10
@@ -2340,17 +2328,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Headroom", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Headroom = float64(math.Float64frombits(v))
 		case 21:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FairRate", wireType)
@@ -4939,17 +4916,6 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Headroom", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Headroom = float64(math.Float64frombits(v))
 		case 21:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FairRate", wireType)

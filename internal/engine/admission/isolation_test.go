@@ -1,0 +1,225 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+)
+
+// maxP99 leaves 3 ms of the latency target to the client and its network, which the model omits.
+const maxP99 = latencyTarget - 3*time.Millisecond
+
+var (
+	smallDisk = hardware{flushLatency: time.Millisecond, bandwidth: 125e6, linkDelay: 100 * time.Microsecond}
+	slowFlush = hardware{flushLatency: 3 * time.Millisecond, bandwidth: 250e6, linkDelay: 100 * time.Microsecond}
+	fastDisk  = hardware{flushLatency: 200 * time.Microsecond, bandwidth: 2e9, linkDelay: 100 * time.Microsecond}
+
+	paymentLoad = load{tenantCount: 300, weight: 4, rate: 6000}
+	floodLoad   = load{tenantCount: 60, concurrency: 128}
+	importLoad  = load{tenantCount: 3, isBulk: true, concurrency: 64}
+)
+
+// startPayments returns a cluster whose payers have established their rates.
+func startPayments(machine hardware) (*cluster, *population) {
+	c := newCluster(admission.Fair, machine)
+	payments := c.addPopulation(paymentLoad)
+	c.runFor(2 * time.Second)
+	return c, payments
+}
+
+// runCases runs test for each case in parallel.
+func runCases[Case any](t *testing.T, cases map[string]Case, test func(*testing.T, Case)) {
+	t.Parallel()
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, testCase)
+		})
+	}
+}
+
+func TestPaymentsStayFastWhenFloodsStartTogether(t *testing.T) {
+	runCases(t, map[string]load{
+		"deep closed loops":    {tenantCount: 1000, concurrency: 48},
+		"shallow closed loops": {tenantCount: 1000, concurrency: 4},
+		"one append each":      {tenantCount: 3000, concurrency: 1},
+		"8 KB each":            {tenantCount: 1000, concurrency: 1, cost: 8000},
+		"60 KB each":           {tenantCount: 1000, concurrency: 1, cost: 60000},
+		"equal weights":        {tenantCount: 1000, concurrency: 8, weight: 4},
+		"open loops":           {tenantCount: 1000, rate: 300_000},
+	}, func(t *testing.T, flood load) {
+		c, payments := startPayments(smallDisk)
+		floods := c.addPopulation(flood)
+		c.runFor(3 * time.Second)
+		payments.expectLatency(t, maxP99)
+		floods.expectGoodput(t, 0.85*smallDisk.bandwidth-payments.getGoodput())
+	})
+}
+
+// Each burst is within its tenant's guaranteed rate.
+func TestPaymentsStayFastBesideSynchronizedBursts(t *testing.T) {
+	t.Parallel()
+	c, payments := startPayments(smallDisk)
+	c.addPopulation(load{tenantCount: 1000, burstCount: 4})
+	c.runFor(3 * time.Second)
+	payments.expectLatency(t, maxP99)
+}
+
+func TestPolicyNoneLetsFloodsDelayPayments(t *testing.T) {
+	c := newCluster(admission.None, smallDisk)
+	payments := c.addPopulation(paymentLoad)
+	c.addPopulation(floodLoad)
+	if c.runFor(time.Second); payments.getWorstP99() < 3*latencyTarget {
+		t.Errorf("p99 = %v, expected at least %v", payments.getWorstP99(), 3*latencyTarget)
+	}
+}
+
+func TestPaymentsStayFastBesideAFloodThatGrowsSlowly(t *testing.T) {
+	type growth struct {
+		machine                     hardware
+		tenantCount, stepsPerSecond int
+		maxP99                      time.Duration
+		hasSlowReplica              bool
+	}
+	runCases(t, map[string]growth{
+		"one tenant":                {smallDisk, 1, 200, latencyTarget * 2 / 3, false},
+		"one tenant, slow replica":  {slowFlush, 1, 400, latencyTarget * 2 / 3, true},
+		"200 tenants":               {smallDisk, 200, 1, latencyTarget, false},
+		"400 tenants, slow replica": {slowFlush, 400, 1, latencyTarget, true},
+	}, func(t *testing.T, g growth) {
+		c, payments := startPayments(g.machine)
+		if g.hasSlowReplica {
+			c.nodes[2].flushLatency, c.nodes[2].isSlow = 150*time.Millisecond, true
+		}
+		floods := c.addPopulation(load{tenantCount: g.tenantCount})
+		for range 12 {
+			floods.setConcurrency(floods.concurrency + g.stepsPerSecond)
+			c.runFor(time.Second)
+			payments.expectLatency(t, g.maxP99)
+		}
+		floods.expectGoodput(t, 0.7*g.machine.bandwidth)
+	})
+}
+
+func TestPaymentsStayFastWhileFloodsChangeLeaders(t *testing.T) {
+	t.Parallel()
+	c, payments := startPayments(smallDisk)
+	c.addPopulation(load{tenantCount: 300, concurrency: 64})
+	for index := range 4 {
+		c.transferLeader(index, c.nodes[(index+1)%nodeCount])
+		c.runFor(time.Second)
+		payments.expectLatency(t, maxP99)
+	}
+}
+
+// The surge's fair rate is less than half of what the busiest payer sends per unit of weight.
+func TestEstablishedPayersKeepTheirRatesInASurge(t *testing.T) {
+	t.Parallel()
+	c := newCluster(admission.Fair, smallDisk)
+	payments := c.addPopulation(load{tenantCount: 400, weight: 4, rate: 16_000})
+	c.runFor(2 * time.Second)
+	c.addPopulation(load{tenantCount: 1300, concurrency: 5})
+	c.runFor(4 * time.Second)
+	payments.expectLatency(t, maxP99)
+	c.nodes[0].spendTime(100 * time.Millisecond)
+	c.runFor(time.Second)
+	c.runFor(time.Second)
+	payments.expectLatency(t, maxP99)
+}
+
+func TestReservationIsDeliveredBesideFloods(t *testing.T) {
+	const reservedRate = 50e6
+	runCases(t, map[string]load{
+		"on every leader":   {tenantCount: 100, concurrency: 64},
+		"on its leader":     {tenantCount: 100, concurrency: 64, isOneGroup: true},
+		"on another leader": {tenantCount: 100, concurrency: 64, isOneGroup: true, firstGroup: 1},
+	}, func(t *testing.T, flood load) {
+		c, payments := startPayments(smallDisk)
+		c.addPopulation(flood)
+		c.runFor(time.Second)
+		reserved := c.addPopulation(load{tenantCount: 1, concurrency: 2000, reservedRate: reservedRate})
+		c.runFor(2 * time.Second)
+		c.runFor(3 * time.Second)
+		reserved.expectGoodput(t, 0.98*reservedRate)
+		payments.expectLatency(t, maxP99)
+	})
+}
+
+func TestFloodsShareByWeightAndLeaveRoomForImports(t *testing.T) {
+	t.Parallel()
+	c, payments := startPayments(hardware{flushLatency: time.Millisecond, bandwidth: 400e6})
+	light := c.addPopulation(load{tenantCount: 60, concurrency: 64, cost: 4000})
+	heavy := c.addPopulation(load{tenantCount: 60, concurrency: 16, cost: 20000, weight: 3})
+	imports := c.addPopulation(importLoad)
+	c.runFor(time.Second)
+	c.runFor(3 * time.Second)
+	expectGoodputRatio(t, heavy, light, 3, 0.05)
+	imports.expectGoodput(t, (light.getGoodput()+heavy.getGoodput())/4)
+	heavy.expectGoodput(t, imports.getGoodput())
+	payments.expectLatency(t, maxP99)
+}
+
+func TestFloodsOfDifferentLeadersGetEqualRates(t *testing.T) {
+	t.Parallel()
+	c, _ := startPayments(smallDisk)
+	few := c.addPopulation(load{tenantCount: 10, concurrency: 256, isOneGroup: true})
+	many := c.addPopulation(load{tenantCount: 80, concurrency: 256, isOneGroup: true, firstGroup: 1})
+	c.runFor(2 * time.Second)
+	c.runFor(2 * time.Second)
+	expectGoodputRatio(t, many, few, 8, 0.5)
+}
+
+func TestEstablishedRateGivesWayToTheFairRate(t *testing.T) {
+	runCases(t, map[string]int{"same leader": 0, "another leader": 1}, func(t *testing.T, floodGroup int) {
+		c, payments := startPayments(smallDisk)
+		c.addPopulation(load{tenantCount: 1, rate: 10_000, cost: 10_000})
+		c.runFor(2 * time.Second)
+		floods := c.addPopulation(load{tenantCount: 20, concurrency: 128, isOneGroup: true, firstGroup: floodGroup})
+		c.runFor(3 * time.Second)
+		payments.expectLatency(t, maxP99)
+		c.runFor(time.Second)
+		floods.expectGoodput(t, 0.7*smallDisk.bandwidth)
+	})
+}
+
+func TestFloodsAndImportsGiveWayWhenTheDisksSlowDown(t *testing.T) {
+	runCases(t, map[string]load{
+		"floods": floodLoad, "imports": importLoad,
+		"floods whose guaranteed rates exceed the disks": {tenantCount: 2400, concurrency: 4},
+	}, func(t *testing.T, background load) {
+		c, payments := startPayments(smallDisk)
+		c.addPopulation(background)
+		c.runFor(2 * time.Second)
+		c.changeHardware(func(machine *hardware) { machine.bandwidth = 40e6 })
+		c.runFor(300 * time.Millisecond)
+		c.runFor(3 * time.Second)
+		payments.expectLatency(t, latencyTarget)
+	})
+}
+
+func TestPaymentsStayFastOnTokenBucketDisks(t *testing.T) {
+	runCases(t, map[string]load{"floods": floodLoad, "imports": importLoad}, func(t *testing.T, background load) {
+		machine := smallDisk
+		machine.burstTime = 100 * time.Millisecond
+		c, payments := startPayments(machine)
+		others := c.addPopulation(background)
+		c.runFor(time.Second)
+		payments.expectLatency(t, 2*latencyTarget)
+		c.runFor(3 * time.Second)
+		payments.expectLatency(t, maxP99)
+		others.expectGoodput(t, 0.85*machine.bandwidth)
+	})
+}
+
+func TestPaymentsStayFastWhenTheProcessorsAreTheBottleneck(t *testing.T) {
+	t.Parallel()
+	machine := fastDisk
+	machine.receiveTime, machine.leadTime, machine.followTime = 4*time.Microsecond, 8*time.Microsecond, 4*time.Microsecond
+	const capacity = 3 * paymentCost / 20e-6
+	c, payments := startPayments(machine)
+	floods := c.addPopulation(load{tenantCount: 1000, concurrency: 8})
+	c.runFor(3 * time.Second)
+	payments.expectLatency(t, maxP99)
+	floods.expectGoodput(t, 0.85*capacity-payments.getGoodput())
+}

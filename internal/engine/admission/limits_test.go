@@ -1,0 +1,58 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+)
+
+func TestLimitRateDelaysPointAppendsAndThenRefusesThem(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 100_000, LimitRate: 100_000})
+	queuedBytes := 0
+	for ; !tenant.CheckPoint(f.now, queuedBytes, queuedBytes).IsRefused(); queuedBytes += 1000 {
+		f.enqueuePoints(tenant, f.manualGroup, 1, 1000)
+	}
+	if retryAfter := tenant.CheckPoint(f.now, queuedBytes, queuedBytes).RetryAfter; queuedBytes != 101_000 || retryAfter.Milliseconds() != 385 {
+		t.Errorf("refused behind %d bytes for %v, expected 101000 and 385ms", queuedBytes, retryAfter)
+	}
+	if burstBytes, laterBytes := f.runRounds(time.Millisecond), f.runRounds(505*time.Millisecond); burstBytes != 26_000 || laterBytes != 50_000 {
+		t.Errorf("admitted %d bytes at once and %d in half a second, expected 26000 and 50000", burstBytes, laterBytes)
+	}
+}
+
+func TestQueueIsRefusedOnlyOnceItHasProvedTooSlow(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 1e6})
+	f.isBlocked = true
+	f.enqueuePoints(tenant, f.manualGroup, 1000, 1000)
+	f.runRounds(200 * time.Millisecond)
+	if refusal := tenant.CheckPoint(f.now, 1e6, 1e6); refusal.IsRefused() {
+		t.Errorf("a new backlog was refused: %+v", refusal)
+	}
+	f.runRounds(100 * time.Millisecond)
+	if actual := tenant.CheckPoint(f.now, 800e3, 800e3).RetryAfter; actual != 400*time.Millisecond {
+		t.Errorf("retry hint of a queue of 800ms = %v, expected 400ms", actual)
+	}
+	if refusal := tenant.CheckPoint(f.now, 700e3, 700e3); refusal.IsRefused() {
+		t.Errorf("a queue of 700ms was refused: %+v", refusal)
+	}
+}
+
+func TestFullQueuesAreBoundedAndLeaveRoomForAnotherTenant(t *testing.T) {
+	f := newFixture()
+	nodeBytes := 0
+	for index := range 200 {
+		tenant, tenantBytes := f.credits.AddTenant(admission.Share{}), 0
+		for ; nodeBytes < 1<<30 && !tenant.CheckPoint(f.now, tenantBytes, nodeBytes).IsRefused(); tenantBytes += 4096 {
+			nodeBytes += 4096
+		}
+		if tenantBytes < 64<<10 || index < 10 && tenantBytes < 2<<20 || tenantBytes > 11<<20 {
+			t.Fatalf("tenant %d could queue %d bytes", index, tenantBytes)
+		}
+	}
+	if maxBytes := 96<<20 + 200*68<<10; nodeBytes > maxBytes {
+		t.Errorf("the node queued %d bytes, expected at most %d", nodeBytes, maxBytes)
+	}
+}

@@ -1,0 +1,126 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+)
+
+// delayCauses raise the delay without lowering the capacity, so throttling cures none of them.
+var delayCauses = map[string]func(*cluster){
+	"jitter":                           func(c *cluster) { c.changeHardware(func(m *hardware) { m.jitter = 2 * time.Millisecond }) },
+	"steal time":                       func(c *cluster) { c.changeHardware(func(m *hardware) { m.stealFraction = 0.1 }) },
+	"distant zone":                     func(c *cluster) { c.nodes[2].linkDelay = 8 * time.Millisecond },
+	"distant zones":                    func(c *cluster) { c.changeHardware(func(m *hardware) { m.linkDelay = 7 * time.Millisecond }) },
+	"slower flushes":                   func(c *cluster) { c.changeHardware(func(m *hardware) { m.flushLatency = 9500 * time.Microsecond }) },
+	"replica below the slow threshold": func(c *cluster) { c.nodes[2].flushLatency = 12 * time.Millisecond },
+	"slow replica":                     func(c *cluster) { c.nodes[2].flushLatency, c.nodes[2].isSlow = 150*time.Millisecond, true },
+	"replica that never advances":      func(c *cluster) { c.nodes[2].flushLatency = time.Hour },
+	"unreachable replica":              func(c *cluster) { c.nodes[2].state = admission.Unreachable },
+	"unreachable replica, jitter and steal time": func(c *cluster) {
+		c.changeHardware(func(m *hardware) { m.jitter, m.stealFraction = 2*time.Millisecond, 0.1 })
+		c.nodes[2].state = admission.Unreachable
+	},
+}
+
+func TestDelayThatThrottlingDoesNotCureDelaysNoPayment(t *testing.T) {
+	runCases(t, delayCauses, func(t *testing.T, raiseDelay func(*cluster)) {
+		// It returns the worst p99 of the first two seconds, and the payments after two more.
+		run := func(policy admission.Policy) (time.Duration, *population) {
+			c := newCluster(policy, hardware{flushLatency: time.Millisecond, bandwidth: 1e9})
+			payments := c.addPopulation(load{tenantCount: 700, rate: 20_000, cost: 5000})
+			c.runFor(2 * time.Second)
+			raiseDelay(c)
+			c.runFor(2 * time.Second)
+			payments.expectLatency(t, admission.MaxQueueTime)
+			onsetP99 := payments.getWorstP99()
+			c.runFor(2 * time.Second)
+			return onsetP99, payments
+		}
+		referenceOnsetP99, reference := run(admission.None)
+		onsetP99, payments := run(admission.Fair)
+		payments.expectLatency(t, max(maxP99, reference.getWorstP99()*5/4))
+		// A step costs a few round trips at half the rate. One beyond the target may also backlog the busiest payers.
+		if referenceOnsetP99 < latencyTarget && onsetP99 > 2*referenceOnsetP99 {
+			t.Errorf("p99 at the onset = %v, expected at most twice %v", onsetP99, referenceOnsetP99)
+		}
+	})
+}
+
+func TestDelayThatThrottlingDoesNotCureDoesNotIdleTheDisks(t *testing.T) {
+	runCases(t, delayCauses, func(t *testing.T, raiseDelay func(*cluster)) {
+		for _, background := range []load{{tenantCount: 60, concurrency: 32, cost: 8000}, importLoad} {
+			c, _ := startPayments(smallDisk)
+			others := c.addPopulation(background)
+			c.runFor(time.Second)
+			raiseDelay(c)
+			c.runFor(3 * time.Second)
+			c.runFor(3 * time.Second)
+			others.expectGoodput(t, 0.6*smallDisk.bandwidth)
+		}
+	})
+}
+
+func TestFloodsFollowADelayThatFallsAgain(t *testing.T) {
+	t.Parallel()
+	c, payments := startPayments(smallDisk)
+	c.addPopulation(floodLoad)
+	delayCauses["distant zones"](c)
+	c.runFor(3 * time.Second)
+	c.changeHardware(func(machine *hardware) { *machine = smallDisk })
+	c.runFor(time.Second)
+	c.runFor(time.Second)
+	payments.expectLatency(t, maxP99)
+}
+
+func TestLoneWriterGetsTheCapacity(t *testing.T) {
+	runCases(t, map[string]hardware{"small": smallDisk, "slow flush": slowFlush, "fast": fastDisk}, func(t *testing.T, machine hardware) {
+		for _, writer := range []load{{tenantCount: 1, concurrency: 500, cost: 20000}, {tenantCount: 1, isBulk: true, concurrency: 160}} {
+			c, payments := startPayments(machine)
+			lone := c.addPopulation(writer)
+			c.runFor(time.Second)
+			c.runFor(2 * time.Second)
+			lone.expectGoodput(t, 0.8*machine.bandwidth)
+			payments.expectLatency(t, maxP99)
+		}
+	})
+}
+
+func TestStepToARateThatTheClusterCanStoreIsNotRefused(t *testing.T) {
+	t.Parallel()
+	machine := fastDisk
+	machine.receiveTime, machine.leadTime, machine.followTime = time.Microsecond, 2*time.Microsecond, time.Microsecond/2
+	c := newCluster(admission.Fair, machine)
+	c.runFor(time.Second)
+	payments := c.addPopulation(load{tenantCount: 2700, rate: 600_000})
+	c.runFor(time.Second)
+	payments.expectLatency(t, 2*latencyTarget)
+	c.runFor(time.Second)
+	payments.expectLatency(t, maxP99)
+}
+
+// Small entries cost the processors more per append, so a small window would lower the capacity too.
+func TestBusyProcessorsKeepTheirGoodput(t *testing.T) {
+	type host struct{ stealFraction, minGoodputFraction float64 }
+	runCases(t, map[string]host{"quiet": {0, 0.75}, "busy": {0.2, 0.55}, "very busy": {0.5, 0.5}}, func(t *testing.T, h host) {
+		stealFraction := h.stealFraction
+		machine := fastDisk
+		machine.receiveTime, machine.leadTime, machine.followTime = 4*time.Microsecond, 8*time.Microsecond, 4*time.Microsecond
+		machine.entryTime, machine.stealFraction = 40*time.Microsecond, stealFraction
+		machine.jitter = time.Duration(stealFraction * float64(4*time.Millisecond))
+		var capacity float64
+		for _, policy := range []admission.Policy{admission.None, admission.Fair} {
+			c := newCluster(policy, machine)
+			c.addPopulation(paymentLoad)
+			c.runFor(time.Second)
+			floods := c.addPopulation(load{tenantCount: 1000, concurrency: 8})
+			c.runFor(2 * time.Second)
+			if c.runFor(2 * time.Second); policy == admission.None {
+				capacity = floods.getGoodput()
+			} else {
+				floods.expectGoodput(t, h.minGoodputFraction*capacity)
+			}
+		}
+	})
+}
