@@ -40,6 +40,10 @@ func (t *Tenant) dequeuePromotion() *Item {
 // dequeueWaitingPoint is dequeuePoint for a tenant in both queues. The lead that it gains in each is bounded.
 func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	s := t.group.scheduler
+	if item := t.points.first; item.Deadline != 0 && s.now >= item.Deadline {
+		item.Cancel() // If it took the tenant's turn, a queue at its time limit would store nothing.
+		return item
+	}
 	t.refillBuckets()
 	item := t.dequeuePoint(band)
 	t.waitedAt = s.now

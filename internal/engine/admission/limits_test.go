@@ -56,3 +56,15 @@ func TestFullQueuesAreBoundedAndLeaveRoomForAnotherTenant(t *testing.T) {
 		t.Errorf("the node queued %d bytes, expected at most %d", nodeBytes, maxBytes)
 	}
 }
+
+func TestExpiredAppendsDoNotUseTheTenantsRate(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{LimitRate: 4000})
+	for range 100 {
+		tenant.EnqueuePoint(&admission.Item{Cost: 100, ArrivedAt: f.now, Deadline: f.now + time.Millisecond, Owner: f.manualGroup})
+	}
+	f.enqueuePoints(tenant, f.manualGroup, 1, 100)
+	if f.runRounds(100 * time.Millisecond); f.scheduler.HasQueuedItems() {
+		t.Error("an append still waits behind the expired ones")
+	}
+}

@@ -9,6 +9,7 @@ import (
 type Item struct {
 	Cost      int
 	ArrivedAt time.Duration // Of a point append: when the leader received it.
+	Deadline  time.Duration // From this time on, if it is not 0, the caller refuses the point append.
 	Owner     any           // For the caller's use.
 
 	flow           *flow // Nil unless the item is queued.

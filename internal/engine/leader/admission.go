@@ -104,6 +104,6 @@ func (op *operation) enqueue() {
 		op.upload.slot.Enqueue()
 		return
 	}
-	op.item.ArrivedAt = op.arrivedAt
+	op.item.ArrivedAt, op.item.Deadline = op.arrivedAt, op.deadline
 	op.tenant.share.EnqueuePoint(&op.item)
 }

@@ -29,8 +29,8 @@ type Monitor struct {
 	isFlushing           bool
 	flushStart, deadline time.Duration // The running flush is slow from deadline on.
 
-	wasSlow                bool // At the end of the last flush.
-	slowStart, lastSlowEnd time.Duration
+	wasSlow     bool // At the end of the last flush.
+	lastSlowEnd time.Duration
 }
 
 func (m *Monitor) getLatencyTarget() time.Duration {
@@ -57,7 +57,6 @@ func (m *Monitor) RecordFlushStart(start time.Duration, sizeBytes uint64) {
 func (m *Monitor) RecordFlushEnd(now time.Duration, hasWritten bool) time.Duration {
 	flushTime := now - m.flushStart
 	if now >= m.deadline {
-		m.slowStart = now - m.GetSlowDuration(now)
 		m.wasSlow, m.lastSlowEnd = true, now
 	} else if now-m.lastSlowEnd >= m.GetRecoveryTime() {
 		m.wasSlow = false
@@ -97,16 +96,4 @@ func (m *Monitor) GetFlushAge(now time.Duration) time.Duration {
 // IsSlow reports whether the running flush is slow, or the disk has not recovered from an earlier one.
 func (m *Monitor) IsSlow(now time.Duration) bool {
 	return m.wasSlow || m.isFlushing && now >= m.deadline
-}
-
-// GetSlowDuration returns how long IsSlow has been true without interruption.
-func (m *Monitor) GetSlowDuration(now time.Duration) time.Duration {
-	switch {
-	case m.wasSlow:
-		return now - m.slowStart
-	case m.IsSlow(now):
-		return now - m.deadline
-	default:
-		return 0
-	}
 }

@@ -45,8 +45,8 @@ func TestDiskStaysSlowUntilItsFlushesHaveBeenFastForTheRecoveryTime(t *testing.T
 	f.runFlushes(10, time.Millisecond, 4096)
 	f.runFlushes(2, 150*time.Millisecond, 4096)
 	f.runFlushes(199, time.Millisecond, 0)
-	if actual, expected := f.GetSlowDuration(f.now), 479*time.Millisecond; actual != expected {
-		t.Errorf("slow duration = %v, expected %v", actual, expected)
+	if !f.IsSlow(f.now) {
+		t.Error("the disk recovered after 199ms, expected 200ms")
 	}
 	if f.runFlushes(1, time.Millisecond, 0); f.IsSlow(f.now) || f.GetBaseline() != time.Millisecond {
 		t.Errorf("IsSlow = %t and baseline = %v, expected false and 1ms", f.IsSlow(f.now), f.GetBaseline())

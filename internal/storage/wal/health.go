@@ -44,9 +44,6 @@ func (w *WAL) SetLatencyTarget(latencyTarget time.Duration) {
 // IsSlow reports whether a flush exceeds the slow threshold now, or did recently.
 func (w *WAL) IsSlow() bool { return w.health.monitor.IsSlow(w.loop.Now()) }
 
-// GetSlowDuration returns how long IsSlow has been true without interruption.
-func (w *WAL) GetSlowDuration() time.Duration { return w.health.monitor.GetSlowDuration(w.loop.Now()) }
-
 // GetHealth returns the current Health. The percentiles are up to 250 ms old.
 func (w *WAL) GetHealth() Health {
 	health, now := &w.health, w.loop.Now()

@@ -105,14 +105,13 @@ func TestSlowFlagRisesDuringFlushAndClearsWhenIdle(t *testing.T) {
 	for _, step := range []struct {
 		syncMilliseconds, elapsedMilliseconds int
 		isSlow                                bool
-		slowMilliseconds                      int
 	}{
-		{150, 19, false, 0}, {150, 2, true, 1}, {150, 5000, true, 5001}, {0, 150, true, 5151}, {0, 300, false, 0},
+		{150, 19, false}, {150, 2, true}, {150, 5000, true}, {0, 150, true}, {0, 300, false},
 	} {
 		f.loop.SyncTime = time.Duration(step.syncMilliseconds) * time.Millisecond
 		f.loop.Advance(time.Duration(step.elapsedMilliseconds) * time.Millisecond)
-		if f.IsSlow() != step.isSlow || f.GetSlowDuration() != time.Duration(step.slowMilliseconds)*time.Millisecond {
-			t.Fatalf("at %v: IsSlow = %t for %v, expected %+v", f.loop.Now(), f.IsSlow(), f.GetSlowDuration(), step)
+		if f.IsSlow() != step.isSlow {
+			t.Fatalf("at %v: IsSlow = %t, expected %+v", f.loop.Now(), f.IsSlow(), step)
 		}
 	}
 	f.loop.FailAfter(0)
