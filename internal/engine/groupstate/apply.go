@@ -42,6 +42,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 	var scanned []scannedAppend
 	if scan != nil {
 		scanned = scan.appends
+		cpucache.PrefetchSlice(scanned[:min(len(scanned), cpucache.BatchSize)])
 	}
 	reader := codec.NewReader(payload)
 	// locateLast returns the location of the size bytes that were read last.

@@ -94,13 +94,17 @@ func countConsecutive(appends []scannedAppend, start int) (count int) {
 func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload []byte, location wal.Location) {
 	var logs [cpucache.BatchSize]*Log
 	for index := range appends {
-		a := &appends[index]
-		indexes.Keys.PrefetchPut(a.logID, a.key.Hash)
-		indexes.Logs.PrefetchAdd(a.logID)
+		indexes.Keys.PrefetchLog(appends[index].logID)
+		indexes.Logs.PrefetchLog(appends[index].logID)
 	}
 	for index := range appends {
 		logs[index] = s.getLog(appends[index].logID)
 		cpucache.PrefetchValue(logs[index])
+	}
+	for index := range appends {
+		a := &appends[index]
+		indexes.Keys.PrefetchPut(a.logID, a.key.Hash)
+		indexes.Logs.PrefetchAdd(a.logID)
 	}
 	for index := range appends {
 		a, log := &appends[index], logs[index]

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 )
 
 // barrier waits for a read round, and for index to be applied.
@@ -20,9 +21,7 @@ func (q barrierQueue) hasDue(isDue func(*barrier) bool) bool { return len(q) > 0
 // release ends the first barriers while they satisfy isDue, and reports whether there were any.
 func (q *barrierQueue) release(failure *fairlogv1.Failure, isDue func(*barrier) bool) (hasReleased bool) {
 	for ; q.hasDue(isDue); hasReleased = true {
-		done := (*q)[0].done
-		(*q)[0], *q = barrier{}, (*q)[1:]
-		done(failure)
+		fifo.PopFirst(q).done(failure)
 	}
 	return hasReleased
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 )
 
 const (
@@ -123,9 +124,7 @@ func (term *Term) HandleApplied(index uint64) {
 	if len(term.proposals) == 0 || term.proposals[0].index != index {
 		return
 	}
-	applied := term.proposals[0]
-	term.proposals[0] = proposal{}
-	term.proposals = term.proposals[1:]
+	applied := fifo.PopFirst(&term.proposals)
 	term.set.rounds.recordCommit(applied.round)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)

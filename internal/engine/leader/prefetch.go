@@ -34,7 +34,6 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 		if t := tenants[index]; t != nil {
 			cpucache.PrefetchValue(&t.record.StorageQuota)
 			cpucache.PrefetchValue(t.share)
-			cpucache.PrefetchValue(t.applied)
 			cpucache.PrefetchValue(t.term.locks.getBucket(request.PreparedKey.Hash))
 			s.keys.PrefetchGet(t.logID, request.PreparedKey.Hash)
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/idmap"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
@@ -67,7 +68,7 @@ type Set struct {
 	config    Config
 	self      *Peer
 	peers     []*Peer // Sorted by ID; includes self.
-	peersByID map[uint32]*Peer
+	peersByID idmap.Map[Peer]
 	calls     callTable
 	incoming  replica.Message // Scratch space of HandleFrame.
 	isStopped bool
@@ -98,8 +99,8 @@ type Peer struct {
 // NewSet returns a set that knows only this node.
 func NewSet(config Config) *Set {
 	s := &Set{
-		config: config, peersByID: map[uint32]*Peer{},
-		calls: callTable{nextID: config.Random.Uint64() >> 1, pending: map[uint64]*call{}, leaderHints: map[uint32]uint32{}},
+		config: config,
+		calls:  callTable{nextID: config.Random.Uint64() >> 1, pending: map[uint64]*call{}, leaderHints: map[uint32]uint32{}},
 	}
 	s.self = s.GetPeer(config.NodeID)
 	s.self.isSelf = true
@@ -114,13 +115,14 @@ func (s *Set) GetSelf() *Peer { return s.self }
 
 // GetPeer returns the Peer of a node, which it creates at the first call.
 func (s *Set) GetPeer(nodeID uint32) *Peer {
-	p := s.peersByID[nodeID]
+	p := s.peersByID.Get(uint64(nodeID))
 	if p == nil {
 		p = &Peer{ID: nodeID, Window: admission.NewWindow(), Status: &peerpb.Status{}}
 		p.Link.sizeBytes = initialLinkWindowBytes
 		index, _ := slices.BinarySearchFunc(s.peers, nodeID, func(other *Peer, id uint32) int { return cmp.Compare(other.ID, id) })
 		// A copy, because a caller may be iterating over the peers.
-		s.peers, s.peersByID[nodeID] = slices.Insert(slices.Clip(s.peers), index, p), p
+		s.peers = slices.Insert(slices.Clip(s.peers), index, p)
+		s.peersByID.Set(uint64(nodeID), p)
 	}
 	return p
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
@@ -119,9 +120,7 @@ func (l *entryLog) listUnappliedThrough(index uint64) []Entry {
 
 // takeNextToApply advances appliedIndex and returns the entry there. The caller releases its Buffer.
 func (l *entryLog) takeNextToApply() Entry {
-	entry := l.getEntry(l.appliedIndex + 1)
-	l.unapplied[0] = Entry{}
-	l.unapplied = l.unapplied[1:]
+	entry := fifo.PopFirst(&l.unapplied)
 	l.appliedIndex++
 	l.terms = l.terms.extendTo(Position{Term: entry.Term, Index: l.appliedIndex})
 	return entry

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -80,7 +81,9 @@ type Replica struct {
 	writtenPosition uint64 // End of the replica's last WAL record.
 	replayPosition  uint64 // Replay ignores the records below it.
 	held            []heldMessage
-	header          []byte // Scratch space for WAL records.
+	outgoing        Message // Scratch space of sendMessage.
+	outgoingEntries []Entry // Scratch space of takeEntries.
+	header          []byte  // Scratch space for WAL records.
 	// hasReplayedRewrite makes the next checkpoint write all unapplied entries again. A crash can cut an earlier
 	// rewrite short, which leaves the first of them at a higher position than those that follow it.
 	hasReplayedRewrite bool
@@ -179,7 +182,7 @@ func (r *Replica) GetConfiguration() Configuration { return r.log.configuration 
 // The replica must be the leader, and must not be transferring its role.
 func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer, decoded any) {
 	entry := Entry{Term: r.log.term, Data: payload, Buffer: buffer, Decoded: decoded}
-	if r.isSteadyLeader() && !isSteadyPathOff {
+	if r.isSteadyLeader() {
 		r.appendSteadily(r.log.appliedIndex, entry)
 		return
 	}
@@ -229,13 +232,12 @@ func (r *Replica) stepRaft(message *raftpb.Message) { _ = r.node.Step(message) }
 // ReleaseMessages sends the messages that were waiting for the WAL to reach durablePosition.
 func (r *Replica) ReleaseMessages(durablePosition uint64) {
 	for len(r.held) > 0 && r.held[0].position <= durablePosition {
-		message := r.held[0].message
-		r.held = r.held[1:]
+		message := fifo.PopFirst(&r.held).message
 		if len(r.held) > 0 && r.held[0].position <= durablePosition && supersedes(&r.held[0].message, &message) {
 			continue
 		}
 		if message.To != r.id {
-			r.host.SendMessage(&message)
+			r.sendMessage(message)
 			continue
 		}
 		if message.Type == raftpb.MsgAppResp && r.IsLeader() && message.Term == r.log.term {
@@ -244,6 +246,13 @@ func (r *Replica) ReleaseMessages(durablePosition uint64) {
 		}
 		r.deliverMessage(&message)
 	}
+}
+
+// sendMessage sends message without allocating a copy of it.
+func (r *Replica) sendMessage(message Message) {
+	r.outgoing = message
+	r.host.SendMessage(&r.outgoing)
+	r.outgoing.Entries = nil
 }
 
 // supersedes reports whether the acknowledgment later makes the acknowledgment earlier redundant.

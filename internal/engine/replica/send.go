@@ -23,11 +23,12 @@ func (r *Replica) sendProbe(follower *Follower) {
 
 func (r *Replica) sendAppend(follower *Follower, entries []Entry) {
 	previousIndex := follower.nextIndex - 1
-	r.host.SendMessage(&Message{
+	r.sendMessage(Message{
 		Type: raftpb.MsgApp, GroupID: r.groupID, From: r.id, To: follower.ID, Term: r.log.term,
 		Index: previousIndex, LogTerm: r.log.getInfo(previousIndex).term, Commit: r.log.appliedIndex, Entries: entries,
 	})
 	follower.nextIndex += uint64(len(entries))
+	clear(entries)
 }
 
 // SendEntries sends follower its next entries until their payload reaches budgetBytes, and returns
@@ -76,7 +77,7 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 		}
 		return entries[:count]
 	}
-	entries = nil
+	entries = r.outgoingEntries[:0]
 	if follower.loading {
 		return nil
 	}
@@ -90,6 +91,7 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 		}
 		entries = append(entries, entry)
 	}
+	r.outgoingEntries = entries
 	follower.fedFromDisk = follower.fedFromDisk && len(entries) == 0
 	return entries
 }

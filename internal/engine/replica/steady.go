@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/platform/knob"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -52,7 +51,7 @@ func (r *Replica) appendSteadily(commitIndex uint64, entries ...Entry) {
 // stepSteadily handles message without raft if the group is steady, and reports whether it did.
 func (r *Replica) stepSteadily(message *Message) bool {
 	switch {
-	case message.Term != r.log.term || isSteadyPathOff:
+	case message.Term != r.log.term:
 		return false
 	case message.Type == raftpb.MsgAppResp && !message.Reject && r.isSteadyLeader():
 		r.deferAcknowledgment(acknowledgment{message.From, message.Index})
@@ -150,5 +149,3 @@ func (r *Replica) replayEntries(previousIndex uint64) {
 	}
 	r.log.hiddenCount = 0
 }
-
-var isSteadyPathOff = knob.Get("STEADY", 1) == 0

@@ -7,28 +7,18 @@ package cpucache
 
 import (
 	"unsafe"
-
-	"github.com/hollowmere/fairlog/internal/platform/knob"
 )
-
-var isOff = knob.Get("PREFETCH", 1) == 0
 
 // BatchSize is the most items to prefetch for at a time, so that they stay in the cache until they are used.
 const BatchSize = 32
 
 // PrefetchValue prefetches *value. A nil value is permitted.
 func PrefetchValue[Value any](value *Value) {
-	if isOff {
-		return
-	}
 	prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
 // PrefetchSlice prefetches the elements of values.
 func PrefetchSlice[Value any](values []Value) {
 	var element Value
-	if isOff {
-		return
-	}
 	prefetchRange(unsafe.Pointer(unsafe.SliceData(values)), uintptr(len(values))*unsafe.Sizeof(element))
 }

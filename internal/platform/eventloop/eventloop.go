@@ -1,4 +1,4 @@
-// Package eventloop runs a node's state machines on one goroutine, and their blocking I/O on others.
+// Package eventloop runs a node's state machines on one goroutine at a time, and their blocking I/O on others.
 //
 // Code that uses a Loop starts no goroutine, reads no clock and depends on no map iteration order,
 // so a simulator can replace the Loop and replay a run from its seed.

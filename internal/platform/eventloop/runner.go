@@ -7,16 +7,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/platform/knob"
 	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
 )
 
 // maxIdleWorkerCount bounds the goroutines that are kept for later jobs.
 const maxIdleWorkerCount = 64
 
+// maxInlineBatches bounds how long PostAndRun keeps its caller from its own work: one batch, and what that posts.
+const maxInlineBatches = 2
+
 // Runner is the Loop of a real process. Its methods may be called before Run by the goroutine that
 // sets the node up. Post, Now and UnixNano are safe for concurrent use.
 //
+// One goroutine at a time owns the loop and runs its events: that of Run, or a caller of PostAndRun.
 // Post never blocks, so each source of events bounds how many it has in the queue.
 type Runner struct {
 	startTime     time.Time
@@ -67,8 +70,6 @@ func (r *Runner) Post(event func()) {
 		r.handoff <- struct{}{}
 	}
 }
-
-var maxInlineBatches = knob.Get("INLINE", 2)
 
 // PostAndRun implements Loop.
 func (r *Runner) PostAndRun(event func()) {

@@ -2,7 +2,11 @@
 // CPU cache takes three or four dependent ones. See journal/engine.md.
 package idmap
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+)
 
 type slot[Value any] struct {
 	id    uint64
@@ -36,6 +40,13 @@ func (m *Map[Value]) Get(id uint64) *Value {
 		return nil
 	}
 	return m.slots[m.findIndex(id)].value
+}
+
+// Prefetch starts to load the slot that Get reads first.
+func (m *Map[Value]) Prefetch(id uint64) {
+	if m.count > 0 {
+		cpucache.PrefetchValue(&m.slots[m.getHomeIndex(id)])
+	}
 }
 
 // Set sets the value of id, which must not be nil.

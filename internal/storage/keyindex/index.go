@@ -77,6 +77,7 @@ type logState struct {
 	// memtableSequence and memtableLogIndex locate the log in the memtable that takes entries.
 	memtableSequence uint64
 	memtableLogIndex uint32
+	memtablePrefixes prefixRange // A copy of that memtableLog's, which few random keys extend.
 	horizon          int64
 	lookupCount      uint64 // Calls of Get since the log's last flush.
 	screen           Screen
@@ -143,8 +144,13 @@ func (x *Index) putEntry(logID uint64, hash Hash, value Value, prefixes prefixRa
 	if log.memtableSequence != x.memtableSequence {
 		log.memtableSequence, log.memtableLogIndex = x.memtableSequence, uint32(len(table.logs))
 		table.logs = append(table.logs, memtableLog{logID: logID, prefixes: prefixes})
+		log.memtablePrefixes = prefixes
 	}
-	table.logs[log.memtableLogIndex].prefixes.includeRange(prefixes)
+	previous := log.memtablePrefixes
+	log.memtablePrefixes.includeRange(prefixes)
+	if log.memtablePrefixes != previous {
+		table.logs[log.memtableLogIndex].prefixes = log.memtablePrefixes
+	}
 	table.putEntry(log.memtableLogIndex, hash, value)
 	x.putCount++
 }

@@ -64,6 +64,9 @@ func (m *memtable) loadEntry(loaded *entry, number uint32, end Boundary) {
 	}
 }
 
+// PrefetchLog prefetches what the next call for a log needs to find its state.
+func (s *Store) PrefetchLog(logID uint64) { s.logsByID.Prefetch(logID) }
+
 // PrefetchAdd prefetches what Add changes.
 func (s *Store) PrefetchAdd(logID uint64) { cpucache.PrefetchValue(s.logsByID.Get(logID)) }
 
