@@ -94,6 +94,7 @@ func (s *Server) serveAppend(call grpc.ServerStream) error {
 	}
 	defer memory.release()
 	summary, ok := scanAppend(data)
+	memory.account.ChargeWork(time.Duration(summary.fieldCount) * gate.FieldWork)
 	if !ok {
 		return newStatusError(newInvalidArgument("malformed AppendRequest"))
 	}
@@ -157,7 +158,6 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	if failure != nil {
 		return nil, failure
 	}
-	getCaller(ctx).account.ChargeWork(time.Duration(len(request.Records)) * gate.RecordWork)
 	timeout := defaultTimeout
 	if isBulk {
 		timeout = defaultBulkTimeout

@@ -143,7 +143,11 @@ func (r *batchReader) submitFields(data []byte, message *pinnedMessage) (rest []
 		if !r.stream.acceptAppends(r.ctx, len(r.appends)) {
 			return nil, context.Canceled
 		}
-		r.account.ChargeWork(time.Duration(len(r.appends)) * gate.AppendWork)
+		var work time.Duration
+		for index := range r.appends {
+			work += gate.AppendWork + time.Duration(r.appends[index].fieldCount)*gate.FieldWork
+		}
+		r.account.ChargeWork(work)
 		r.submitter.submitAppends(r.appends, message)
 		clear(r.appends)
 	}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 const (
@@ -35,7 +37,9 @@ func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request)
 		return failure
 	}
 	// An empty record takes 3 bytes of JSON and 24 bytes decoded, so the count is checked first.
-	if bytes.Count(body, []byte{','}) > maxAppendCommaCount {
+	commaCount := bytes.Count(body, []byte{','})
+	memory.account.ChargeWork(time.Duration(commaCount) * gate.FieldWork)
+	if commaCount > maxAppendCommaCount {
 		return newTooLarge("append has more than %d records", fairlogv1.MaxRecordCount)
 	}
 	message := new(fairlogv1.AppendRequest)

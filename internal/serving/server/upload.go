@@ -11,6 +11,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 // maxUploadMessageBytes has room for a chunk and a header.
@@ -123,6 +124,7 @@ func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attem
 		if failure != nil {
 			return failure
 		}
+		c.account.ChargeWork(gate.AppendWork)
 		chunk := message.Chunk
 		if message.Header != nil || len(chunk) == 0 || len(chunk) > fairlogv1.MaxChunkBytes {
 			return newInvalidArgument("each UploadRequest after the first must have only a chunk of 1 to %d bytes", fairlogv1.MaxChunkBytes)

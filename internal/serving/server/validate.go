@@ -29,6 +29,7 @@ const maxUnixSeconds = 9223372035
 type appendSummary struct {
 	tenantName               []byte
 	requestID, tenantID      uint64
+	fieldCount               int
 	recordCount, headerCount int
 }
 
@@ -57,6 +58,7 @@ func scanAppend(data []byte) (appendSummary, bool) {
 		case number == requestIDField && wireType == protowire.VarintType:
 			summary.requestID, _ = protowire.ConsumeVarint(data)
 		}
+		summary.fieldCount++
 		data = data[valueBytes:]
 	}
 	return summary, true

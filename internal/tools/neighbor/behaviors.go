@@ -54,6 +54,7 @@ var behaviors = map[string]behavior{
 	"tails-unread":    openUnreadTails,
 	"tails-and-write": tailAndAppend,
 	"reconnect":       reconnect,
+	"sdk-one-key":     repeatOneKey,
 	"upload":          upload,
 	"http-append":     callHTTP(http.MethodPost, jsonPayload[:1332]),
 	"http-append-12m": callHTTP(http.MethodPost, jsonPayload),
@@ -180,13 +181,28 @@ func reconnect(ctx context.Context, _ *connection) {
 	_ = dialed.Close()
 }
 
-func upload(ctx context.Context, _ *connection) {
-	ctx = metadata.NewOutgoingContext(ctx, nil)
-	importer, err := client.New(ctx, client.Config{
+func newSDKClient() *client.Client {
+	sdk, err := client.New(context.Background(), client.Config{
 		Endpoints: []string{os.Getenv(leaderVariable)}, Token: os.Getenv(tokenVariable), Retry: client.RetryPolicy{IgnoreRetryAfter: true},
 	})
-	for err == nil && ctx.Err() == nil {
-		_, _ = importer.AppendRecord(ctx, neighborTenant, payload[:4<<20])
+	if err != nil {
+		panic(err)
+	}
+	return sdk
+}
+
+func upload(ctx context.Context, _ *connection) {
+	for sdk := newSDKClient(); ctx.Err() == nil; {
+		_, _ = sdk.AppendRecord(metadata.NewOutgoingContext(ctx, nil), neighborTenant, payload[:4<<20])
+	}
+}
+
+func repeatOneKey(ctx context.Context, _ *connection) {
+	sdk, slots := newSDKClient(), make(chan struct{}, max(50000 / *connectionCount, 1))
+	request := client.AppendRequest{Tenant: neighborTenant, Key: "key", Records: [][]byte{payload[:1000]}, ExpectedOffset: new(uint64)}
+	for ctx.Err() == nil {
+		slots <- struct{}{}
+		sdk.AppendAsync(ctx, request, func(client.AppendResult, error) { <-slots })
 	}
 }
 

@@ -29,8 +29,7 @@ import (
 )
 
 const (
-	memoryLimitBytes = 1 << 30
-	latencyLimit     = 20 * time.Millisecond
+	latencyLimit = 20 * time.Millisecond
 	// The neighbor's process finds its token and its nodes in these variables.
 	tokenVariable    = "NEIGHBOR_TOKEN"
 	leaderVariable   = "NEIGHBOR_LEADER"
@@ -43,7 +42,8 @@ var (
 	dataDirectory   = flag.String("data-dir", os.TempDir(), "directory under which the nodes' data is created and then deleted")
 	connectionCount = flag.Int("connections", 2000, "connections of the neighbor")
 	duration        = flag.Duration("duration", 8*time.Second, "time for each behavior")
-	hasMemoryFlag   = flag.Bool("memory-flag", true, "pass --memory-limit to the nodes")
+	memoryLimit     = flag.Uint64("memory-limit", 1<<30, "the nodes' --memory-limit in bytes")
+	limitRate       = flag.Uint64("limit-rate", 0, "the neighbor's limit_rate in bytes per second")
 )
 
 func main() {
@@ -76,9 +76,7 @@ func measureBehavior(ctx context.Context, name string) error {
 		return fmt.Errorf("unknown behavior: expected one of %v", slices.Sorted(maps.Keys(behaviors)))
 	}
 	options := localcluster.Options{Binary: *binary, Directory: *dataDirectory, Temporary: true, GroupCount: 1}
-	if *hasMemoryFlag {
-		options.ExtraArguments = []string{fmt.Sprint("--memory-limit=", memoryLimitBytes)}
-	}
+	options.ExtraArguments = []string{fmt.Sprint("--memory-limit=", *memoryLimit)}
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return err
@@ -126,7 +124,7 @@ func measureBehavior(ctx context.Context, name string) error {
 	switch {
 	case len(result.failures) > 0:
 		return fmt.Errorf("the payer's first failure: %w", result.failures[0])
-	case p99 >= latencyLimit || peakBytes > memoryLimitBytes:
+	case p99 >= latencyLimit || peakBytes > *memoryLimit:
 		return fmt.Errorf("p99 is %v and peak RSS is %d MiB", p99, peakBytes>>20)
 	}
 	return nil
@@ -149,6 +147,9 @@ func createTenants(ctx context.Context, admin *client.Client) (map[string]string
 	_, err := admin.AppendRecord(ctx, neighborTenant, payload)
 	for index := 0; index < 64 && err == nil; index++ {
 		_, err = admin.AppendRecord(ctx, neighborTenant, payload[:16<<10])
+	}
+	if err == nil {
+		_, err = admin.Cluster().UpdateTenant(ctx, &fairlogv1.UpdateTenantRequest{Name: neighborTenant, LimitRate: limitRate})
 	}
 	return tokens, err
 }
