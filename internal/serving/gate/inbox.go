@@ -28,9 +28,9 @@ var inboxRefusal = newThrottled(maxInboxTime/4, "the tenant is over its share of
 // tenant. What does not fit waits in the accounts' queues, which are served by start-time fair queuing
 // in proportion to the guaranteed rates.
 type inbox struct {
-	loop      eventloop.Loop
-	engine    Engine
-	postRound func()
+	loop       eventloop.Loop
+	engine     Engine
+	roundEvent func() // runRound.
 
 	mutex       sync.Mutex
 	next        []entry // The next round, as far as it was filled while no account had a queue.
@@ -58,11 +58,10 @@ type accountQueue struct {
 }
 
 func (b *inbox) initialize(loop eventloop.Loop, engine Engine) {
-	runRound := b.runRound
-	b.loop, b.engine, b.postRound = loop, engine, func() { loop.Post(runRound) }
+	b.loop, b.engine, b.roundEvent = loop, engine, b.runRound
 }
 
-// SubmitAppends passes admitted appends to the engine. It does not block.
+// SubmitAppends passes admitted appends to the engine. If the loop is idle, the caller runs it briefly.
 func (g *Gate) SubmitAppends(requests ...*Append) {
 	for _, request := range requests {
 		g.inbox.engine.PrepareAppend(&request.Append)
@@ -79,7 +78,7 @@ func (g *Gate) SubmitAppends(requests ...*Append) {
 	b.unlockAndPost()
 }
 
-// Post runs event on the loop, after the tenant's earlier events and appends. It does not block.
+// Post runs event on the loop, after the tenant's earlier events and appends, as SubmitAppends does.
 // The caller holds a reservation, such as its call, that bounds the number of its events.
 func (a *Account) Post(event func()) {
 	b := &a.gate.inbox
@@ -110,7 +109,7 @@ func (b *inbox) unlockAndPost() {
 	b.isPosted = true
 	b.mutex.Unlock()
 	if !wasPosted {
-		b.postRound()
+		b.loop.PostAndRun(b.roundEvent)
 	}
 }
 
@@ -118,7 +117,7 @@ func (b *inbox) runRound() {
 	now := ReadClock()
 	round, hasMore := b.takeRound()
 	if hasMore {
-		b.postRound()
+		b.loop.Post(b.roundEvent)
 	}
 	for _, taken := range round {
 		if request := taken.request; request != nil {

@@ -12,7 +12,7 @@ const (
 	CallWork       = 100 * time.Microsecond // A call, or a read.
 	SocketReadWork = 25 * time.Microsecond
 	AppendWork     = time.Microsecond      // An append on a stream.
-	ReadAppendWork = 5 * time.Microsecond  // An append that storage finds, reads and verifies.
+	ReadAppendWork = 2 * time.Microsecond  // An append that storage finds, reads and verifies.
 	FieldWork      = 100 * time.Nanosecond // A field of an append, such as a record.
 	ByteWork       = 2 * time.Nanosecond
 )

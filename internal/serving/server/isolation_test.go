@@ -110,8 +110,13 @@ func TestThrottledTenantIsRefusedOffTheLoopButFindsItsStoredKeys(t *testing.T) {
 		t.Errorf("results of the retries = %v and %v, expected duplicates", results[1], unary)
 	}
 
-	resume := make(chan struct{})
-	f.loop.Post(func() { <-resume })
+	stream = must(f.leader.log.AppendStream(f.admin))
+	paused, resume := make(chan struct{}), make(chan struct{})
+	f.loop.Post(func() {
+		close(paused)
+		<-resume
+	})
+	<-paused
 	const floodCount = 5000
 	must(0, stream.Send(repeatAppend(newAppend("alpha", "flood", "x"), floodCount)))
 	resultCount := 0
