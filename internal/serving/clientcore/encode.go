@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
@@ -31,11 +30,7 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) (grpccodec.
 		e.messages = append(e.messages, new(appendMessage))
 	}
 	e.batch.Appends = e.batch.Appends[:0]
-	for _, call := range calls {
-		cpucache.PrefetchSlice(call.request.Records[:1])
-	}
 	for index, call := range calls {
-		cpucache.PrefetchSlice(call.request.Records[0])
 		request := e.messages[index].setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId, request.AfterRequestId = call.requestID, call.afterRequestID
 		e.batch.Appends = append(e.batch.Appends, request)

@@ -3,8 +3,6 @@ package clientcore
 import (
 	"sync"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // inbox collects new point appends without Client.mutex, for a stream's sender to dispatch in one
@@ -52,18 +50,6 @@ func (c *Client) submitToInbox(call *call, now time.Duration) bool {
 	return true
 }
 
-// prefetchCalls shortens the next drainInbox. It does not need Client.mutex, and returns scratch for reuse.
-func (b *inbox) prefetchCalls(scratch []*call) []*call {
-	b.mutex.Lock()
-	scratch = append(scratch[:0], b.calls...)
-	b.mutex.Unlock()
-	for _, call := range scratch {
-		cpucache.PrefetchValue(call)
-	}
-	clear(scratch)
-	return scratch
-}
-
 // setOpen opens or closes the inbox, and reports whether it is empty. It requires Client.mutex.
 func (b *inbox) setOpen(isOpen bool) (isEmpty bool) {
 	b.mutex.Lock()
@@ -80,9 +66,6 @@ func (c *Client) drainInbox(box *inbox) {
 	box.mutex.Unlock()
 	if len(calls) > 0 {
 		c.undelivered.Add(len(calls))
-	}
-	for _, call := range calls {
-		cpucache.PrefetchValue(call.tenant)
 	}
 	for _, call := range calls {
 		call.isCounted = true

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 const (
@@ -170,7 +169,6 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 			_ = rpc.CloseSend()
 			return
 		}
-		batch = s.inbox.prefetchCalls(batch)
 		c.lock()
 		s.isIdle = false
 		if c.drainInbox(&s.inbox); c.finishedCalls.first != nil || c.streamToWake != nil {
@@ -237,7 +235,7 @@ func (s *appendStream) updateIdleState(hasNoWork bool) bool {
 // such as that of a sequential caller, never waits.
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
 	c := s.client
-	isLoaded := s.inFlight.callCount >= minBatchingInFlight || s.inFlight.callCount > 0 && c.activeCalls.getCount() >= minBatchingCallCount
+	isLoaded := len(s.inFlight.calls) >= minBatchingInFlight || len(s.inFlight.calls) > 0 && c.activeCalls.getCount() >= minBatchingCallCount
 	if s.hasResult || !isLoaded || s.queue.costBytes >= fullBatchBytes {
 		return 0
 	}
@@ -278,17 +276,12 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 		}
 		c.lock()
 		s.node.recordResponse(laneAppend, c.now)
-		for index, result := range batch.Results {
-			if index%cpucache.BatchSize == 0 {
-				for _, next := range batch.Results[index:min(index+cpucache.BatchSize, len(batch.Results))] {
-					cpucache.PrefetchValue(s.inFlight.peekCall(next.RequestId))
-				}
-			}
+		for _, result := range batch.Results {
 			if result.Failure.GetReason() == fairlogv1.Reason_UNAUTHENTICATED && s.isRotating.Load() {
 				continue // closeStream sends the call again.
 			}
 			// The result of an attempt that has timed out has no call.
-			if call := s.inFlight.findCall(result.RequestId); call != nil && !call.isEncoding() {
+			if call := s.inFlight.calls[result.RequestId]; call != nil && !call.isEncoding() {
 				call.detach()
 				call.tenant.window.applyResult(call, result)
 				if failure := call.applyResult(result); failure != nil {
