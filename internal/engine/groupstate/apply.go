@@ -38,6 +38,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 	if term != s.stagedTerm { // The uploads of an earlier leader can no longer be published.
 		s.stagedTerm = term
 		clear(s.staged)
+		s.appliedLogs.Clear()
 	}
 	var scanned []scannedAppend
 	if scan != nil {
@@ -79,8 +80,10 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 		case commandAbort:
 			delete(s.staged, subject)
 		case commandCreateLog:
+			s.appliedLogs.Delete(subject)
 			s.Logs[subject] = &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())}
 		case commandDropLog:
+			s.appliedLogs.Delete(subject)
 			delete(s.Logs, subject)
 			indexes.DropLog(subject)
 		case commandSetElapsed:
@@ -121,10 +124,14 @@ func readEnvelope(reader *codec.Reader) (record.Append, int) {
 }
 
 func (s *State) getLog(logID uint64) *Log {
+	if log := s.appliedLogs.Get(logID); log != nil {
+		return log
+	}
 	log := s.Logs[logID]
 	if log == nil {
 		panic(fmt.Sprintf("committed command for logID=%d, which does not exist", logID))
 	}
+	s.appliedLogs.Set(logID, log)
 	return log
 }
 

@@ -94,17 +94,17 @@ func countConsecutive(appends []scannedAppend, start int) (count int) {
 func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload []byte, location wal.Location) {
 	var logs [cpucache.BatchSize]*Log
 	for index := range appends {
-		indexes.Keys.PrefetchLog(appends[index].logID)
-		indexes.Logs.PrefetchLog(appends[index].logID)
-	}
-	for index := range appends {
-		logs[index] = s.getLog(appends[index].logID)
-		cpucache.PrefetchValue(logs[index])
-	}
-	for index := range appends {
 		a := &appends[index]
+		s.appliedLogs.Prefetch(a.logID)
 		indexes.Keys.PrefetchPut(a.logID, a.key.Hash)
 		indexes.Logs.PrefetchAdd(a.logID)
+	}
+	for index := range appends {
+		logID := appends[index].logID
+		logs[index] = s.getLog(logID)
+		cpucache.PrefetchValue(logs[index])
+		indexes.Keys.PrefetchLog(logID)
+		indexes.Logs.PrefetchLog(logID)
 	}
 	for index := range appends {
 		a, log := &appends[index], logs[index]

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/idmap"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -97,6 +98,9 @@ type State struct {
 	// Not encoded. See TrackElapsed.
 	trackedElapsed int64
 	trackedAt      time.Duration
+
+	// appliedLogs caches Logs for Apply, which alone changes Logs within stagedTerm.
+	appliedLogs idmap.Map[Log]
 
 	stagedTerm uint64
 	staged     map[uint64][]Chunk // Of the unpublished uploads of stagedTerm.

@@ -31,9 +31,7 @@ func (s *Set) proposeAdmitted(now time.Duration) {
 		}
 		s.rounds.startedAt = now
 		for _, term := range s.terms {
-			if prefetchPayloadBytes >= 0 {
-				term.prefetchAdmissions()
-			}
+			term.prefetchAdmissions()
 		}
 		s.scheduler.StartRound(now)
 		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {

@@ -189,3 +189,26 @@ func TestCanceledWatchIsNotNotified(t *testing.T) {
 	}
 	expectIdle(t, f)
 }
+
+func TestRoundWaitsForThePreviousCommitOrItsTimeout(t *testing.T) {
+	f := leadertest.New(t, "a")
+	expectEntryCount := func(expected uint64) {
+		t.Helper()
+		f.Loop.RunUntilIdle()
+		if actual := f.GetLastIndex(); actual != expected {
+			t.Fatalf("entry count = %d, expected %d", actual, expected)
+		}
+	}
+	for _, key := range []string{"1", "2", "3"} {
+		submitAppend(f, "a", key)
+		expectEntryCount(1)
+	}
+	f.Commit()
+	expectEntryCount(2)
+	for _, key := range []string{"4", "5"} {
+		submitAppend(f, "a", key)
+		expectEntryCount(3)
+	}
+	f.Loop.Advance(time.Millisecond)
+	expectEntryCount(4)
+}

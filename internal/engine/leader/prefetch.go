@@ -3,7 +3,6 @@ package leader
 import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
-	"github.com/hollowmere/fairlog/internal/platform/knob"
 )
 
 // The functions of this file prefetch what the later stages of a batch of appends will access. They change no result.
@@ -34,13 +33,15 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 		if t := tenants[index]; t != nil {
 			cpucache.PrefetchValue(&t.record.StorageQuota)
 			cpucache.PrefetchValue(t.share)
+			cpucache.PrefetchValue(t.applied)
 			cpucache.PrefetchValue(t.term.locks.getBucket(request.PreparedKey.Hash))
 			s.keys.PrefetchGet(t.logID, request.PreparedKey.Hash)
 		}
 	}
 }
 
-var prefetchPayloadBytes = knob.Get("PAYLOAD", 1024)
+// prefetchPayloadBytes is the part of a record to prefetch. The processor detects the rest as a stream.
+const prefetchPayloadBytes = 1024
 
 // prefetchAdmissions prefetches the newest pending appends, which a round usually admits.
 func (term *Term) prefetchAdmissions() {

@@ -4,20 +4,22 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/platform/knob"
 )
 
-var maxOpenRounds, roundTimeoutDivisor = uint64(knob.Get("SLOTS", 1)), time.Duration(knob.Get("DIV", 20))
+// A round waits for its predecessor for at most the latency target divided by roundTimeoutDivisor.
+const roundTimeoutDivisor = 20
 
-// roundClock decides when the next round of proposals starts.
+// roundClock decides when a node proposes next. A round starts as soon as an entry of the previous one has committed,
+// so an idle node never waits, and a busy one makes larger entries. Where commits take longer than the timeout,
+// as between distant zones or in a stalled group, rounds overlap.
 type roundClock struct {
-	startedCount, committedCount uint64
+	startedCount, committedCount uint64 // Invariant: committedCount <= startedCount.
 	startedAt, deadline          time.Duration
 	hasTimer                     bool
 }
 
 func (c *roundClock) canStart(now time.Duration) bool {
-	return c.startedCount-c.committedCount < maxOpenRounds || now >= c.deadline
+	return c.committedCount == c.startedCount || now >= c.deadline
 }
 
 func (c *roundClock) recordRound(now, latencyTarget time.Duration) {

@@ -51,6 +51,8 @@ type Config struct {
 	Continuity *continuity.Mark // Resumed for this boot of Store.
 	// AssumeNoRollback lets a majority clear a disk that may be an old copy. See journal/restart-rule.md.
 	AssumeNoRollback bool
+	// ReplicationBytes, unless 0, is memorylimit.Plan.ReplicationBytes.
+	ReplicationBytes int
 	// OnFatal receives the error that stopped the node. If it wraps vfs.ErrCorrupt, the data
 	// directory must be quarantined before the next start.
 	OnFatal func(error)
@@ -78,6 +80,8 @@ type Node struct {
 	failed    bool
 	startedAt time.Duration
 	tickCount int
+
+	receiveWindowBytes uint64
 
 	indexes    groupstate.Indexes
 	groups     []*group // Sorted by ID.
@@ -142,6 +146,10 @@ func New(config Config) (*Node, error) {
 		NodeID: n.id, Loop: n.loop, Store: n.store, Metadata: n.metadata, Random: n.random, Logger: n.logger,
 		Caller: n.peers, Host: n,
 	})
+	n.receiveWindowBytes = maxReceiveWindowBytes
+	if config.ReplicationBytes > 0 { // Unsynced entries also displace the WAL's cache.
+		n.receiveWindowBytes = uint64(min(config.ReplicationBytes*3/2, maxReceiveWindowBytes))
+	}
 	n.setObserver(config.Observer)
 	if err := n.recoverState(); err != nil {
 		return nil, err

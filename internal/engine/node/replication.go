@@ -13,18 +13,19 @@ const (
 	// maxDiskReaders is the number of groups that catch a peer up from disk at a time. A group that has
 	// finished needs no further reads, so a few at a time end sooner than all at once.
 	maxDiskReaders = 2
-	// maxUnsyncedBytes is the WAL backlog at which a node takes no more entries, as a leader or a follower.
-	maxUnsyncedBytes = receiveWindowBytes + 48<<20
 )
 
+// getMaxUnsyncedBytes returns the WAL backlog at which the node takes no more entries, as a leader or a follower.
+func (n *Node) getMaxUnsyncedBytes() uint64 { return n.receiveWindowBytes * 3 / 2 }
+
 func (n *Node) isWriteBacklogged() bool {
-	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes || n.store.IsCheckpointBehind()
+	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > n.getMaxUnsyncedBytes() || n.store.IsCheckpointBehind()
 }
 
 // isDiskFallingBehind reports whether the disk has a third of the backlog that would stop this node's leaders. They then
 // hand off at once, and hold bulk work at its floor until they have. The WAL does not count such a disk's large flushes as slow.
 func (n *Node) isDiskFallingBehind() bool {
-	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > maxUnsyncedBytes/3
+	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > n.getMaxUnsyncedBytes()/3
 }
 
 // forEachFollower calls visit for each follower of each group that this node leads.

@@ -12,9 +12,9 @@ import (
 const (
 	// maxStatusAge is how long the status of a peer that shares a group counts as current.
 	maxStatusAge = 5 * tickPeriod
-	// receiveWindowBytes is the unsynced payload that a disk accepts from all its leaders together.
+	// maxReceiveWindowBytes is the most unsynced payload that a disk accepts from all its leaders together.
 	// Two flushes of a 150 ms disk fit at 300 MB/s.
-	receiveWindowBytes = 96 << 20
+	maxReceiveWindowBytes = 96 << 20
 )
 
 func (h peerHost) CompleteStatus(status *peerpb.Status) {
@@ -61,7 +61,7 @@ func (n *Node) tickPeers(now time.Duration) {
 			feederCount++
 		}
 	}
-	status.SendWindowBytes = receiveWindowBytes / uint64(max(feederCount, 1))
+	status.SendWindowBytes = n.receiveWindowBytes / uint64(max(feederCount, 1))
 	n.applyStatus(n.self)
 	n.peers.ContactGroupPeers(n.isTickDue(replica.HeartbeatTicks, 0))
 	if n.isTickDue(ticksPerSecond, n.id) || n.tickCount == 1 {

@@ -70,7 +70,7 @@ func (l *link) getConnection() *connection {
 func (l *link) sendFrame(parts [][]byte, buffers []*bufferpool.Buffer, size int, delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queuedBytes >= sendQueueBytes[l.class] {
+	if l.queuedBytes >= min(sendQueueBytes[l.class], l.transport.options.MaxQueueBytes) {
 		return
 	}
 	if c := l.connection; c != nil {

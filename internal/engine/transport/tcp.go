@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -18,6 +19,9 @@ import (
 
 // Options configures a TCP transport.
 type Options struct {
+	// MaxQueueBytes, unless 0, lowers the limit of each send queue.
+	MaxQueueBytes int
+
 	Loop      eventloop.Loop
 	NodeID    uint32
 	ClusterID [16]byte
@@ -78,6 +82,7 @@ var _ Transport = (*TCP)(nil)
 func NewTCP(options Options) *TCP {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.AdvertiseAddress = cmp.Or(options.AdvertiseAddress, options.Listener.Addr().String())
+	options.MaxQueueBytes = cmp.Or(options.MaxQueueBytes, math.MaxInt)
 	options.idleTimeout = cmp.Or(options.idleTimeout, defaultIdleTimeout)
 	if options.lookupHost == nil {
 		options.lookupHost = net.DefaultResolver.LookupHost

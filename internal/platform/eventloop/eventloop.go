@@ -6,7 +6,7 @@ package eventloop
 
 import "time"
 
-// Loop is the clock and scheduler of one node. Only Post and Now are safe for concurrent use.
+// Loop is the clock and scheduler of one node. Only Post, PostAndRun and Now are safe for concurrent use.
 type Loop interface {
 	// Now returns the monotonic time since the loop started.
 	Now() time.Duration

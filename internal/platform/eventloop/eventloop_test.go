@@ -53,7 +53,8 @@ func TestRunnerKeepsEachGoroutinesOrder(t *testing.T) {
 	for poster := range posterCount {
 		go func() {
 			for index := range eventCount {
-				loop.Post(func() {
+				post := []func(func()){loop.Post, loop.PostAndRun}[(poster+index/100)%2]
+				post(func() {
 					if index != nextIndexes[poster] {
 						t.Errorf("poster %d: event %d ran, expected %d", poster, index, nextIndexes[poster])
 					}
@@ -124,4 +125,21 @@ func BenchmarkJob(b *testing.B) {
 	b.ReportAllocs()
 	startJob()
 	loop.Run(ctx)
+}
+
+func TestTimersAndJobsOfInlineBatchesRun(t *testing.T) {
+	loop := NewRunner()
+	go loop.Run(t.Context())
+	for index := range 300 {
+		done := make(chan struct{})
+		loop.PostAndRun(func() {
+			loop.After(time.Hour, func() {})
+			loop.Go(func() {}, func() { loop.After(time.Duration(index)*time.Microsecond, func() { close(done) }) })
+		})
+		select {
+		case <-done:
+		case <-time.After(time.Minute):
+			t.Fatalf("timer %d did not run", index)
+		}
+	}
 }

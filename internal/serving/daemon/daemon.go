@@ -182,6 +182,7 @@ func (d *daemon) openTransport() error {
 	options := transport.Options{
 		Loop: d.loop, NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
 		Listener: listener, Seeds: d.config.Join, Logger: d.config.Logger, OnDuplicate: d.reportFatal,
+		MaxQueueBytes: d.config.PlanMemory().ReplicationBytes,
 	}
 	if d.certificates != nil {
 		options.ServerTLS, options.ClientTLS = d.certificates.GetPeerServerConfig(), d.certificates.GetPeerClientConfig()

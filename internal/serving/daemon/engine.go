@@ -18,5 +18,6 @@ func (d *daemon) newEngine() (*node.Node, error) {
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
 		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
+		ReplicationBytes: d.config.PlanMemory().ReplicationBytes,
 	})
 }

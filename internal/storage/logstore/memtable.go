@@ -64,11 +64,11 @@ func (m *memtable) loadEntry(loaded *entry, number uint32, end Boundary) {
 	}
 }
 
-// PrefetchLog prefetches what the next call for a log needs to find its state.
-func (s *Store) PrefetchLog(logID uint64) { s.logsByID.Prefetch(logID) }
+// PrefetchAdd prefetches what Add and PrefetchLog read first.
+func (s *Store) PrefetchAdd(logID uint64) { s.logsByID.Prefetch(logID) }
 
-// PrefetchAdd prefetches what Add changes.
-func (s *Store) PrefetchAdd(logID uint64) { cpucache.PrefetchValue(s.logsByID.Get(logID)) }
+// PrefetchLog prefetches the state of a log.
+func (s *Store) PrefetchLog(logID uint64) { cpucache.PrefetchValue(s.logsByID.Get(logID)) }
 
 // Add indexes a committed append, whose stored form is the concatenation of pieces. It retains
 // neither argument. It ignores an append below the end offset, and panics on a gap: Trim sets the

@@ -1,0 +1,35 @@
+package groupstate
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+func TestFollowerScansWhatTheLeaderEncoded(t *testing.T) {
+	const logID, tenantID = 7, 5
+	indexes := &Indexes{Hasher: keyindex.NewHasher([16]byte{1})}
+	indexes.tenantHints.getSlot(logID).Store(tenantID)
+	var expected, actual Scan
+	batch := Batch{}.SetElapsed(9)
+	for index := range 3 {
+		records := [][]byte{make([]byte, 200*index)}
+		digest, bodyBytes := record.DigestRecords(records)
+		envelope := record.Append{
+			CommitTime: 3, Digest: digest, FirstOffset: uint64(index), FirstByte: 1 << (10 * index),
+			RecordCount: 1, BodyBytes: uint32(bodyBytes), Key: []byte{byte(index)},
+		}
+		batch = expected.AppendRecords(batch, logID, tenantID, indexes.Hasher.MakeKey(tenantID, envelope.Key), &envelope, records)
+		batch = batch.StageChunk(1, []byte("chunk"))
+	}
+	// A frame is scanned before anything validates its entries, so every truncation must be harmless.
+	for size := range len(batch) + 1 {
+		indexes.ScanEntry(&actual, batch[:size])
+		whole := slices.DeleteFunc(slices.Clone(expected.appends), func(a scannedAppend) bool { return int(a.end) > size })
+		if !slices.Equal(actual.appends, whole) {
+			t.Fatalf("scan of %d bytes = %+v, expected %+v", size, actual.appends, whole)
+		}
+	}
+}
