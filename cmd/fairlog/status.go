@@ -37,6 +37,7 @@ func newStatusCommand() *cobra.Command {
 			if status.FormatVersion != 0 {
 				fmt.Fprintf(table, "\nformat version %d, point capacity %s/s, latency target %g ms",
 					status.FormatVersion, humanize.Bytes(status.PointCapacity), status.LatencyTargetMs)
+				fmt.Fprintf(table, "\n%s", summarizeBalancing(status))
 			}
 			fmt.Fprintf(table, "\n%d of %s with a leader, %s\n", ledCount, formatCount(len(status.Groups), "group"), formatCount(len(status.Problems), "problem"))
 			for index, problem := range status.Problems {

@@ -19,7 +19,8 @@ import (
 func init() {
 	command := &cobra.Command{Use: "tenant", Short: "Manage tenants and their shares"}
 	command.AddCommand(newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(),
-		newTenantUpdateCommand(), newTenantMoveCommand(), newTenantDeleteCommand(), newTenantDeletionsCommand(), newTenantUsageCommand())
+		newTenantUpdateCommand(), newTenantMoveCommand(),
+		newTenantCancelMoveCommand(), newTenantDeleteCommand(), newTenantDeletionsCommand(), newTenantUsageCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -200,7 +201,10 @@ func newTenantMoveCommand() *cobra.Command {
 			if tenant, err = fetchTenant(command, connection, name); err != nil {
 				return false, "", err
 			}
-			// TargetGroupId is no criterion: a node whose metadata is stale reports 0 during the move.
+			if tenant.GroupId != groupID && tenant.TargetGroupId != groupID {
+				return false, "", fmt.Errorf("tenant %s is in group %d and is not moving to group %d: "+
+					"the move was canceled, or the answering node cannot reach the metadata group", name, tenant.GroupId, groupID)
+			}
 			return tenant.GroupId == groupID, fmt.Sprintf("copying %s from group %d", humanize.Bytes(tenant.Usage.GetStoredBytes()), tenant.GroupId), nil
 		})
 		if err != nil {

@@ -1,4 +1,5 @@
-// Package balance decides where work runs. Leaders, on each node, gives leaderships to other replicas.
+// Package balance decides where work runs. Leaders, on each node, gives leaderships to other replicas. Tenants, on
+// the leader of the metadata group, moves tenants to other groups.
 //
 // The package has no I/O and no clock. Its callers describe the cluster, and carry out the result.
 package balance

@@ -1,4 +1,4 @@
-// Package move moves tenants into a group that this node leads.
+// Package move moves tenants into a group that this node leads. Its Balancer starts moves by load.
 package move
 
 import (

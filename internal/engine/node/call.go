@@ -13,6 +13,8 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 	switch request.Method {
 	case peerpb.Request_PING:
 		respond(nil, nil)
+	case peerpb.Request_GET_LOAD:
+		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
 	case peerpb.Request_GET_METADATA:
 		n.metadataCache.ServeFetch(request, respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:

@@ -15,12 +15,14 @@ import (
 // It is the Term's leader.Group.
 type leadership struct {
 	*leader.Term
-	node  *Node
-	group *group
-	term  uint64
+	node      *Node
+	group     *group
+	term      uint64
+	startedAt time.Duration
 
 	moves    *move.Set
 	archiver *archiver.Group
+	balancer *move.Balancer // Set in the metadata group.
 	transfer *transfer
 	settling bool
 	// nextTransferAt is the earliest start of an automatic transfer, after one has failed.
@@ -29,11 +31,14 @@ type leadership struct {
 
 func (g *group) startLeadership() {
 	n := g.node
-	l := &leadership{node: n, group: g, term: g.replica.GetTerm()}
+	l := &leadership{node: n, group: g, term: g.replica.GetTerm(), startedAt: n.loop.Now()}
 	l.Term = n.StartTerm(g.id, g.replica, l, g.state)
 	l.SetSpaceLevel(g.findSpaceLevel())
 	l.moves = move.NewSet(g.id, l.Term, n.loop, n.metadata, n)
 	l.archiver = n.archiver.StartGroup(g.id, l.term, l.Term, g.state)
+	if g.id == metadata.GroupID {
+		l.balancer = &move.Balancer{Loop: n.loop, Metadata: n.metadata, Caller: n.peers, Host: n, Logger: n.logger}
+	}
 	g.leadership = l
 	n.logger.Debug("leading", "group", g.id, "term", l.term)
 }
@@ -86,6 +91,9 @@ func (l *leadership) tick(now time.Duration) {
 	l.ExpireRequests(now)
 	l.tickTransfer(now)
 	l.reconcileMembers()
+	if l.balancer != nil {
+		l.balancer.Tick(now)
+	}
 	n.metadataCache.ConfirmDeletions(l.group.id, l.Term)
 	l.archiver.Tick(now)
 	if n.isTickDue(2, l.group.id) {

@@ -36,6 +36,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	report.Disk.UnerasedLogCount, report.Disk.OldestUnerasedAgeSeconds = uint64(unerasedCount), unerasedAge.Seconds()
 	report.Problems = n.clearance.ListProblems()
 	n.FillReport(report)
+	report.BalancePlan = n.getBalancePlan()
 	n.archiver.FillReport(report)
 	report.Problems = append(report.Problems, n.listIdentityProblems()...)
 	outstandingByNode := map[uint32]uint64{}

@@ -18,6 +18,16 @@ const (
 
 // createTenants tells the cluster each tenant's settings, and nothing else of the workload.
 func (r *run) createTenants(ctx context.Context) error {
+	status, err := r.cluster.client.Cluster().GetStatus(ctx, &fairlogv1.GetStatusRequest{})
+	if err != nil {
+		return fmt.Errorf("list the groups: %w", err)
+	}
+	groupIDsByNode := map[uint32][]uint32{}
+	for _, group := range status.Groups {
+		for _, nodeID := range group.ReplicaNodeIds {
+			groupIDsByNode[nodeID] = append(groupIDsByNode[nodeID], group.Id)
+		}
+	}
 	createdCount := 0
 	for batch := range slices.Chunk(r.tenants, tenantBatchSize) {
 		request := new(fairlogv1.CreateTenantsRequest)
@@ -31,6 +41,13 @@ func (r *run) createTenants(ctx context.Context) error {
 			}
 			if r.options.PinGroups {
 				settings.GroupId = choosePinnedGroup(createdCount, r.options.ShardIndex, r.options.ShardCount, r.cluster.setup.GroupCount)
+			}
+			if nodeID := t.owner.OnNode; nodeID != 0 {
+				groupIDs := groupIDsByNode[nodeID]
+				if len(groupIDs) == 0 {
+					return fmt.Errorf("population %q has on_node %d, and that node has no group", t.owner.Name, nodeID)
+				}
+				settings.GroupId = groupIDs[createdCount%len(groupIDs)]
 			}
 			request.Tenants = append(request.Tenants, settings)
 			createdCount++

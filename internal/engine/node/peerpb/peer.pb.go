@@ -964,7 +964,6 @@ type NodeLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Status.
 	Stable         bool   `protobuf:"varint,1,opt,name=stable,proto3" json:"stable,omitempty"`
-	DiskUsedBytes  uint64 `protobuf:"varint,2,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,3,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	HasSpace       bool   `protobuf:"varint,4,opt,name=has_space,json=hasSpace,proto3" json:"has_space,omitempty"`
 	// The groups that the node has led for long enough to know their rates.
@@ -1010,13 +1009,6 @@ func (x *NodeLoad) GetStable() bool {
 	return false
 }
 
-func (x *NodeLoad) GetDiskUsedBytes() uint64 {
-	if x != nil {
-		return x.DiskUsedBytes
-	}
-	return 0
-}
-
 func (x *NodeLoad) GetDiskTotalBytes() uint64 {
 	if x != nil {
 		return x.DiskTotalBytes
@@ -1045,7 +1037,7 @@ type GroupLoad struct {
 	Rate        uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
 	StoredBytes uint64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	TenantCount uint32 `protobuf:"varint,4,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
-	// The moving tenants, and the busiest and the largest of those that are not throttled.
+	// The busiest tenants and the largest ones.
 	Tenants       []*TenantLoad `protobuf:"bytes,5,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1279,10 +1271,9 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12#\n" +
 	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"\xc2\x01\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"\x9a\x01\n" +
 	"\bNodeLoad\x12\x16\n" +
-	"\x06stable\x18\x01 \x01(\bR\x06stable\x12&\n" +
-	"\x0fdisk_used_bytes\x18\x02 \x01(\x04R\rdiskUsedBytes\x12(\n" +
+	"\x06stable\x18\x01 \x01(\bR\x06stable\x12(\n" +
 	"\x10disk_total_bytes\x18\x03 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
 	"\thas_space\x18\x04 \x01(\bR\bhasSpace\x12/\n" +
 	"\x06groups\x18\x05 \x03(\v2\x17.fairlog.peer.GroupLoadR\x06groups\"\xa9\x01\n" +

@@ -290,7 +290,6 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	}
 	r := new(NodeLoad)
 	r.Stable = m.Stable
-	r.DiskUsedBytes = m.DiskUsedBytes
 	r.DiskTotalBytes = m.DiskTotalBytes
 	r.HasSpace = m.HasSpace
 	if rhs := m.Groups; rhs != nil {
@@ -1200,11 +1199,6 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.DiskUsedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskUsedBytes))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Stable {
 		i--
 		if m.Stable {
@@ -1663,9 +1657,6 @@ func (m *NodeLoad) SizeVT() (n int) {
 	_ = l
 	if m.Stable {
 		n += 2
-	}
-	if m.DiskUsedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskUsedBytes))
 	}
 	if m.DiskTotalBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskTotalBytes))
@@ -3941,25 +3932,6 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stable = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskUsedBytes", wireType)
-			}
-			m.DiskUsedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DiskUsedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskTotalBytes", wireType)
@@ -6508,25 +6480,6 @@ func (m *NodeLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stable = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskUsedBytes", wireType)
-			}
-			m.DiskUsedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DiskUsedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskTotalBytes", wireType)

@@ -130,8 +130,8 @@ func (w *Workload) normalizePopulation(p *Population) error {
 	if p.Retention != nil && p.SameTenantsAs != "" {
 		return fmt.Errorf("retention is set, but population %q creates the tenants", p.SameTenantsAs)
 	}
-	if (p.ReservedRate > 0 || p.LimitRate > 0) && p.SameTenantsAs != "" {
-		return fmt.Errorf("reserved_rate or limit_rate is set, but population %q creates the tenants", p.SameTenantsAs)
+	if (p.ReservedRate > 0 || p.LimitRate > 0 || p.OnNode > 0) && p.SameTenantsAs != "" {
+		return fmt.Errorf("on_node, reserved_rate or limit_rate is set, but population %q creates the tenants", p.SameTenantsAs)
 	}
 	p.Retention = cmp.Or(p.Retention, &Retention{Age: w.Cluster.RetentionAge})
 	p.RecordsPerAppend = cmp.Or(p.RecordsPerAppend, 1)

@@ -86,6 +86,7 @@ type Population struct {
 	Weight           int           `yaml:"weight"`
 	ReservedRate     ByteRate      `yaml:"reserved_rate"`
 	LimitRate        ByteRate      `yaml:"limit_rate"`
+	OnNode           uint32        `yaml:"on_node"`         // If not 0, the tenants are created in this node's groups.
 	Retention        *Retention    `yaml:"retention"`       // Not nil after Parse.
 	SameTenantsAs    string        `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
 	Class            string        `yaml:"class"`

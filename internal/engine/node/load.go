@@ -1,0 +1,32 @@
+package node
+
+import (
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/move"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// describeLoad answers GET_LOAD.
+func (n *Node) describeLoad(listsTenants bool) *peerpb.NodeLoad {
+	now, space := n.loop.Now(), n.store.GetSpace()
+	load := &peerpb.NodeLoad{
+		Stable: n.self.Status.Stable && !n.self.Status.Stopping, HasSpace: space.Level == storage.SpaceAvailable,
+		DiskTotalBytes: space.TotalBytes,
+	}
+	for _, g := range n.groups {
+		if l := g.leadership; l != nil && now-l.startedAt >= move.MeasurementPeriod {
+			load.Groups = append(load.Groups, move.DescribeGroup(g.id, l.ListLoads(now), listsTenants))
+		}
+	}
+	return load
+}
+
+// getBalancePlan returns nil unless this node leads the metadata group.
+func (n *Node) getBalancePlan() *fairlogv1.BalancePlan {
+	if l := n.findLeadership(metadata.GroupID); l != nil {
+		return l.balancer.GetPlan()
+	}
+	return nil
+}
