@@ -176,6 +176,9 @@ func newTenantUpdateCommand() *cobra.Command {
 	return command
 }
 
+// staleMoveTimeout is how long nodes with stale metadata may deny a move before it counts as canceled.
+const staleMoveTimeout = 5 * time.Second
+
 func newTenantMoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "move NAME GROUP",
@@ -197,11 +200,14 @@ func newTenantMoveCommand() *cobra.Command {
 		if *noWait {
 			return printResult(command, tenant, "tenant %s is moving to group %d", name, groupID)
 		}
+		confirmedAt := time.Now()
 		err = waitForCompletion(command.Context(), fmt.Sprintf("moving tenant %s to group %d", name, groupID), func() (bool, string, error) {
 			if tenant, err = fetchTenant(command, connection, name); err != nil {
 				return false, "", err
 			}
-			if tenant.GroupId != groupID && tenant.TargetGroupId != groupID {
+			if tenant.GroupId == groupID || tenant.TargetGroupId == groupID {
+				confirmedAt = time.Now()
+			} else if time.Since(confirmedAt) > staleMoveTimeout {
 				return false, "", fmt.Errorf("tenant %s is in group %d and is not moving to group %d: "+
 					"the move was canceled, or the answering node cannot reach the metadata group", name, tenant.GroupId, groupID)
 			}
