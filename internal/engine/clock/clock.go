@@ -99,7 +99,7 @@ func (c *Clock) Update(isOnlyNode bool) {
 	now := c.source.Now()
 	ownOffset := time.Duration(c.source.UnixNano()) - now
 	maps.DeleteFunc(c.peers, func(_ uint32, peer peerReading) bool { return now-peer.receivedAt > maxReadingAge })
-	c.followPeers()
+	c.followPeers(ownOffset)
 	agreedOffset, isAgreed := c.findAgreedOffset(ownOffset, isOnlyNode)
 	if !c.isTrusted {
 		c.trustedOffset, c.isTrusted = agreedOffset, isAgreed
@@ -117,8 +117,9 @@ func (c *Clock) Update(isOnlyNode bool) {
 }
 
 // followPeers adopts the median of the nodes' cluster times, if this node has none or an earlier one.
-// It never moves back, because delayed readings look like clocks that are behind.
-func (c *Clock) followPeers() {
+// Delayed readings look like clocks that are behind, so it moves back only from a time that has not settled, and
+// only if its own wall clock agrees.
+func (c *Clock) followPeers(ownOffset time.Duration) {
 	var offsets []time.Duration
 	if c.isTrusted {
 		offsets = append(offsets, c.trustedOffset)
@@ -131,7 +132,9 @@ func (c *Clock) followPeers() {
 	if len(offsets) == 0 {
 		return
 	}
-	if median := findLowerMedian(offsets); !c.isTrusted || median > c.trustedOffset+Tolerance {
+	median := findLowerMedian(offsets)
+	hasMissedCorrection := !c.isSettled && len(offsets) > 2 && isClose(median, ownOffset) && !isClose(median, c.trustedOffset)
+	if !c.isTrusted || median > c.trustedOffset+Tolerance || hasMissedCorrection {
 		c.trustedOffset, c.isTrusted = median, true
 	}
 }

@@ -140,3 +140,17 @@ func TestCorrectionOfAClusterThatStartedBeforeItsLastCommitAppliesAtOnce(t *test
 	c.setSkews(0, 0, 0)
 	c.checkError(time.Minute, 0)
 }
+
+func TestNodeThatMissedACorrectionFollowsItsPeers(t *testing.T) {
+	c := startCluster(t, year, year, year)
+	allNodes := c.nodes
+	c.nodes = allNodes[1:]
+	c.setSkews(0, 0)
+	c.checkError(2*SettleTime, 0)
+	c.nodes = allNodes
+	c.setSkews(0)
+	c.exchangeReadings(0)
+	if actual := c.nodes[0].clock.GetSkew(); actual != 0 {
+		t.Errorf("GetSkew = %v, expected 0", actual)
+	}
+}
