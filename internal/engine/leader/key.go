@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"errors"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -11,6 +13,8 @@ const (
 	// fenceRate and fenceBurst limit the fences that one tenant writes, whatever its share.
 	fenceRate  = 2000
 	fenceBurst = 4000
+	// maxLookupQueueTime leaves the rest of maxQueueTime to the disk read and to admission.
+	maxLookupQueueTime = maxQueueTime / 2
 )
 
 // resolution is the part of an operation that is particular to ResolveKey.
@@ -48,7 +52,11 @@ func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse,
 
 // loadKey looks a key up in the applied state, on disk if need be.
 func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found bool, failure *fairlogv1.Failure)) {
-	t.set.keys.Load(t.logID, key, func(value keyindex.Value, found bool, err error) {
+	t.set.keys.LoadBefore(t.set.loop.Now()+maxLookupQueueTime, t.logID, key, func(value keyindex.Value, found bool, err error) {
+		if errors.Is(err, keyindex.ErrBusy) {
+			done(value, false, t.refuseAsThrottled(overloadRetryDelay, err.Error()))
+			return
+		}
 		done(value, found, t.checkStorageResult(err))
 	})
 }

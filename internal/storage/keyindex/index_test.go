@@ -215,6 +215,22 @@ func TestLoadsAreFairBetweenLogs(t *testing.T) {
 	}
 }
 
+func TestLateLoadsDoNotDelayANewOne(t *testing.T) {
+	f := newFixture(t, Options{})
+	busyCount, isLoaded := 0, false
+	for range 1000 {
+		f.LoadBefore(f.manual.Now(), 1, makeTestKey(0), func(_ Value, _ bool, err error) {
+			if errors.Is(err, ErrBusy) {
+				busyCount++
+			}
+		})
+	}
+	f.LoadBefore(f.manual.Now()+1, 1, makeTestKey(0), func(_ Value, _ bool, err error) { isLoaded = err == nil })
+	if f.manual.RunUntilIdle(); busyCount != 1000 || !isLoaded {
+		t.Fatalf("busyCount = %d and isLoaded = %t, expected 1000 and true", busyCount, isLoaded)
+	}
+}
+
 func TestExportSurvivesMergesAndRestartsBetweenPages(t *testing.T) {
 	for _, maxBytes := range []int{1000, 64 << 10} {
 		source, target := newFixture(t, Options{MergeFanout: 3}), newFixture(t, Options{})

@@ -1,9 +1,15 @@
 package keyindex
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"sort"
+	"time"
 )
+
+// ErrBusy means that a lookup of LoadBefore did not start in time.
+var ErrBusy = errors.New("too many key lookups wait for the disk")
 
 // maxConcurrentLoads limits the jobs of Load. It allows 40,000 reads a second that take 1.5 ms each.
 const maxConcurrentLoads = 64
@@ -28,6 +34,8 @@ type loadRequest struct {
 	logID uint64
 	key   Key
 	done  func(Value, bool, error)
+
+	startDeadline time.Duration
 }
 
 // lookupState is the part of Index that serves Get and Load.
@@ -144,20 +152,42 @@ func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value,
 // Load looks up a key in memory and on disk. The result covers every Put before the call. Reads are
 // not paced, and logs take turns. The caller bounds the number of its outstanding calls.
 func (x *Index) Load(logID uint64, key Key, done func(value Value, found bool, err error)) {
+	x.LoadBefore(math.MaxInt64, logID, key, done)
+}
+
+// LoadBefore is Load, but fails with ErrBusy if the lookup is still queued at startDeadline. Under overload, the
+// disk would otherwise read only for callers that have timed out.
+func (x *Index) LoadBefore(startDeadline time.Duration, logID uint64, key Key, done func(Value, bool, error)) {
 	log := x.getLog(logID)
 	if len(log.loads) == 0 {
 		x.waitingLogs = append(x.waitingLogs, log)
 	}
-	log.loads = append(log.loads, loadRequest{logID, key, done})
+	x.failLateLoads(log) // This bounds the queue of a stalled disk.
+	log.loads = append(log.loads, loadRequest{logID, key, done, startDeadline})
 	x.startLoads()
+}
+
+func (x *Index) failLateLoads(log *logState) {
+	for len(log.loads) > 0 && log.loads[0].startDeadline <= x.loop.Now() {
+		done := log.takeLoad().done
+		x.loop.Post(func() { done(Value{}, false, ErrBusy) })
+	}
+}
+
+func (log *logState) takeLoad() loadRequest {
+	request := log.loads[0]
+	log.loads[0], log.loads = loadRequest{}, log.loads[1:]
+	return request
 }
 
 func (x *Index) startLoads() {
 	for x.loadCount < maxConcurrentLoads && len(x.waitingLogs) > 0 {
 		log := x.waitingLogs[0]
-		request := log.loads[0]
-		log.loads[0] = loadRequest{}
-		x.waitingLogs, log.loads = x.waitingLogs[1:], log.loads[1:]
+		x.waitingLogs = x.waitingLogs[1:]
+		if x.failLateLoads(log); len(log.loads) == 0 {
+			continue
+		}
+		request := log.takeLoad()
 		if len(log.loads) > 0 {
 			x.waitingLogs = append(x.waitingLogs, log)
 		}
