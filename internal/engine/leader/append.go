@@ -71,8 +71,14 @@ func (op *operation) reportResult(result nodeapi.AppendResult) {
 		op.markIneffective()
 	}
 	result.QueueTime = op.queueTime
+	if op.upload == nil {
+		op.request = &answeredRequest
+	}
 	request.Sink.CompleteAppend(request, result)
 }
+
+// answeredRequest replaces the request of an answered point append, which its sink reuses. It is never modified.
+var answeredRequest nodeapi.Append
 
 func refuseAsFenced() *fairlogv1.Failure {
 	return fairlogv1.NewRefusal(fairlogv1.Reason_KEY_FENCED, "ResolveKey has fenced the key; a new attempt needs the newest fence_token")

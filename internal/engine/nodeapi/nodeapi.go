@@ -128,7 +128,7 @@ type AppendSink interface {
 	// GrantBytes permits a bulk append's body up to the cumulative size grantedBytes, which is a
 	// multiple of MaxChunkBytes or the whole body.
 	GrantBytes(request *Append, grantedBytes uint32)
-	// CompleteAppend reports the outcome. The bytes of Key, AfterKey and Records are reused after it.
+	// CompleteAppend reports the outcome. A point append and its bytes are reused after it.
 	CompleteAppend(request *Append, result AppendResult)
 }
 

@@ -11,6 +11,7 @@ import (
 const (
 	CallWork       = 100 * time.Microsecond // A call, or a read.
 	SocketReadWork = 25 * time.Microsecond
+	MessageWork    = 10 * time.Microsecond // A message of a stream.
 	AppendWork     = time.Microsecond      // An append on a stream.
 	ReadAppendWork = 2 * time.Microsecond  // An append that storage finds, reads and verifies.
 	FieldWork      = 100 * time.Nanosecond // A field of an append, such as a record.

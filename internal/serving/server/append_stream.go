@@ -10,15 +10,13 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/batchpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
 const (
-	// maxResultsPerMessage keeps a message of failures under the usual 4 MiB receive limit.
-	maxResultsPerMessage = 1024
-	// storedResultBytes is the usual encoded size of the result of a stored append.
-	storedResultBytes = 24
 	// maxUnsentRefusals limits the results that hold no reservation. At the limit the stream is not read.
 	maxUnsentRefusals = 256
 	// maxUnreservedWait is how long a stream may stay unread without a reservation for what gRPC buffers meanwhile.
@@ -61,6 +59,7 @@ type streamAppend struct {
 
 	tenant      *streamTenant
 	message     *pinnedMessage // Nil if the append aliases none.
+	ownCopy     *[]byte        // From grpccodec.Pool, if it has no message.
 	costBytes   int32
 	streamBytes int32 // tenant.unansweredBytes on arrival.
 }
@@ -86,10 +85,23 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 	}
 }
 
+// releaseMemory ends the use of a.
 func (a *streamAppend) releaseMemory(now time.Duration) {
 	a.Finish(a.result.Failure, now)
 	a.message.release()
 	a.tenant.unansweredBytes.Add(-a.costBytes)
+	a.recycle()
+}
+
+// streamAppendPool keeps a flood from causing garbage collections, which delay every tenant.
+var streamAppendPool batchpool.Pool[streamAppend]
+
+func (a *streamAppend) recycle() {
+	if a.ownCopy != nil {
+		grpccodec.Pool.Put(a.ownCopy)
+	}
+	*a = streamAppend{}
+	streamAppendPool.Put(a)
 }
 
 func (s *Server) newAppendStream(c *caller) *appendStream {
@@ -163,8 +175,7 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 
 // writeResults releases every append in completed, even after an error.
 func writeResults(sink messageSink, completed []*streamAppend, refusals []streamRefusal) error {
-	writer, now := resultWriter{sink: sink}, gate.ReadClock()
-	writer.data = make([]byte, 0, storedResultBytes*min(len(completed), maxResultsPerMessage))
+	writer, now := resultWriter{sink: sink, resultCount: len(completed) + len(refusals)}, gate.ReadClock()
 	var message fairlogv1.AppendResult
 	for _, finished := range completed {
 		result := &finished.result

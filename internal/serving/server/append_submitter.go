@@ -12,6 +12,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
 const (
@@ -53,9 +54,7 @@ type streamTenant struct {
 // submission is the context of the appends that reach the event loop together.
 type submission struct {
 	message         *pinnedMessage // Nil if each admitted append needs its own copy.
-	slab            []streamAppend
-	remainingCount  int
-	referenceCount  int32 // Of message, by the admitted appends.
+	referenceCount  int32          // Of message, by the admitted appends.
 	metadataVersion uint64
 	now             time.Duration
 	isSynced        bool               // A metadata update started after the current append arrived.
@@ -75,7 +74,6 @@ func (s *appendSubmitter) submitAppends(appends []encodedAppend, message *pinned
 	tokenFailure := s.server.checkToken(s.stream.caller)
 	batch := submission{message: message, metadataVersion: s.server.metadata.GetVersion(), now: gate.ReadClock()}
 	for index := range appends {
-		batch.remainingCount = len(appends) - index
 		if tokenFailure != nil {
 			s.refuseAppend(&appends[index], tokenFailure)
 		} else {
@@ -119,18 +117,15 @@ func (s *appendSubmitter) addAppend(batch *submission, encoded *encodedAppend) {
 
 // admitAppend asks the tenant's account before it copies, decodes or digests anything.
 func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend, tenant *streamTenant) *fairlogv1.Failure {
-	if len(batch.slab) == 0 && batch.message != nil {
-		batch.slab = make([]streamAppend, batch.remainingCount)
-	} else if len(batch.slab) == 0 {
-		batch.slab = make([]streamAppend, 1) // A slab would keep the copies of finished appends.
-	}
-	pending, costBytes := &batch.slab[0], fairlogv1.ComputeCost(len(encoded.data), encoded.recordCount)
+	pending, costBytes := streamAppendPool.Get(), fairlogv1.ComputeCost(len(encoded.data), encoded.recordCount)
 	if failure := tenant.account.AdmitAppend(&pending.Append, costBytes, batch.now); failure != nil {
+		pending.recycle()
 		return failure
 	}
 	data, isKeyCheck := encoded.data, pending.Refusal != nil
 	if batch.message == nil && !isKeyCheck {
-		data = bytes.Clone(data)
+		pending.ownCopy = grpccodec.Pool.Get(len(data))
+		data = append((*pending.ownCopy)[:0], data...)
 	}
 	failure := s.decodeAppend(data, encoded.appendSummary, pending)
 	if failure == nil && !isKeyCheck {
@@ -138,7 +133,7 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 	}
 	if failure != nil {
 		pending.Finish(failure, batch.now)
-		*pending = streamAppend{}
+		pending.recycle()
 		return failure
 	}
 	if isKeyCheck {
@@ -150,7 +145,7 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 	}
 	pending.TenantID, pending.Sink, pending.stream, pending.tenant = tenant.id, pending, s.stream, tenant
 	pending.costBytes, pending.streamBytes = int32(costBytes), tenant.unansweredBytes.Add(int32(costBytes))
-	s.admitted, batch.slab = append(s.admitted, &pending.Append), batch.slab[1:]
+	s.admitted = append(s.admitted, &pending.Append)
 	return nil
 }
 

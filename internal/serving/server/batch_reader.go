@@ -74,7 +74,7 @@ func (r *batchReader) readMessages(messages messageSource) error {
 		} else if err != nil {
 			return err
 		}
-		r.account.ChargeWork(gate.AppendWork) // A message can be empty.
+		r.account.ChargeWork(gate.MessageWork)
 		if message := r.pinMessage(sizeBytes); message != nil {
 			err = r.readPinned(messages, message, sizeBytes)
 		} else {
@@ -111,7 +111,9 @@ func (r *batchReader) readPinned(messages messageSource, message *pinnedMessage,
 
 // readPieces holds at most one incomplete append of the message. Each admitted append gets its own copy.
 func (r *batchReader) readPieces(messages messageSource, sizeBytes int) (err error) {
-	var buffer, rest []byte
+	pooled := grpccodec.Pool.Get(min(sizeBytes, 2*pieceBytes))
+	defer grpccodec.Pool.Put(pooled)
+	buffer, rest := *pooled, []byte(nil)
 	for ; sizeBytes > 0; sizeBytes -= pieceBytes {
 		if len(rest) > maxPointRequestBytes {
 			return newStatusError(newTooLarge("AppendStream takes point appends, which cost at most %d", fairlogv1.MaxPointCost))

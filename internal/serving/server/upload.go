@@ -124,7 +124,7 @@ func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attem
 		if failure != nil {
 			return failure
 		}
-		c.account.ChargeWork(gate.AppendWork)
+		c.account.ChargeWork(gate.MessageWork)
 		chunk := message.Chunk
 		if message.Header != nil || len(chunk) == 0 || len(chunk) > fairlogv1.MaxChunkBytes {
 			return newInvalidArgument("each UploadRequest after the first must have only a chunk of 1 to %d bytes", fairlogv1.MaxChunkBytes)
