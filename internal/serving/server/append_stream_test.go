@@ -62,9 +62,10 @@ func TestSuccessorOfAnInvalidAppendIsRefusedAlthoughItsKeyIsStored(t *testing.T)
 
 func TestStreamPassesEveryField(t *testing.T) {
 	f := startFixture(t)
-	received := make(chan nodeapi.Append, 2)
-	f.setIntercept(func(_ uint32, request *nodeapi.Append) bool {
-		received <- *request
+	received := make(chan string, 2)
+	f.setIntercept(func(_ uint32, a *nodeapi.Append) bool {
+		received <- fmt.Sprintf("%q %q %v %v %d %d %v %q",
+			a.Key, a.AfterKey, a.Records, a.HasExpectedOffset, a.FenceToken, a.FirstSentTime, a.Timeout, a.Headers)
 		return false
 	})
 	sendBatch(must(f.leader.log.AppendStream(f.admin)), &fairlogv1.AppendRequest{
@@ -72,8 +73,7 @@ func TestStreamPassesEveryField(t *testing.T) {
 		FenceToken: 9, FirstSentTime: timestamppb.New(time.Unix(5, 6)), TimeoutMs: 70, Headers: map[string]string{"a": "b"},
 	}, newAppend("alpha", "plain", "x"))
 	for _, expected := range []string{`"\xff" "before" [[1] []] true 9 5000000006 70ms "\x01a\x01b"`, `"plain" "" [[120]] false 0 0 0s ""`} {
-		a := <-received
-		if actual := fmt.Sprintf("%q %q %v %v %d %d %v %q", a.Key, a.AfterKey, a.Records, a.HasExpectedOffset, a.FenceToken, a.FirstSentTime, a.Timeout, a.Headers); actual != expected {
+		if actual := <-received; actual != expected {
 			t.Errorf("submitted append = %s, expected %s", actual, expected)
 		}
 	}

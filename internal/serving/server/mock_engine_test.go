@@ -104,8 +104,8 @@ func (c *mockCluster) storeAppend(request *nodeapi.Append, body []byte) {
 		panic(err)
 	}
 	c.logs[request.TenantID] = append(c.logs[request.TenantID], stored)
+	defer c.notifyWatches(request.TenantID)
 	request.Sink.CompleteAppend(request, nodeapi.AppendResult{FirstOffset: stored.FirstOffset, RecordCount: stored.RecordCount})
-	c.notifyWatches(request.TenantID)
 }
 
 // notifyWatches notifies every watch if tenantID is 0.
