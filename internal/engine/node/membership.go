@@ -22,6 +22,7 @@ type membership struct {
 	topologyVersion uint64 // Last seen.
 	changedVersion  uint64 // The metadata version that had topologyVersion first.
 	reconciled      bool   // The replicas match topologyVersion.
+	hasOwnReplicas  bool   // reconciled, or no change since then concerns this node's replicas.
 	registering     bool
 	isRefusalLogged bool // Of a registration.
 	// registrationFailure is the answer to the last registration of an empty directory.
@@ -39,6 +40,7 @@ func (n *Node) tickMembership(now time.Duration) {
 	m := &n.membership
 	if version := n.metadata.GetTopologyVersion(); version != m.topologyVersion || n.tickCount == 1 {
 		m.topologyVersion, m.changedVersion, m.reconciled = version, n.metadata.GetVersion(), false
+		m.hasOwnReplicas = m.hasOwnReplicas && !slices.ContainsFunc(n.metadata.GetGroups(), n.differsFromOwnReplica)
 		for _, record := range n.metadata.GetNodes() {
 			n.transport.SetAddress(record.Id, record.PeerAddress)
 		}
@@ -85,15 +87,24 @@ func (n *Node) registerDisk(record *metadatapb.Node) {
 // findOwnReplica returns the member of group that belongs on this disk, or 0.
 func findOwnReplica(record *metadatapb.Node, group *metadatapb.Group) uint64 {
 	for _, replicaID := range group.GetMemberReplicas() {
-		if metadata.GetNodeID(replicaID) == record.Id && replicaID >= record.FirstReplicaId {
+		if metadata.GetNodeID(replicaID) == record.GetId() && replicaID >= record.FirstReplicaId {
 			return replicaID
 		}
 	}
 	return 0
 }
 
+// differsFromOwnReplica reports whether this node must create, delete or replace its replica of group.
+func (n *Node) differsFromOwnReplica(group *metadatapb.Group) bool {
+	var replicaID uint64
+	if g := n.groupsByID[group.Id]; g != nil {
+		replicaID = g.replica.GetID()
+	}
+	return findOwnReplica(n.metadata.GetNode(n.id), group) != replicaID
+}
+
 func (n *Node) reconcileReplicas(record *metadatapb.Node) {
-	n.membership.reconciled = true
+	n.membership.reconciled, n.membership.hasOwnReplicas = true, true
 	version := n.membership.changedVersion
 	for _, g := range slices.Clone(n.groups) {
 		if group := n.metadata.GetGroup(g.id); findOwnReplica(record, group) != g.replica.GetID() && !isRecoveredHere(record, group) {
@@ -152,7 +163,7 @@ func (n *Node) findGroupPeers() {
 
 // isReady reports whether each replica that belongs here is a voter that has caught up with a leader.
 func (n *Node) isReady() bool {
-	isMember := n.membership.reconciled && !n.isRemoved()
+	isMember := n.membership.hasOwnReplicas && !n.isRemoved()
 	return isMember && n.clearance.AreAllCleared() && !slices.ContainsFunc(n.groups, func(g *group) bool {
 		r := g.replica
 		isDesired := slices.Contains(n.metadata.GetGroup(g.id).GetDesiredReplicas(), r.GetID())
