@@ -48,6 +48,9 @@ func TestAdministrationCommandsSendTheirRequests(t *testing.T) {
 				return nil, mocknode.NewError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "%s(%v), expected %s(%v)", method, request, test.method, test.request))
 			}
 			matchCount.Add(1)
+			if test.method == "UpdateTenant" {
+				return &fairlogv1.Tenant{Hold: true}, nil
+			}
 			return &fairlogv1.Empty{}, nil
 		}})
 		runner.checkCommand(test.commandLine, "", 0, "")
@@ -55,6 +58,14 @@ func TestAdministrationCommandsSendTheirRequests(t *testing.T) {
 		if actual := matchCount.Load(); actual != 2 {
 			t.Errorf("%s call count = %d, expected 2", test.method, actual)
 		}
+	}
+}
+
+func TestSettingsThatAnEarlierReleaseIgnoresAreReported(t *testing.T) {
+	for _, commandLine := range []string{
+		"tenant update a --hold", "tenant update a --max-key-age 2h", "tenant create a --max-key-age 2h",
+	} {
+		startScriptedCluster(t, &fairlogv1.Tenant{Name: "a"}).checkCommand(commandLine, "", exitFailure, "upgrade every node")
 	}
 }
 

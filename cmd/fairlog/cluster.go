@@ -28,6 +28,10 @@ func newClusterUpdateCommand() *cobra.Command {
 	command.RunE = runWithClient(func(connection *client.Client, _ []string) error {
 		request := &fairlogv1.UpdateClusterRequest{}
 		if command.Flags().Changed("point-capacity") {
+			if pointCapacity < fairlogv1.MaxPointCost {
+				return newUsageError("--point-capacity is %d, which is less than one append can cost: give a unit, as in 64MB",
+					uint64(pointCapacity))
+			}
 			request.PointCapacity = (*uint64)(&pointCapacity)
 		}
 		if command.Flags().Changed("latency-target") {

@@ -103,7 +103,11 @@ func runWithClient(run func(connection *client.Client, arguments []string) error
 		defer cancel()
 		if _, err := connection.Cluster().GetRoutes(ctx, &fairlogv1.GetRoutesRequest{}); err != nil {
 			failure := client.GetFailure(err)
-			return fmt.Errorf("connect to %s: %s: %s", strings.Join(config.Endpoints, ","), failure.Reason, failure.Message)
+			message := failure.Message
+			if config.TLS == nil && failure.Reason == fairlogv1.Reason_UNAVAILABLE {
+				message += "; if the cluster uses TLS, set FAIRLOG_CA_FILE or pass --ca-file"
+			}
+			return fmt.Errorf("connect to %s: %s: %s", strings.Join(config.Endpoints, ","), failure.Reason, message)
 		}
 
 		err = run(connection, arguments)

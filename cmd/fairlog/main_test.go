@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -100,6 +101,7 @@ func TestInvalidCommandLinesExitWithUsageCode(t *testing.T) {
 		"node drain 4294967296":                     `NODE is "4294967296"`,
 		"node add 4":                                "required flag",
 		"tenant update payments":                    "at least one of the flags",
+		"cluster update --point-capacity 100":       "give a unit",
 		"tenant create a --weight 0":                "--weight is 0",
 		"tenant create a --limit-rate fast":         "expected a size",
 		"tenant create a --retention-bytes 1,5GB":   "expected a size",
@@ -116,6 +118,13 @@ func TestInvalidCommandLinesExitWithUsageCode(t *testing.T) {
 	} {
 		runner.checkCommand(commandLine, "", exitUsage, expectedText)
 	}
+}
+
+func TestPlaintextConnectionToATLSPortNamesTheCAFile(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	commandLine := "status --token t --timeout 500ms --endpoints " + server.Listener.Addr().String()
+	newCommandRunner(t).checkCommand(commandLine, "", exitFailure, "set FAIRLOG_CA_FILE")
 }
 
 func TestConnectionSettingsFollowTheirPrecedence(t *testing.T) {

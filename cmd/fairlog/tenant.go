@@ -102,7 +102,7 @@ func newTenantCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printTenant(command, tenant)
+		return printChangedTenant(command, given, tenant)
 	})
 	return command
 }
@@ -171,7 +171,7 @@ func newTenantUpdateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printTenant(command, tenant)
+		return printChangedTenant(command, request, tenant)
 	})
 	return command
 }
@@ -241,6 +241,17 @@ func newTenantDeleteCommand() *cobra.Command {
 
 func fetchTenant(command *cobra.Command, connection *client.Client, name string) (*fairlogv1.Tenant, error) {
 	return connection.Cluster().GetTenant(command.Context(), &fairlogv1.GetTenantRequest{Name: name})
+}
+
+// printChangedTenant fails if tenant lacks a setting of request. A node ignores the fields that its release lacks.
+func printChangedTenant(command *cobra.Command, request *fairlogv1.UpdateTenantRequest, tenant *fairlogv1.Tenant) error {
+	lacksHold := request.Hold != nil && *request.Hold != tenant.Hold
+	lacksMaxKeyAge := request.MaxKeyAge != nil && request.MaxKeyAge.AsDuration() != tenant.MaxKeyAge.AsDuration()
+	if lacksHold || lacksMaxKeyAge {
+		return fmt.Errorf("the node has ignored --hold or --max-key-age for tenant %q, and applied the other settings: "+
+			"upgrade every node, and set it with 'fairlog tenant update'", request.Name)
+	}
+	return printTenant(command, tenant)
 }
 
 func printTenant(command *cobra.Command, tenant *fairlogv1.Tenant) error {

@@ -23,7 +23,7 @@ func newTenantUsageCommand() *cobra.Command {
 		Use:   "usage [TENANT]",
 		Short: "Show the rate, share, latency and refusals of one tenant or of all, by minute",
 		Long: "Show the rate, share, latency and refusals of one tenant or of all, by minute.\n" +
-			"The history covers at least 7 days, and lacks up to the last 10 s. A minute without appends has no row.",
+			"The history covers at least 8 days, and lacks up to the last 10 s. A minute without appends has no row.",
 		Example: "  fairlog tenant usage payments --from 14:00 --to 14:05\n  fairlog tenant usage --from 1d --summary",
 		Args:    cobra.MaximumNArgs(1),
 	}

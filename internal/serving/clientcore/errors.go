@@ -149,6 +149,9 @@ func GetFailure(err error) *fairlogv1.Failure {
 	if !ok {
 		reason = fairlogv1.Reason_INTERNAL
 	}
+	if rpcStatus.Code() == codes.Unimplemented {
+		return fairlogv1.NewUnknown(reason, "%s: the node may run an earlier release", rpcStatus.Message())
+	}
 	return fairlogv1.NewUnknown(reason, "%s", rpcStatus.Message())
 }
 

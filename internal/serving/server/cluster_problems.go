@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -254,7 +255,7 @@ func formatNames(totalCount int, noun string, names []string) string {
 	names = names[:min(len(names), maxListedNameCount)]
 	text := english.Plural(totalCount, noun, "") + ": " + strings.Join(names, ", ")
 	if totalCount > len(names) {
-		text += fmt.Sprintf(" and %d more", totalCount-len(names))
+		text += " and " + humanize.Comma(int64(totalCount-len(names))) + " more"
 	}
 	return text
 }
