@@ -187,8 +187,8 @@ type UsageRow struct {
 	PeakPointRate uint64 `protobuf:"varint,11,opt,name=peak_point_rate,json=peakPointRate,proto3" json:"peak_point_rate,omitempty"`
 	// The lowest in the interval.
 	GuaranteedRate uint64 `protobuf:"varint,12,opt,name=guaranteed_rate,json=guaranteedRate,proto3" json:"guaranteed_rate,omitempty"`
-	// At most 1% of the appends were over the share or THROTTLED, or none was THROTTLED and
-	// peak_point_rate is at most guaranteed_rate.
+	// At most 1% of the appends were over the share or THROTTLED, or none was THROTTLED, at most 1% waited for the
+	// limit_rate, and peak_point_rate is at most guaranteed_rate.
 	WithinShare bool `protobuf:"varint,13,opt,name=within_share,json=withinShare,proto3" json:"within_share,omitempty"`
 	// Stored point appends that admission queued as over the share.
 	OverShareCount uint64 `protobuf:"varint,14,opt,name=over_share_count,json=overShareCount,proto3" json:"over_share_count,omitempty"`
@@ -200,8 +200,8 @@ type UsageRow struct {
 	// Point appends that took longer than the cluster's latency target at the time, and those of them in share.
 	LateCount        uint64 `protobuf:"varint,19,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
 	LateInShareCount uint64 `protobuf:"varint,20,opt,name=late_in_share_count,json=lateInShareCount,proto3" json:"late_in_share_count,omitempty"`
-	// Over 1% of the in-share point appends were late. Or within_share is set, and over 1% of the appends were late
-	// or failed as UNAVAILABLE, LEADERSHIP_LOST, DISK_FULL or INTERNAL.
+	// Over 1% of the in-share point appends were late. Or over 1% of the appends failed as UNAVAILABLE,
+	// LEADERSHIP_LOST, DISK_FULL or INTERNAL. If within_share is set, late appends count as failed.
 	MissedTarget bool `protobuf:"varint,21,opt,name=missed_target,json=missedTarget,proto3" json:"missed_target,omitempty"`
 	// Failed attempts, by Reason name.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,22,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -730,8 +730,10 @@ type UsageRecord struct {
 	BucketCounts []uint64 `protobuf:"varint,13,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
 	// By Reason number.
 	RefusalCounts map[int32]uint64 `protobuf:"bytes,14,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Point appends that waited for the tenant's limit_rate. They are part of over_share_count.
+	OverLimitCount uint64 `protobuf:"varint,15,opt,name=over_limit_count,json=overLimitCount,proto3" json:"over_limit_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UsageRecord) Reset() {
@@ -862,6 +864,13 @@ func (x *UsageRecord) GetRefusalCounts() map[int32]uint64 {
 	return nil
 }
 
+func (x *UsageRecord) GetOverLimitCount() uint64 {
+	if x != nil {
+		return x.OverLimitCount
+	}
+	return 0
+}
+
 var File_api_fairlog_v1_usage_proto protoreflect.FileDescriptor
 
 const file_api_fairlog_v1_usage_proto_rawDesc = "" +
@@ -940,7 +949,7 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x19\n" +
 	"\bblock_id\x18\x04 \x01(\x04R\ablockId\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xed\x04\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\x97\x05\n" +
 	"\vUsageRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06minute\x18\x02 \x01(\x03R\x06minute\x12\x1f\n" +
@@ -960,7 +969,8 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x0emax_latency_us\x18\v \x01(\x04R\fmaxLatencyUs\x12!\n" +
 	"\ffirst_bucket\x18\f \x01(\rR\vfirstBucket\x12#\n" +
 	"\rbucket_counts\x18\r \x03(\x04R\fbucketCounts\x12Q\n" +
-	"\x0erefusal_counts\x18\x0e \x03(\v2*.fairlog.v1.UsageRecord.RefusalCountsEntryR\rrefusalCounts\x1a@\n" +
+	"\x0erefusal_counts\x18\x0e \x03(\v2*.fairlog.v1.UsageRecord.RefusalCountsEntryR\rrefusalCounts\x12(\n" +
+	"\x10over_limit_count\x18\x0f \x01(\x04R\x0eoverLimitCount\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"

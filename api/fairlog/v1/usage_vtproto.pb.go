@@ -239,6 +239,7 @@ func (m *UsageRecord) CloneVT() *UsageRecord {
 	r.LateInShareCount = m.LateInShareCount
 	r.MaxLatencyUs = m.MaxLatencyUs
 	r.FirstBucket = m.FirstBucket
+	r.OverLimitCount = m.OverLimitCount
 	if rhs := m.BucketCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -926,6 +927,11 @@ func (m *UsageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverLimitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverLimitCount))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.RefusalCounts) > 0 {
 		for k := range m.RefusalCounts {
 			v := m.RefusalCounts[k]
@@ -1333,6 +1339,9 @@ func (m *UsageRecord) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.OverLimitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverLimitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3473,6 +3482,25 @@ func (m *UsageRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RefusalCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverLimitCount", wireType)
+			}
+			m.OverLimitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverLimitCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5647,6 +5675,25 @@ func (m *UsageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RefusalCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverLimitCount", wireType)
+			}
+			m.OverLimitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverLimitCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

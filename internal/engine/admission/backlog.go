@@ -13,7 +13,8 @@ func (t *Tenant) schedulePoints() {
 		t.unscheduleEmptyFlows()
 	case t.isOverLimit():
 		t.pointEntry.leaveQueue()
-		t.shareEntry.moveTo(&g.limitedTenants, float64(s.now+t.estimateLimitDelay(0)+time.Microsecond))
+		t.points.limitedUntil = s.now + t.estimateLimitDelay(0) + time.Microsecond
+		t.shareEntry.moveTo(&g.limitedTenants, float64(t.points.limitedUntil))
 	case t.pointEntry.queue == nil:
 		g.schedule(pointQueue, &t.pointEntry, max(t.pointEntry.tag, s.pointTime))
 		startTime := s.promotionTime

@@ -16,10 +16,14 @@ type Item struct {
 	previous, next *Item
 	band           Band
 	isOverShare    bool
+	isOverLimit    bool
 }
 
 // IsOverShare reports whether a dequeued point append was beyond its tenant's share, or queued behind one that was.
-func (i *Item) IsOverShare() bool { return i.isOverShare }
+func (i *Item) IsOverShare() bool { return i.isOverShare || i.isOverLimit }
+
+// HasWaitedForLimit reports whether its tenant's limit_rate has delayed a dequeued point append.
+func (i *Item) HasWaitedForLimit() bool { return i.isOverLimit }
 
 // Cancel removes the item from its queue, if it is in one.
 func (i *Item) Cancel() {
@@ -35,6 +39,8 @@ type flow struct {
 	queuedBytes int
 	totalBytes  *int // A sum of queuedBytes over several flows, or nil.
 	tenant      *Tenant
+
+	limitedUntil time.Duration // The end of the last wait for the tenant's limit_rate.
 }
 
 func (f *flow) addBytes(cost int) {
@@ -75,6 +81,7 @@ func (f *flow) remove(item *Item) {
 func (f *flow) pop() *Item {
 	item := f.first
 	f.remove(item)
+	item.isOverLimit = max(item.ArrivedAt, 0) < f.limitedUntil
 	return item
 }
 

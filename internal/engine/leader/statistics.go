@@ -12,6 +12,11 @@ import (
 type statistics struct {
 	recorder      usage.Recorder
 	electionCount uint64
+
+	scan *tenantScan // Nil unless one is running.
+	// The result of the last scan. Reports share it, so it is never modified.
+	rankedTenants []*fairlogv1.TenantUsage
+	tenantCounts  *fairlogv1.TenantCounts
 }
 
 // tenantUsage holds a leader's measurements of one tenant.
@@ -52,6 +57,9 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 	}
 	isInShare := !op.item.IsOverShare()
 	t.usage.meter.CountPoint(cost, latency, isInShare)
+	if op.item.HasWaitedForLimit() {
+		t.usage.meter.CountOverLimit()
+	}
 	t.usage.pointRate.Add(now, cost)
 	if isInShare {
 		t.term.pointRate.Add(now, cost)

@@ -68,6 +68,9 @@ type Engine interface {
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known
 	// to be one, it fails unless acceptsDataLoss is set.
 	ConfirmDisk(acceptsDataLoss bool) *fairlogv1.Failure
+	// RankTenants renews the Tenants and TenantCounts of later reports. It visits a few tenants in each round of
+	// the loop, so that commits continue meanwhile. Concurrent calls share one scan.
+	RankTenants(done func())
 	// GetReport returns every field of the report but Process.
 	GetReport() *fairlogv1.NodeReport
 	// Shutdown hands off every leadership, declines new ones, and calls done when the node may exit.

@@ -12,7 +12,7 @@ import (
 type verdictCounts struct {
 	pointCount, overShareCount, peakPointRate uint64
 	lateCount, lateInShareCount               uint64
-	throttledCount                            uint64
+	throttledCount, overLimitCount            uint64
 	failedCount                               uint64 // For a cause in the cluster.
 	guaranteedRate                            uint64 // The lowest that is known, or 0.
 }
@@ -21,6 +21,7 @@ func (v *verdictCounts) add(other *verdictCounts) {
 	v.pointCount += other.pointCount
 	v.overShareCount += other.overShareCount
 	v.throttledCount += other.throttledCount
+	v.overLimitCount += other.overLimitCount
 	v.failedCount += other.failedCount
 	v.lateCount += other.lateCount
 	v.lateInShareCount += other.lateInShareCount
@@ -32,13 +33,16 @@ func exceedsOnePercent(count, totalCount uint64) bool { return 100*count > total
 
 // isWithinShare is the within_share of fairlogv1.UsageRow.
 func (v *verdictCounts) isWithinShare() bool {
-	isWithinGuarantee := v.throttledCount == 0 && v.peakPointRate <= v.guaranteedRate
+	// The stored rate of a tenant that was refused, or delayed by its limit_rate, is below the rate that it offered.
+	isRateLimited := v.throttledCount > 0 || exceedsOnePercent(v.overLimitCount, v.pointCount)
+	isWithinGuarantee := !isRateLimited && v.peakPointRate <= v.guaranteedRate
 	return isWithinGuarantee || !exceedsOnePercent(v.overShareCount+v.throttledCount, v.pointCount+v.throttledCount)
 }
 
 // hasMissedTarget is the missed_target of fairlogv1.UsageRow.
 func (v *verdictCounts) hasMissedTarget() bool {
 	return exceedsOnePercent(v.lateInShareCount, v.pointCount-v.overShareCount) ||
+		exceedsOnePercent(v.failedCount, v.pointCount+v.failedCount) ||
 		v.isWithinShare() && exceedsOnePercent(v.lateCount+v.failedCount, v.pointCount+v.failedCount)
 }
 
@@ -97,7 +101,7 @@ func (c *Counts) AddRecord(record *fairlogv1.UsageRecord) {
 	c.maxLatency = max(c.maxLatency, time.Duration(record.MaxLatencyUs)*time.Microsecond)
 	c.add(&verdictCounts{
 		overShareCount: record.OverShareCount, lateCount: record.LateCount, lateInShareCount: record.LateInShareCount,
-		peakPointRate: record.PeakPointRate, guaranteedRate: record.GuaranteedRate,
+		peakPointRate: record.PeakPointRate, guaranteedRate: record.GuaranteedRate, overLimitCount: record.OverLimitCount,
 	})
 	for index, count := range record.BucketCounts {
 		c.latency[min(int(record.FirstBucket)+index, bucketCount-1)] += count
@@ -113,7 +117,7 @@ func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
 	record := &fairlogv1.UsageRecord{
 		TenantId: c.tenantID, PointBytes: c.pointBytes, BulkCount: c.bulkCount, BulkBytes: c.bulkBytes,
 		PeakPointRate: c.peakPointRate, GuaranteedRate: c.guaranteedRate, OverShareCount: c.overShareCount,
-		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount,
+		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, OverLimitCount: c.overLimitCount,
 		MaxLatencyUs: uint64((c.maxLatency + time.Microsecond - 1).Microseconds()),
 	}
 	if first := slices.IndexFunc(c.latency[:], func(count uint64) bool { return count > 0 }); first >= 0 {

@@ -61,6 +61,9 @@ func (m *Meter) CountPoint(cost int, latency time.Duration, isInShare bool) {
 	}
 }
 
+// CountOverLimit records that the last point append has waited for its tenant's limit_rate.
+func (m *Meter) CountOverLimit() { m.openPeriod().overLimitCount++ }
+
 // CountBulk counts a stored bulk append.
 func (m *Meter) CountBulk(cost int) {
 	counts := m.openPeriod()

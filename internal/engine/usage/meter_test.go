@@ -95,6 +95,17 @@ func TestOnlyFailuresOfTheClusterMissTheTarget(t *testing.T) {
 	}
 }
 
+func TestRetriesOverTheLimitDoNotHideFailuresOfTheCluster(t *testing.T) {
+	var counts Counts
+	counts.AddRecord(&fairlogv1.UsageRecord{
+		BucketCounts: []uint64{100}, OverShareCount: 50, OverLimitCount: 50,
+		RefusalCounts: map[int32]uint64{int32(fairlogv1.Reason_UNAVAILABLE): 50},
+	})
+	if row := counts.BuildRow(time.Minute); row.WithinShare || !row.MissedTarget {
+		t.Errorf("within_share = %t and missed_target = %t, expected false and true", row.WithinShare, row.MissedTarget)
+	}
+}
+
 func TestBusyTenantDoesNotHideQuietTenantsMiss(t *testing.T) {
 	recorder, periods := startRecorder()
 	busy, quiet := recorder.NewMeter(1), recorder.NewMeter(2)

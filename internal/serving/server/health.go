@@ -17,6 +17,8 @@ import (
 
 const (
 	reportTimeout = time.Second
+	// rankingTimeout is well below fanOutTimeout, so that a busy node with many tenants does not count as down.
+	rankingTimeout = fanOutTimeout / 3
 	// readinessMaxAge limits the event loop time that unauthenticated probes can use.
 	readinessMaxAge = 50 * time.Millisecond
 )
@@ -29,8 +31,15 @@ var GetBuild = sync.OnceValue(func() string {
 	return ""
 })
 
-// getReport returns this node's report.
+// getReport returns this node's report. If a new ranking of tenants exceeds rankingTimeout, it has the previous one.
 func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlogv1.Failure) {
+	rankingContext, cancel := context.WithTimeout(ctx, rankingTimeout)
+	defer cancel()
+	_ = s.runEngine(rankingContext, func(done func(*fairlogv1.Failure)) { s.engine.RankTenants(func() { done(nil) }) })
+	return s.getReportWithLastRanking(ctx)
+}
+
+func (s *Server) getReportWithLastRanking(ctx context.Context) (*fairlogv1.NodeReport, *fairlogv1.Failure) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	report, failure := callEngine(ctx, s, func(done func(*fairlogv1.NodeReport, *fairlogv1.Failure)) {
@@ -57,7 +66,7 @@ func (s *Server) getRecentReport() *fairlogv1.NodeReport {
 	s.readiness.Lock()
 	defer s.readiness.Unlock()
 	if time.Since(s.readiness.checkTime) > readinessMaxAge {
-		s.readiness.report, _ = s.getReport(context.Background())
+		s.readiness.report, _ = s.getReportWithLastRanking(context.Background())
 		s.readiness.checkTime = time.Now()
 	}
 	return s.readiness.report

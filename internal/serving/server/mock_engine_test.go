@@ -241,6 +241,8 @@ func (e *mockEngine) TransferLeader(_, nodeID uint32, done func(*fairlogv1.Failu
 	done(failure)
 }
 
+func (e *mockEngine) RankTenants(done func()) { done() }
+
 func (e *mockEngine) GetReport() *fairlogv1.NodeReport {
 	report := &fairlogv1.NodeReport{NodeId: e.nodeID, Ready: true, Disk: &fairlogv1.DiskReport{Slow: e.isSlow}}
 	for _, group := range e.metadata.GetGroups() {

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	// problemCheckInterval spaces the reports, each of which visits every tenant on the event loop.
 	problemCheckInterval = 2 * time.Second
 	// problemEndDelay keeps a problem that comes and goes from filling the log.
 	problemEndDelay = 10 * time.Second
