@@ -46,7 +46,19 @@ and the ranking of tenants for about two reports per second and node. Garbage co
 The last three runs refused 0.5 to 4.6% of their appends. What remains is the cache misses of the batch. Passing the buffer to another goroutine
 would take them off the loop, but the recent figures of a report would then need a lock.
 
-A report walks every tenant that the node leads: about 0.6 ms for 1,000, and 2.7 ms while most of them miss the target and need a p99.
+## Ranking tenants for a report
+
+A report walked every tenant that the node leads in one event: about 0.6 ms for 1,000, and 2.7 ms while most of them miss the target and need a p99.
+Readiness probes paid that too, up to 20 times a second. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Rank the finished periods on another goroutine | A refusal would appear in the status up to 10 s late |
+| Keep the rankings current at each append | Work for each append instead of each report, and idle tenants still need a walk to age out |
+| **Visit 32 tenants in each round of the loop** | By the figures above, a round gets 20 to 90 µs longer |
+
+A scan of 10,000 tenants takes 313 rounds, which on a saturated loop can exceed the 750 ms after which a node counts as down. A report therefore
+waits 250 ms for it, and then takes the previous ranking. Probes start no scan.
 
 ## Verdicts
 
@@ -55,6 +67,10 @@ A report walks every tenant that the node leads: about 0.6 ms for 1,000, and 2.7
   The rate alone would do so for every tenant that uses idle capacity. Either one now suffices for `within`.
 - The first verdict looked only at stored appends, so a minute of stalled disks could read as `met`. Failures of the cluster now count as late.
 - A check on modelled disks of 25 MB/s, with 6 floods and 300 payers whose clients saw a p99 of 19.1 ms: all floods were `over`, all payers `within`, and 35 payers `missed`.
+
+- Client windows broke the rule of the rate. A tenant that offered 380 kB/s against a `limit_rate` of 100 kB/s waited up to 15 s in its SDK, was never refused,
+  and raised a critical `latency_target_missed`. Where the guaranteed rate equals the limit, its stored rate never exceeds it, so the alert would not have ended.
+  Admission now marks the appends that waited for the limit. Retries after an outage do so too, so failures of the cluster now count whatever the share.
 
 ## Holds
 
