@@ -35,6 +35,7 @@ type Sink interface {
 type Copy struct {
 	GroupID   uint32
 	ReplicaID uint64
+	BootID    uint64 // Of the source when it described Target.
 	LogID     uint64
 	Target    *groupstate.Log // The copy ends when the sink has all that this names.
 	Offset    uint64          // The sink's end offset.
@@ -60,6 +61,7 @@ type logCopy struct {
 
 func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.Log, response *peerpb.Response)) {
 	request.GroupId, request.ReplicaId, request.LogId = c.GroupID, c.ReplicaID, c.LogID
+	request.BootId = c.Copy.BootID
 	handleResponse := func(response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
 		switch source := groupstate.DecodePeerLog(&reader); {

@@ -57,6 +57,7 @@ type Member interface {
 // Config holds what a Service is built from. Every field is required.
 type Config struct {
 	NodeID   uint32
+	BootID   uint64
 	Loop     eventloop.Loop
 	Store    *storage.Store
 	Metadata *metadata.State

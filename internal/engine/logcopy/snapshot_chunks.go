@@ -20,7 +20,7 @@ func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 		return
 	}
 	requested, sizeBytes := chunks[:min(len(chunks), fetchChunkCount)], 0
-	request := &peerpb.Request{Method: peerpb.Request_FETCH_CHUNKS, GroupId: g.id, ReplicaId: s.sourceID}
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_CHUNKS, GroupId: g.id, ReplicaId: s.sourceID, BootId: s.bootID}
 	for _, chunk := range requested {
 		request.Data, sizeBytes = chunk.Encode(request.Data), sizeBytes+int(chunk.Length)
 	}

@@ -73,7 +73,9 @@ func (c *interleavedCopy) fetchPage() {
 	count := min(len(c.ranges), logstore.MaxRangeCount)
 	ranges := slices.Clone(c.ranges[:count])
 	c.ranges, c.isFetching = c.ranges[count:], true
-	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID, Data: encodeRanges(ranges)}
+	request := &peerpb.Request{
+		Method: peerpb.Request_FETCH_RECORDS, GroupId: g.id, ReplicaId: s.sourceID, BootId: s.bootID, Data: encodeRanges(ranges),
+	}
 	g.Caller.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
 		var parts []logstore.IngestedPart
 		var isValid bool

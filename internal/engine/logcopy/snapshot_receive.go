@@ -27,6 +27,7 @@ type incomingSnapshot struct {
 	snapshot *replica.Snapshot
 	state    *groupstate.State
 	sourceID uint64
+	bootID   uint64 // Of the source.
 
 	isStarted     bool
 	remaining     []uint64 // IDs of the logs that are still to be copied.
@@ -34,13 +35,13 @@ type incomingSnapshot struct {
 	chunkPosition uint64 // Of the first copied chunk in this node's WAL, or 0.
 }
 
-// OfferSnapshot queues the copy of a snapshot from the replica sourceID, whose decoded State is state. It
+// OfferSnapshot queues the copy of a snapshot from a boot of replica sourceID, whose decoded State is state. It
 // returns false if an earlier snapshot is being copied, or one that is as new is waiting.
-func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.State, sourceID uint64) bool {
+func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.State, sourceID, bootID uint64) bool {
 	if g.incoming != nil && (g.incoming.isStarted || snapshot.Index <= g.incoming.snapshot.Index) {
 		return false
 	}
-	g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: sourceID}
+	g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: sourceID, bootID: bootID}
 	g.incoming.freeTrimmed()
 	g.service.startSnapshotCopies()
 	return true
@@ -174,7 +175,7 @@ func (s *incomingSnapshot) copyNextLog() {
 func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
 	g := s.group
 	part := Copy{
-		GroupID: g.id, ReplicaID: s.sourceID, LogID: logID, Target: s.state.Logs[logID],
+		GroupID: g.id, ReplicaID: s.sourceID, BootID: s.bootID, LogID: logID, Target: s.state.Logs[logID],
 		Offset: g.Store.Logs.GetEndOffset(logID), SinceTime: g.copiedLogs[logID],
 	}
 	// A move fills a log out of time order, so the times of an importing log say nothing about its keys.

@@ -126,7 +126,7 @@ func (n *mockNode) Call(_ uint32, request *peerpb.Request, _ time.Duration, done
 // copySnapshot offers the source's state, and reports whether the receiver installs it.
 func (f *fixture) copySnapshot() bool {
 	state := disktest.Must(groupstate.Decode(f.source.state.Encode()))
-	f.receiver.group.OfferSnapshot(&replica.Snapshot{Index: 9}, state, sourceReplicaID)
+	f.receiver.group.OfferSnapshot(&replica.Snapshot{Index: 9}, state, sourceReplicaID, 0)
 	f.loop.Advance(20 * time.Second)
 	return f.receiver.installed != nil
 }

@@ -26,8 +26,12 @@ func (s *Service) ServeFetch(callerID uint32, request *peerpb.Request, respond R
 	}
 }
 
-// findSource returns the group whose replica request names.
+// findSource returns the group whose replica request names. A later boot may have an old disk, on which missing keys
+// would look expired, and a missing log dropped.
 func (s *Service) findSource(request *peerpb.Request) (*Group, *fairlogv1.Failure) {
+	if request.BootId != 0 && request.BootId != s.config.BootID {
+		return nil, s.config.refuseAsUnavailable("has restarted since it offered the copy")
+	}
 	if index, found := s.findGroup(request.GroupId); found && s.groups[index].member.IsStartedAs(request.ReplicaId) {
 		return s.groups[index], nil
 	}

@@ -121,8 +121,8 @@ func (m *move) runRound() {
 		startedAt := loop.Now()
 		m.roundBytes = 0
 		round := logcopy.Copy{
-			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, LogID: m.source.LogId, Target: source,
-			Offset: m.target.GetEndOffset(), SinceTime: m.copiedTime,
+			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, BootID: response.BootId, LogID: m.source.LogId,
+			Target: source, Offset: m.target.GetEndOffset(), SinceTime: m.copiedTime,
 		}
 		host.CopyLog(round, m, func(ok bool) {
 			if !ok {

@@ -26,7 +26,9 @@ func (l *leadership) servePrepareMove(request *peerpb.Request, respond peers.Res
 			respond(nil, failure)
 			return
 		}
-		response := &peerpb.Response{Log: log.EncodeForPeer(), Timeline: l.EncodeAges(log), ReplicaId: g.replica.GetID()}
+		response := &peerpb.Response{
+			Log: log.EncodeForPeer(), Timeline: l.EncodeAges(log), ReplicaId: g.replica.GetID(), BootId: n.marks.GetOwnMark().BootID,
+		}
 		n.store.RequestCheckpoint(func() { respond(response, nil) })
 	})
 }

@@ -144,7 +144,7 @@ func New(config Config) (*Node, error) {
 	})
 	n.copies = logcopy.NewService(logcopy.Config{
 		NodeID: n.id, Loop: n.loop, Store: n.store, Metadata: n.metadata, Random: n.random, Logger: n.logger,
-		Caller: n.peers, Host: n,
+		Caller: n.peers, Host: n, BootID: n.marks.GetOwnMark().BootID,
 	})
 	n.receiveWindowBytes = maxReceiveWindowBytes
 	if config.ReplicationBytes > 0 { // Unsynced entries also displace the WAL's cache.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -23,7 +24,8 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 		g.replica.StepSnapshot(message.From, message.Term, snapshot)
 		g.observeRole()
 	case !g.replica.IsLeader():
-		if g.copies.OfferSnapshot(snapshot, state, message.From) {
+		bootID := g.node.marks.GetAdmittedBootID(metadata.GetNodeID(message.From))
+		if g.copies.OfferSnapshot(snapshot, state, message.From, bootID) {
 			g.leaderCommit = max(g.leaderCommit, snapshot.Index)
 		}
 	}

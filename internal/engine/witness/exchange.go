@@ -86,6 +86,11 @@ func (e *Exchange) AdvanceOwnMark(position uint64) { e.own.Position = position }
 // GetTestimony returns what a peer has said so far.
 func (e *Exchange) GetTestimony(nodeID uint32) Testimony { return e.testimonies[nodeID] }
 
+// GetAdmittedBootID returns the boot of the peer's present disk whose Raft frames AcceptFrame accepts.
+func (e *Exchange) GetAdmittedBootID(nodeID uint32) uint64 {
+	return e.GetMark(nodeID, e.testimonies[nodeID].DiskID).BootID
+}
+
 // FillStatus sets the protocol's fields of a status for nodeID, whose own last status is received.
 func (e *Exchange) FillStatus(status *peerpb.Status, nodeID uint32, received *peerpb.Status) {
 	status.DiskId, status.BootId = e.own.DiskID, e.own.BootID

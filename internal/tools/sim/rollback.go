@@ -23,6 +23,7 @@ func (s *simulation) listRollbackFaults() []fault {
 		{"backup and later restore", 6, s.scheduleRollback},
 		{"restore of any backup", 3, s.restoreAnyBackup},
 		{"membership change with a restore", 3, s.rollBackDuringMembershipChange},
+		{"tenant move with a restore", 3, s.rollBackDuringMove},
 		{"repeated restarts", 2, alwaysPossible(s.restartRepeatedly)},
 		{"confirmed disk", 1, s.confirmDisk},
 	}
@@ -174,6 +175,17 @@ func (s *simulation) rollBackDuringMembershipChange(m *machine) bool {
 		}
 	}}
 	return s.drawChance(0.7) && s.addRandomNode(m) || s.retireNode(m)
+}
+
+// rollBackDuringMove restores m while it may be the source or the target of a move.
+func (s *simulation) rollBackDuringMove(m *machine) bool {
+	generation := s.injector.generation
+	s.after(s.drawDuration(0, 500*time.Millisecond), func() {
+		if s.injector.generation == generation {
+			s.restoreAnyBackup(m)
+		}
+	})
+	return s.moveRandomTenant(m)
 }
 
 func (s *simulation) setZoneIsolated(zone string, isCut bool) {

@@ -624,20 +624,22 @@ func (x *ReplicaState) GetPendingVoters() []uint64 {
 }
 
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Method        Request_Method         `protobuf:"varint,2,opt,name=method,proto3,enum=fairlog.peer.Request_Method" json:"method,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	GroupId       uint32                 `protobuf:"varint,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	LogId         uint64                 `protobuf:"varint,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	Offset        uint64                 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,9,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	SinceTime     int64                  `protobuf:"varint,10,opt,name=since_time,json=sinceTime,proto3" json:"since_time,omitempty"`
-	Seal          bool                   `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
-	TenantId      uint64                 `protobuf:"varint,12,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	ListsTenants  bool                   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Method    Request_Method         `protobuf:"varint,2,opt,name=method,proto3,enum=fairlog.peer.Request_Method" json:"method,omitempty"`
+	Version   uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Data      []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	GroupId   uint32                 `protobuf:"varint,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	LogId     uint64                 `protobuf:"varint,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Offset    uint64                 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
+	EndOffset uint64                 `protobuf:"varint,9,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	SinceTime int64                  `protobuf:"varint,10,opt,name=since_time,json=sinceTime,proto3" json:"since_time,omitempty"`
+	Seal      bool                   `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
+	TenantId  uint64                 `protobuf:"varint,12,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// Unless it is 0, only this boot of the node may answer a fetch.
+	BootId        uint64 `protobuf:"varint,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	ListsTenants  bool   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +758,13 @@ func (x *Request) GetTenantId() uint64 {
 	return 0
 }
 
+func (x *Request) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
 func (x *Request) GetListsTenants() bool {
 	if x != nil {
 		return x.ListsTenants
@@ -776,6 +785,8 @@ type Response struct {
 	ReplicaId uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// Empty after the last page of keys.
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// PREPARE_MOVE: the boot_id of the fetches.
+	BootId uint64 `protobuf:"varint,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// PREPARE_MOVE: the groupstate.Timeline of log, relative to the time of the response.
 	Timeline      []byte    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	Load          *NodeLoad `protobuf:"bytes,110,opt,name=load,proto3" json:"load,omitempty"`
@@ -867,6 +878,13 @@ func (x *Response) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *Response) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
 }
 
 func (x *Response) GetTimeline() []byte {
@@ -1223,7 +1241,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xbd\x04\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xd6\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1240,7 +1258,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"since_time\x18\n" +
 	" \x01(\x03R\tsinceTime\x12\x12\n" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12\x1b\n" +
-	"\ttenant_id\x18\f \x01(\x04R\btenantId\x12#\n" +
+	"\ttenant_id\x18\f \x01(\x04R\btenantId\x12\x17\n" +
+	"\aboot_id\x18\r \x01(\x04R\x06bootId\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\"\xc0\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -1253,7 +1272,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"FETCH_KEYS\x10\x06\x12\x10\n" +
 	"\fFETCH_CHUNKS\x10\a\x12\b\n" +
 	"\x04PING\x10n\x12\f\n" +
-	"\bGET_LOAD\x10o\"\xc0\x02\n" +
+	"\bGET_LOAD\x10o\"\xd9\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
@@ -1263,7 +1282,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x03log\x18\x06 \x01(\fR\x03log\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x12\x16\n" +
-	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x1a\n" +
+	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x17\n" +
+	"\aboot_id\x18\t \x01(\x04R\x06bootId\x12\x1a\n" +
 	"\btimeline\x18\x14 \x01(\fR\btimeline\x12*\n" +
 	"\x04load\x18n \x01(\v2\x16.fairlog.peer.NodeLoadR\x04load\"\xa8\x01\n" +
 	"\x0eMetadataChange\x12)\n" +

@@ -188,6 +188,7 @@ func (m *Request) CloneVT() *Request {
 	r.SinceTime = m.SinceTime
 	r.Seal = m.Seal
 	r.TenantId = m.TenantId
+	r.BootId = m.BootId
 	r.ListsTenants = m.ListsTenants
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -213,6 +214,7 @@ func (m *Response) CloneVT() *Response {
 	r.Id = m.Id
 	r.Version = m.Version
 	r.ReplicaId = m.ReplicaId
+	r.BootId = m.BootId
 	r.Load = m.Load.CloneVT()
 	if rhs := m.Failure; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Failure }); ok {
@@ -888,6 +890,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.BootId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootId))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.TenantId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
 		i--
@@ -1008,6 +1015,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.BootId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootId))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
@@ -1561,6 +1573,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.TenantId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
 	}
+	if m.BootId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootId))
+	}
 	if m.ListsTenants {
 		n += 3
 	}
@@ -1610,6 +1625,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.Cursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BootId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootId))
 	}
 	l = len(m.Timeline)
 	if l > 0 {
@@ -3322,6 +3340,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListsTenants", wireType)
@@ -3630,6 +3667,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Cursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
@@ -5885,6 +5941,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListsTenants", wireType)
@@ -6184,6 +6259,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Cursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)

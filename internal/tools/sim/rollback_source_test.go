@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+)
+
+// runWithRolledBackSource stores a key whose record is trimmed, and calls startCopy. After the copy has fetched its
+// records, and before it asks for the keys, its source restarts on a disk from before that key.
+func runWithRolledBackSource(t *testing.T, startCopy func(s *script)) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 2
+	runScriptWith(t, sizes, func(s *script) {
+		b, w := s.a.takeBackup(), s.newPayment()
+		s.store(w)
+		s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
+		s.appendRecords(1)
+		startCopy(s)
+		isRolledBack := false
+		for _, m := range s.machines {
+			s.getLink(s.a.id, m.id).dropsFrame = func(class transport.Class, frame []byte) bool {
+				if !isRolledBack && class == transport.Bulk && hasResponseData(frame) {
+					isRolledBack = true
+					s.delayWritesOf(m, 300*time.Millisecond)
+					s.after(time.Millisecond, func() {
+						s.a.rollBackDisk(b, true)
+						s.a.restartNode()
+					})
+				}
+				return false
+			}
+		}
+		s.waitFor("the copied records", func() bool { return isRolledBack })
+		s.waitForRest()
+		s.submitTo(s.getTenantLeader(), w).expectSuccess() // The idempotency check fails a second copy.
+	})
+}
+
+// delayWritesOf stalls the disk of m, and its replication.
+func (s *script) delayWritesOf(m *machine, delay time.Duration) {
+	m.disk.isStalled = true
+	s.after(delay, func() { m.disk.isStalled = false })
+	for _, other := range s.machines {
+		s.getLink(m.id, other.id).busyUntil[transport.Live] = s.now + 2*delay
+	}
+}
+
+func hasResponseData(frame []byte) bool {
+	envelope := &peerpb.Envelope{}
+	return frame[0] != raftFrameKind && envelope.UnmarshalVT(frame[1:]) == nil && len(envelope.Response.GetData()) > 0
+}
+
+func TestMoveCopiesNoKeysFromARolledBackSource(t *testing.T) {
+	runWithRolledBackSource(t, func(s *script) { s.moveTenant(s.tenant, 2) })
+}
+
+func TestSnapshotCopiesNoKeysFromARolledBackSource(t *testing.T) {
+	runWithRolledBackSource(t, func(s *script) {
+		s.addNode(s.c.zone)
+		s.after(3*time.Second, func() { s.drainNode(s.c) })
+	})
+}
