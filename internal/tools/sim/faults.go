@@ -16,6 +16,7 @@ type injector struct {
 	generation int
 	trigger    *trigger
 
+	skewCount  int
 	wrongClock *machine // The one machine whose clock may stay wrong.
 }
 

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
 var recoverySeedCount = flag.Uint64("recovery-seeds", 24, "number of seeds of TestRecoveryUnderLoad")
@@ -68,7 +70,34 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 			for _, k := range t.keys {
 				k.fenceToken = 0
 			}
+			s.discardUncopiedKeys(m.process, t, record)
 		}
+	}
+}
+
+// discardUncopiedKeys removes the keys of trimmed appends that an unfinished move or snapshot had not brought to p.
+func (s *simulation) discardUncopiedKeys(p *process, t *tenant, record *metadatapb.Tenant) {
+	var appliedOffset uint64
+	if state := p.engine.GetGroupState(record.GroupId); state != nil {
+		if log := state.Logs[record.LogId]; log != nil && log.Phase != groupstate.Importing {
+			appliedOffset = log.EndOffset
+		}
+	}
+	startOffset, pendingCount := p.store.Logs.GetStartOffset(record.LogId), 0
+	for _, stored := range t.appends {
+		if stored.FirstOffset < appliedOffset || stored.FirstOffset >= startOffset {
+			continue
+		}
+		w := stored.attempt.write
+		pendingCount++
+		p.store.Keys.Load(record.LogId, keyindex.NewHasher(hashSecret).MakeKey(t.id, w.key.name), func(_ keyindex.Value, found bool, _ error) {
+			if pendingCount--; !found {
+				w.key.stored, w.key.isResolving, w.isAbandoned = nil, true, true
+			}
+		})
+	}
+	for pendingCount > 0 {
+		s.advance(time.Millisecond)
 	}
 }
 
