@@ -118,6 +118,7 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 	case witnessed.IsWithin(e.boots):
 	case testimony.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
 		testimony.LostMark, testimony.DiskID = witnessed, 0
+	case testimony.hasAdmitted && witnessed.BootNumber < e.own.BootNumber: // The peer's own disk has gone back.
 	case witnessed.isImpliedBy(e.earlierLostMark):
 	case witnessed.isImpliedBy(e.GetMark(lostMarkNodeID, e.own.DiskID)):
 		testimony.LostMark = witnessed

@@ -14,7 +14,6 @@ func (s *simulation) drawClockOffset() time.Duration {
 
 // skewClock sets the wall clock of m wrong, briefly or for the rest of the run.
 func (s *simulation) skewClock(m *machine) {
-	s.injector.skewCount++
 	m.clockOffset = s.drawClockOffset()
 	mayLast := s.injector.wrongClock == nil || s.injector.wrongClock == m
 	if mayLast && s.drawChance(0.5) {
@@ -26,7 +25,6 @@ func (s *simulation) skewClock(m *machine) {
 
 // skewAllClocks briefly sets every wall clock to the same wrong time.
 func (s *simulation) skewAllClocks(*machine) {
-	s.injector.skewCount++
 	s.setAllClocks(s.drawClockOffset())
 	s.scheduleRepair(func() { s.setAllClocks(0) })
 }
@@ -55,10 +53,7 @@ func (s *simulation) correctBriefSkews() {
 // skipIdleTime advances the true time and every clock, monotonic ones included. It first ends the brief skews,
 // and lets the nodes notice that.
 func (s *simulation) skipIdleTime(duration time.Duration) {
-	// A skew that starts meanwhile would last for all of duration.
-	for skewCount := -1; skewCount != s.injector.skewCount; s.advance(300 * time.Millisecond) {
-		s.correctBriefSkews()
-		skewCount = s.injector.skewCount
-	}
+	s.correctBriefSkews()
+	s.advance(300 * time.Millisecond)
 	s.idleTime += duration
 }

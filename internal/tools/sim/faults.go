@@ -16,7 +16,6 @@ type injector struct {
 	generation int
 	trigger    *trigger
 
-	skewCount  int
 	wrongClock *machine // The one machine whose clock may stay wrong.
 }
 

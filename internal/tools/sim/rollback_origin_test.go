@@ -130,9 +130,30 @@ func TestOldWitnessDoesNotStopANodeThatHasCaughtUp(t *testing.T) {
 			s.b.rollBackDisk(first, true)
 			s.restartUntilReady(s.b)
 		}
-		healthy := s.b.process
-		s.c.rollBackDisk(oldWitness, true)
-		s.restartUntilReady(s.c)
-		s.assertTrue(healthy.isServing(), "node %d has exited", s.b.id)
+		s.expectBToOutliveRollbackOfC(oldWitness)
 	})
+}
+
+// b crashes after its peers have admitted it, and before it has persisted the mark that it has lost.
+func TestOldWitnessDoesNotStopANodeThatForgotItsRollback(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.b.takeBackup()
+		s.restartUntilReady(s.b)
+		oldWitness := s.c.takeBackup()
+		s.b.rollBackDisk(first, true)
+		s.b.restartNode()
+		s.b.disk.isStalled = true
+		s.advance(200 * time.Millisecond)
+		s.b.stopNode(true)
+		s.b.disk.isStalled = false
+		s.restartUntilReady(s.b)
+		s.expectBToOutliveRollbackOfC(oldWitness)
+	})
+}
+
+func (s *script) expectBToOutliveRollbackOfC(b *backup) {
+	healthy := s.b.process
+	s.c.rollBackDisk(b, true)
+	s.restartUntilReady(s.c)
+	s.assertTrue(healthy.isServing(), "node %d has exited", s.b.id)
 }
