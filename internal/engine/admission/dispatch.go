@@ -42,6 +42,7 @@ func (s *Scheduler) refreshWindows() {
 	for _, g := range s.groups {
 		g.isBlocked = g.source.IsBlocked()
 		g.members = g.source.AppendMembers(g.members[:0])
+		s.localPath = &g.members[0].Window.PathDelay
 		for _, member := range g.members {
 			for band := range member.Window.bands {
 				member.Window.bands[band].outstandingBytes = 0

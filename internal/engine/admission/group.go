@@ -30,7 +30,7 @@ type Member struct {
 type Source interface {
 	// IsBlocked reports whether the group can take no proposal now.
 	IsBlocked() bool
-	// AppendMembers appends the group's replicas to members.
+	// AppendMembers appends the group's replicas to members, the leader first.
 	AppendMembers(members []Member) []Member
 }
 
@@ -59,9 +59,10 @@ type Group struct {
 	committedCount int            // Of ledger.
 
 	// As of the last Scheduler.StartRound.
-	members   []Member
-	isBlocked bool
-	isStalled bool // Its oldest uncommitted entry has reached stallTime.
+	members       []Member
+	isBlocked     bool
+	hasLateMember bool // A replica that is neither slow nor stalled lags by more than maxLagTime.
+	isStalled     bool // Its oldest uncommitted entry has reached stallTime.
 }
 
 // RecordAdmission states that a dequeued item has joined the group's next entry.
@@ -132,16 +133,19 @@ func (g *Group) countOutstanding(now time.Duration) {
 	if g.isStalled = g.getAgeAfter(now, committed) > s.getTime(stallTime)+s.inShare.baseline; !g.isStalled {
 		s.inShare.addOutstanding(g.cumulative[InShare] - g.ledger[committed].cumulative[InShare])
 	}
+	g.hasLateMember = false
 	for index := range g.members {
 		member := &g.members[index]
 		if member.State != Current {
 			continue
 		}
 		durable := g.findInLedger(member.DurableIndex)
-		if g.getAgeAfter(now, durable) > s.getTime(stallTime)+member.Window.baseline {
+		lag := g.getAgeAfter(now, durable) - member.Window.baseline
+		if lag > s.getTime(stallTime) {
 			member.State = Unreachable
 			continue
 		}
+		g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime) && !member.Window.Slow
 		for band := OverShare; band < bandCount; band++ {
 			member.Window.bands[band].addOutstanding(g.cumulative[band] - g.ledger[durable].cumulative[band])
 		}
@@ -174,19 +178,17 @@ func (g *Group) hasInShareRoom(factor float64) bool {
 func (g *Group) hasSpareRoom(band Band) bool {
 	s, isCatchingUp, margin := g.scheduler, g.isCatchingUp(band), 0
 	for _, member := range g.members {
-		window, isCurrent := &member.Window.bands[band], member.State == Current
-		outstandingBytes, allowedBytes := float64(window.outstandingBytes), member.Window.getAllowedBytes(s, band, isCatchingUp)
-		switch {
-		case isCurrent && !member.Window.Slow && outstandingBytes >= stallWindowFactor*allowedBytes:
+		switch window := member.Window; {
+		case member.State == Current && !window.Slow && window.isPausedByProbe(s.now, band):
 			return false
 		case !member.IsVoter:
-		case isCurrent && outstandingBytes < allowedBytes && !window.isPacing(s.now):
+		case member.State == Current && window.hasRoom(s, band, isCatchingUp):
 			margin++
 		default:
 			margin--
 		}
 	}
-	return margin > 0
+	return margin > 0 && !g.hasLateMember
 }
 
 // isCatchingUp reports whether band gives way to a replica that is behind. Only bulk work does so for a slow one.

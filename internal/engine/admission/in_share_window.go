@@ -6,7 +6,7 @@ import (
 )
 
 // inShareWindow limits the in-share appends that this node's leaders have proposed and not committed. Its PathDelay is
-// that of the commits, so it depends on no single replica.
+// that of the commits, so it depends on no single replica. It holds at least the largest append.
 type inShareWindow struct {
 	PathDelay
 	bandWindow
@@ -37,11 +37,12 @@ func (w *inShareWindow) recordCommit(t timing, now, proposedAt time.Duration) {
 		w.testedLimit = min(w.testedLimit, t.getDelayLimit(slices.Max(w.probeDelays[:]), queueAllowances[InShare]))
 	}
 	delayLimit, standingDelay := w.getDelayLimit(t), w.GetStandingDelay()
-	isHalved := w.peakBytes <= w.cut.initial.peakBytes/2 || w.sizeBytes <= idleWindowBytes
+	isHalved := w.peakBytes <= w.cut.initial.peakBytes/2 || w.sizeBytes <= maxPointBytes
 	switch {
 	case standingDelay <= delayLimit:
 		w.cut.isActive = false
 		w.resize(min(w.roundDelays[0], delayLimit), delayLimit)
+		w.sizeBytes = max(w.sizeBytes, maxPointBytes)
 	case !w.cut.isActive: // For one round trip, only the other bands give way.
 		w.startCut(now)
 	case isHalved && standingDelay > scaleDuration(w.cut.initialDelay, cutFactor):
@@ -51,7 +52,7 @@ func (w *inShareWindow) recordCommit(t timing, now, proposedAt time.Duration) {
 			w.startCut(now)
 		}
 		// A gradual cut would let the other leaders fill the queue as fast as it drains.
-		w.sizeBytes, w.peakBytes = max(w.sizeBytes*cutFactor, idleWindowBytes), 0
+		w.sizeBytes, w.peakBytes = max(w.sizeBytes*cutFactor, maxPointBytes), 0
 	}
 }
 

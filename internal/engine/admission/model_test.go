@@ -101,8 +101,9 @@ func (n *node) startTerm() *group {
 func (g *group) IsBlocked() bool { return false }
 
 func (g *group) AppendMembers(members []admission.Member) []admission.Member {
-	for index, replica := range g.leader.cluster.nodes {
-		window := g.leader.windows[index]
+	for offset := range nodeCount {
+		index := (g.leader.index + offset) % nodeCount
+		replica, window := g.leader.cluster.nodes[index], g.leader.windows[index]
 		window.Slow = replica.isSlow
 		members = append(members, admission.Member{
 			Window: window, State: replica.state, IsVoter: true, DurableIndex: g.durableIndexes[index],

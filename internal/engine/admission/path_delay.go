@@ -92,5 +92,5 @@ func (p *PathDelay) recordProbeSample(delay time.Duration, isAfterProbe bool) {
 	}
 	sorted := p.probeDelays
 	slices.Sort(sorted[:])
-	p.baseline = sorted[len(sorted)/2]
+	p.baseline = min(sorted[len(sorted)/2], 2*probeDelay) // A stall can only lengthen a probe.
 }

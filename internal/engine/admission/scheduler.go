@@ -74,6 +74,7 @@ type Scheduler struct {
 	servedGroup        *Group
 	servedQuantumBytes int
 
+	localPath        *PathDelay // To this node's own disk.
 	inShare          inShareWindow
 	fairRate         fairRateMeter
 	neighborFairRate float64
@@ -97,8 +98,8 @@ type fairRateMeter struct {
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
-		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate,
-		inShare: inShareWindow{bandWindow: newBandWindow()},
+		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, localPath: &PathDelay{},
+		inShare: inShareWindow{bandWindow: bandWindow{sizeBytes: maxPointBytes}},
 	}
 }
 
@@ -171,7 +172,7 @@ func (s *Scheduler) getOverShareAllowance() float64 {
 	case s.hasOverduePromotion:
 		return queueAllowances[InShare]
 	case s.neighborFairRate > 0 && fairRate > s.neighborFairRate:
-		return queueAllowances[OverShare] * s.neighborFairRate / fairRate
+		return queueAllowances[OverShare] * max(s.neighborFairRate/fairRate, 0.5)
 	default:
 		return queueAllowances[OverShare]
 	}

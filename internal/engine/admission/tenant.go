@@ -124,7 +124,7 @@ func (t *Tenant) canPassOnArrival() bool {
 
 func (t *Tenant) canUseInShareBand() bool {
 	g := t.group
-	return !t.IsBacklogged() && (g.hasInShareRoom(1) || t.isSteady() && g.hasInShareRoom(stallWindowFactor))
+	return !t.IsBacklogged() && (g.hasInShareRoom(1) || t.isSteady() && g.hasInShareRoom(steadyWindowFactor))
 }
 
 // isSteady reports whether the tenant precedes the others when the in-share window is full. The first bursts of

@@ -16,7 +16,7 @@ type Window struct {
 
 // NewWindow returns the window of an idle disk.
 func NewWindow() *Window {
-	idle := pacedWindow{bandWindow: newBandWindow()}
+	idle := pacedWindow{bandWindow: bandWindow{sizeBytes: idleWindowBytes}}
 	return &Window{bands: [bandCount]pacedWindow{OverShare: idle, Bulk: idle}}
 }
 
@@ -29,9 +29,17 @@ func (w *Window) recordAcknowledgment(s *Scheduler, now, proposedAt time.Duratio
 	isProbeRound := w.roundStart < w.probeEnd
 	if w.recordDelay(now, proposedAt) && !isProbeRound {
 		overShareBytes := w.bands[OverShare].peakBytes
-		w.resizeBand(s, &w.bands[OverShare], s.getOverShareAllowance(), 0)
+		w.resizeBand(s, &w.bands[OverShare], w.getOverShareAllowance(s), 0)
 		w.resizeBand(s, &w.bands[Bulk], queueAllowances[Bulk], bulkToOverShareRatio*float64(overShareBytes))
 	}
+}
+
+// getOverShareAllowance rises to that of the in-share band as the disks' part of the delay falls from a half to none.
+// A paced disk is busy with a short queue, but processors need a long one for their batches and to outlast their pauses.
+func (w *Window) getOverShareAllowance(s *Scheduler) float64 {
+	diskFraction := float64(s.localPath.GetStandingDelay()) / float64(max(w.GetStandingDelay(), 1))
+	factor := 1 + max(0, 1-2*diskFraction)*(queueAllowances[InShare]/queueAllowances[OverShare]-1)
+	return min(factor*s.getOverShareAllowance(), queueAllowances[InShare])
 }
 
 func (w *Window) resizeBand(s *Scheduler, band *pacedWindow, allowance, minBytes float64) {
@@ -47,16 +55,20 @@ func (w *Window) resizeBand(s *Scheduler, band *pacedWindow, allowance, minBytes
 	band.nanosecondsPerByte = float64(min(delay, delayLimit)) / (pacingGain * band.sizeBytes)
 }
 
-// getAllowedBytes returns what band may have outstanding now.
-func (w *Window) getAllowedBytes(s *Scheduler, band Band, isCatchingUp bool) float64 {
-	switch sizeBytes := w.bands[band].sizeBytes; {
-	case s.now < w.probeEnd || s.inShare.cut.isActive:
-		return minWindowBytes
-	case isCatchingUp:
-		return min(sizeBytes, catchUpWindowBytes)
-	default:
-		return sizeBytes
+func (w *Window) isPausedByProbe(now time.Duration, band Band) bool {
+	return now < w.probeEnd && w.bands[band].outstandingBytes >= minWindowBytes
+}
+
+// hasRoom reports whether band may take one more item now.
+func (w *Window) hasRoom(s *Scheduler, band Band, isCatchingUp bool) bool {
+	window := &w.bands[band]
+	sizeBytes := window.sizeBytes
+	if s.now < w.probeEnd || s.inShare.cut.isActive {
+		sizeBytes = minWindowBytes
+	} else if isCatchingUp {
+		sizeBytes = min(sizeBytes, catchUpWindowBytes)
 	}
+	return float64(window.outstandingBytes) < sizeBytes && !window.isPacing(s.now)
 }
 
 // pacedWindow spreads a window over its round trip. A disk that gets a whole window at once idles during its sync.
@@ -92,8 +104,6 @@ type bandWindow struct {
 	outstandingBytes   int // Derived from log positions at each Scheduler.StartRound.
 	peakBytes          int // The highest outstandingBytes of this round trip.
 }
-
-func newBandWindow() bandWindow { return bandWindow{sizeBytes: idleWindowBytes} }
 
 func (b *bandWindow) addOutstanding(cost int) {
 	b.outstandingBytes += cost
