@@ -51,7 +51,11 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
 	t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
 	if t.schedulePoints(); t.pointEntry.queue != nil {
-		t.schedulePromotion(min(t.shareEntry.tag, s.promotionTime))
+		startTime := min(t.shareEntry.tag, s.promotionTime)
+		if !t.isSteady() { // It must not stay ahead of the steady tenants.
+			startTime = max(startTime, s.promotionTime-s.getSeconds(steadyBurstTime))
+		}
+		t.schedulePromotion(startTime)
 	}
 	return item
 }

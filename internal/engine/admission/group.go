@@ -173,8 +173,8 @@ func (g *Group) hasInShareRoom(factor float64) bool {
 	return !g.isBlocked && !g.isStalled && float64(s.inShare.outstandingBytes) < factor*s.inShare.sizeBytes
 }
 
-// hasSpareRoom reports whether band has room on a majority, and is not far ahead of any healthy replica, since
-// another group's majority may depend on that disk.
+// hasSpareRoom reports whether band has room on a majority. It also waits for the probe of every healthy replica, and
+// is not far ahead of any, since another group's majority may depend on that disk.
 func (g *Group) hasSpareRoom(band Band) bool {
 	s, isCatchingUp, margin := g.scheduler, g.isCatchingUp(band), 0
 	for _, member := range g.members {

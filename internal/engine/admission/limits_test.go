@@ -68,3 +68,14 @@ func TestExpiredAppendsDoNotUseTheTenantsRate(t *testing.T) {
 		t.Error("an append still waits behind the expired ones")
 	}
 }
+
+func TestRemovedLimitReleasesTheQueue(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{LimitRate: 1})
+	f.enqueuePoints(tenant, f.manualGroup, 3, 1000)
+	limitedBytes := f.runRounds(10 * time.Millisecond)
+	tenant.SetShare(largeShare)
+	if releasedBytes := f.runRounds(10 * time.Millisecond); limitedBytes != 1000 || releasedBytes != 2000 {
+		t.Errorf("admitted %d bytes under the limit and %d after it, expected 1000 and 2000", limitedBytes, releasedBytes)
+	}
+}

@@ -69,7 +69,7 @@ type Scheduler struct {
 	// promotionTime is the clock of the promotion queues, in seconds. It slows down while the shares exceed the capacity,
 	// so that each backlogged tenant gets the same fraction of its share.
 	promotionTime       float64
-	hasOverduePromotion bool
+	hasOverduePromotion bool // A backlogged tenant is more than the latency target behind its share.
 	// servedGroup gets the next servedQuantumBytes of the over-share band, so that a small window makes few entries.
 	servedGroup        *Group
 	servedQuantumBytes int

@@ -1,8 +1,6 @@
 package admission
 
-import (
-	"time"
-)
+import "time"
 
 // maxPointBytes is the highest cost of a point append or a chunk.
 const maxPointBytes = 64 << 10
@@ -55,6 +53,9 @@ func (t *Tenant) SetShare(share Share) {
 	t.limitRate, t.maxShareRate = float64(share.LimitRate), pointCapacityFactor*float64(share.PointCapacity)
 	if t.limitRate > 0 {
 		t.maxShareRate = min(t.maxShareRate, t.limitRate)
+	}
+	if limited := &t.group.limitedTenants; t.shareEntry.queue == limited {
+		t.shareEntry.moveTo(limited, 0) // The next round applies the new limit.
 	}
 }
 
@@ -133,7 +134,7 @@ func (t *Tenant) isSteady() bool {
 	s := t.group.scheduler
 	isNew := s.now-t.activeSince < s.getTime(burstTime)
 	isBursting := t.getLeadBytes() > t.shareRate*s.getSeconds(steadyBurstTime)
-	fillsWindow := s.now-t.waitedAt < s.getTime(burstTime) && t.getRatePerWeight() > s.fairRate.average/2
+	fillsWindow := s.now-t.waitedAt < s.getTime(burstTime) && t.getRatePerWeight() > busyRateFactor*s.fairRate.average
 	return !isNew && !isBursting && !fillsWindow
 }
 

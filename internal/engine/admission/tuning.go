@@ -36,6 +36,8 @@ const (
 	establishedRateFactor = 2
 	fairRateFactor        = 8
 	pointCapacityFactor   = 0.25
+	// busyRateFactor is the fraction of the fair rate above which a tenant can be what fills the in-share window.
+	busyRateFactor = 0.75
 
 	// minWindowBytes is the least size of a window, and its additive increase.
 	minWindowBytes = 16 << 10
