@@ -160,4 +160,4 @@ The pool also released its reserve every 2 s and allocated it again, so a busy n
 
 Allocating buffers in a job changed the random schedule of `TestFullDiskAllowsReadsRestartAndTrim`, and it failed. With 200 seeds, over half failed: the test had passed by luck.
 A crash restored removed segments, only a finished checkpoint reclaimed them, and the checkpoint lacked their space. A node that starts with low space now reclaims at once.
-About a tenth of the seeds still fail, as far as examined because three boots and their checkpoints use up a reserve that is 64 KiB at the test's sizes. That is the documented limit: writes then wait until space is freed.
+About a tenth of the seeds still fail, as far as examined because three boots and their checkpoints use up a reserve that is 64 KiB at the test's sizes. [A full disk](full-disk.md) removed that limit.
