@@ -20,11 +20,11 @@ const (
 //
 // The limit falls in each second with repeated stalls, but below a rate that had none only if they persist. It
 // rises by a hundredth in each second without stalls. If even the lowest rate does not halve the stalls, they have
-// another cause, and no limit applies for growthTime.
+// another cause, and no limit applies for growthTime unless they double.
 type stallLimit struct {
 	rate           float64 // 0 means unlimited.
 	provenRate     float64
-	unlimitedShare float64 // The stalled share of the last second without a limit.
+	referenceShare float64 // The stalled share of the second before the limit last began or ended.
 	retryTime      time.Duration
 	wasStalled     bool // In the last second.
 
@@ -67,14 +67,14 @@ func (l *stallLimit) lowerRate(now time.Duration, usedRate, stalledShare, minRat
 	loweredRate := max(usedRate, l.provenRate) * margin
 	switch {
 	case l.rate == 0:
-		if now >= l.retryTime && usedRate > minRate {
-			l.rate, l.unlimitedShare = loweredRate, stalledShare
+		if (now >= l.retryTime || stalledShare > 2*l.referenceShare) && usedRate > minRate {
+			l.rate, l.referenceShare = loweredRate, stalledShare
 		}
 	case !isPersistent && l.rate <= l.provenRate:
 	case l.rate > minRate:
 		l.rate = min(loweredRate, l.rate*margin)
-	case stalledShare > l.unlimitedShare/2:
-		l.rate, l.retryTime = 0, now+growthTime
+	case stalledShare > l.referenceShare/2:
+		l.rate, l.referenceShare, l.retryTime = 0, stalledShare, now+growthTime
 	}
 }
 

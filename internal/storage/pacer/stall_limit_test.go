@@ -84,3 +84,22 @@ func TestSortKeepsUpDespiteOccasionalStallsOfAnotherCause(t *testing.T) {
 		t.Fatalf("sort = %+v/s, expected at least 100 MB", rates[Sort])
 	}
 }
+
+func TestLimitReturnsAtOnceIfStallsGrowWithoutIt(t *testing.T) {
+	const minRate, threshold = 1000, time.Millisecond
+	var limit stallLimit
+	var now time.Duration
+	runSecond := func(usage int, stall time.Duration) {
+		limit.usage = usage
+		for range 10 {
+			now += time.Second / 10
+			limit.recordFlush(now, stall, threshold, minRate)
+		}
+	}
+	for runSecond(2*minRate, 5*threshold); limit.rate != 0; {
+		runSecond(int(limit.rate), 5*threshold)
+	}
+	if runSecond(2*minRate, 25*threshold); limit.rate == 0 {
+		t.Fatal("rate = 0 (unlimited) after the stalls grew fivefold, expected a limit")
+	}
+}
