@@ -31,3 +31,5 @@ One run on 3 nodes with TLS and `GOMAXPROCS=2`, on a machine with other load: ea
 ## What went wrong
 
 A node restarted right after SIGTERM failed with "data directory is in use". The old process already showed as a zombie, probably while its other threads were still ending. The daemon now retries the lock for a second.
+
+[tenant-gate.md](tenant-gate.md) replaces the per-stream limits of this entry.

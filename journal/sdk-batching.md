@@ -128,3 +128,5 @@ still takes the mutex for each append; that case was not measured again.
   An immutable copy of the Go map takes 0.13 µs.
 - A mutex per stream was rejected without a trial. A producer would still block behind any preempted sender, and `Writer` ordering, holds and the sweep would need two locks.
 - The expected cause was the mutex alone. With idle cores the old code also reached 1,000,000/s.
+
+[append-transport.md](append-transport.md) replaces the fixed interval, and measures these parts again.

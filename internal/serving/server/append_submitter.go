@@ -162,7 +162,8 @@ func (s *appendSubmitter) decodeAppend(data []byte, summary appendSummary, pendi
 	pending.Key, pending.AfterKey = pending.keyBuffer[:0], pending.afterKeyBuffer[:0]
 	isBulk, failure := convertAppend(&s.request, &pending.Append.Append)
 	if isBulk {
-		return newTooLarge("AppendStream takes point appends, which cost at most %d: use Upload or Append", fairlogv1.MaxPointCost)
+		return newTooLarge("AppendStream takes point appends, which cost at most %d: use Upload or Append",
+			fairlogv1.MaxPointCost)
 	}
 	return failure
 }
@@ -172,7 +173,8 @@ func (s *appendSubmitter) checkAfterRequestID(pending *streamAppend, tenant *str
 	switch afterID := s.request.AfterRequestId; {
 	case afterID == 0:
 	case afterID >= pending.RequestID || pending.AfterKey == nil:
-		return newInvalidArgument("after_request_id is %d: it requires after_key, and must be below request_id %d", afterID, pending.RequestID)
+		return newInvalidArgument("after_request_id is %d: it requires after_key, and must be below request_id %d",
+			afterID, pending.RequestID)
 	case afterID <= tenant.lastRefusedID:
 		return fairlogv1.NewRefusal(fairlogv1.Reason_PREDECESSOR_MISSING, "after_request_id or a later request was refused")
 	}

@@ -57,7 +57,8 @@ func encodePage(records []*fairlogv1.Record, recordsField protowire.Number, enve
 		}
 		record.Data = nil
 		sizeBytes := record.SizeVT()
-		buffer = appendFieldHeader(buffer, recordsField, sizeBytes+protowire.SizeTag(recordDataField)+protowire.SizeBytes(len(data)))
+		dataFieldBytes := protowire.SizeTag(recordDataField) + protowire.SizeBytes(len(data))
+		buffer = appendFieldHeader(buffer, recordsField, sizeBytes+dataFieldBytes)
 		buffer = appendFieldHeader(appendMessage(buffer, record, sizeBytes), recordDataField, len(data))
 		encoded.prefix, buffer = append(encoded.prefix, mem.SliceBuffer(buffer), mem.SliceBuffer(data)), buffer[len(buffer):]
 	}

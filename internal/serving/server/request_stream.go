@@ -51,7 +51,9 @@ func (r streamRegistrar) RegisterService(service *grpc.ServiceDesc, implementati
 
 func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 	return func(implementation any, stream grpc.ServerStream) error {
-		wrapped := &requestStream{ServerStream: stream, account: getCaller(stream.Context()).account, isClientStream: method.ClientStreams}
+		wrapped := &requestStream{
+			ServerStream: stream, account: getCaller(stream.Context()).account, isClientStream: method.ClientStreams,
+		}
 		err := method.Handler(implementation, wrapped)
 		if wrapped.hasWindow {
 			wrapped.account.Release(gate.UnreadBytes, streamWindowBytes)

@@ -1,0 +1,26 @@
+package server
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+func TestEncodedPageEqualsItsMessage(t *testing.T) {
+	expected := &fairlogv1.TailResponse{Tenant: "alpha", NextOffset: 6}
+	for offset, dataBytes := range []int{minAliasedBytes, 0, minAliasedBytes - 1, 1 << 20, 1, minAliasedBytes} {
+		expected.Records = append(expected.Records, &fairlogv1.Record{
+			Offset: uint64(offset), Data: makeRandomBytes(dataBytes), BinaryIdempotencyKey: makeRandomBytes(255),
+			Headers: map[string]string{"name": string(make([]byte, 3000))},
+		})
+	}
+	envelope, actual := expected.CloneVT(), new(fairlogv1.TailResponse)
+	records := envelope.Records
+	envelope.Records = nil
+	encoded := must(serverCodec{}.Marshal(encodePage(records, tailRecordsField, envelope)))
+	if err := proto.Unmarshal(encoded.Materialize(), actual); err != nil || !proto.Equal(actual, expected) {
+		t.Errorf("the decoded page differs from its message, with error %v", err)
+	}
+}
