@@ -48,12 +48,13 @@ type Options struct {
 
 // Gate has the pools and the accounts of one node.
 type Gate struct {
-	options      Options
-	pools        [resourceCount]pool
-	inbox        inbox
-	shared       *Account
-	anonymous    *Account
-	delayedCount atomic.Int32 // Accounts that wait for processor time.
+	options       Options
+	pools         [resourceCount]pool
+	inbox         inbox
+	shared        *Account
+	anonymous     *Account
+	delayedCount  atomic.Int32 // Accounts that wait for processor time.
+	delayedWeight atomic.Int64 // The sum of their weights.
 
 	mutex      sync.RWMutex
 	accounts   map[uint64]*Account

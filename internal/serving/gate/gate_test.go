@@ -143,3 +143,24 @@ func TestWorkOfAllCallersOfATenantIsLimitedTogether(t *testing.T) {
 }
 
 func (e *recordingEngine) PrepareAppend(*nodeapi.Append) {}
+
+func TestManyDelayedTenantsShrinkOnlyThePartsOfTheirEquals(t *testing.T) {
+	g, _, _ := newTestGate()
+	const delayedCount = 97
+	for tenantID := range uint64(delayedCount) {
+		account := g.GetAccount(100 + tenantID)
+		account.ChargeWork(time.Hour)
+		go account.AwaitWork(t.Context().Done(), 0)
+	}
+	for g.delayedWeight.Load() < delayedCount*minWeight {
+		time.Sleep(time.Millisecond)
+	}
+	g.GetAccount(2).weight.Store(delayedCount * minWeight)
+	for tenantID, expected := range map[uint64]time.Duration{1: 25 * time.Hour, 2: time.Hour} {
+		account := g.GetAccount(tenantID)
+		account.ChargeWork(time.Hour)
+		if actual := account.meter.getDelay().Round(time.Hour); actual != expected {
+			t.Errorf("delay of tenant %d after an hour of work = %v, expected %v", tenantID, actual, expected)
+		}
+	}
+}

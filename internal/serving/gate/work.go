@@ -25,10 +25,12 @@ const workBurstTime = 20 * time.Millisecond
 //
 // Go's scheduler has no priorities, and polls the network late while every core is busy. So a tenant
 // is limited even on an idle node: to a quarter of the cores, and n tenants to 1/(n+3) each, like a pool.
+// A tenant counts those with a lower guaranteed rate than its own in proportion to that rate.
 type workMeter struct {
-	paidTime    atomic.Int64
-	waiterCount atomic.Int32
-	firstWaiter chan struct{} // A FIFO lock. Only its holder watches paidTime.
+	paidTime      atomic.Int64
+	waiterCount   atomic.Int32
+	delayedWeight atomic.Int64  // The account's part of Gate.delayedWeight.
+	firstWaiter   chan struct{} // A FIFO lock. Only its holder watches paidTime.
 }
 
 // ChargeWork adds work to the tenant's debt. The shared account has no limit.
@@ -36,8 +38,9 @@ func (a *Account) ChargeWork(work time.Duration) {
 	if a.IsShared() {
 		return
 	}
-	partCount := fairpool.FreeDivisor + max(a.gate.delayedCount.Load(), 1)
-	now, duration := int64(ReadClock()), int64(work)*int64(partCount)/int64(a.gate.options.CoreCount)
+	delayedCount := min(int64(a.gate.delayedCount.Load()), a.gate.delayedWeight.Load()/int64(a.weight.Load()))
+	partCount := fairpool.FreeDivisor + max(delayedCount, 1)
+	now, duration := int64(ReadClock()), int64(work)*partCount/int64(a.gate.options.CoreCount)
 	for paidTime := &a.meter.paidTime; ; {
 		if previous := paidTime.Load(); paidTime.CompareAndSwap(previous, max(previous, now)+duration) {
 			return
@@ -55,10 +58,12 @@ func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {
 	}
 	if m.waiterCount.Add(1) == 1 {
 		a.gate.delayedCount.Add(1)
+		a.setDelayedWeight(int64(a.weight.Load()))
 	}
 	defer func() {
 		if m.waiterCount.Add(-1) == 0 {
 			a.gate.delayedCount.Add(-1)
+			a.setDelayedWeight(0)
 		}
 	}()
 	select {
@@ -75,6 +80,10 @@ func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {
 		}
 	}
 	a.ChargeWork(work)
+}
+
+func (a *Account) setDelayedWeight(weight int64) {
+	a.gate.delayedWeight.Add(weight - a.meter.delayedWeight.Swap(weight))
 }
 
 func (m *workMeter) getDelay() time.Duration {
