@@ -38,6 +38,7 @@ func newStatusCommand() *cobra.Command {
 				fmt.Fprintf(table, "\nformat version %d, point capacity %s/s, latency target %g ms",
 					status.FormatVersion, humanize.Bytes(status.PointCapacity), status.LatencyTargetMs)
 				fmt.Fprintf(table, "\n%s", summarizeBalancing(status))
+				fmt.Fprintf(table, "\n%s", summarizeArchive(status))
 			}
 			fmt.Fprintf(table, "\n%d of %s with a leader, %s\n", ledCount, formatCount(len(status.Groups), "group"), formatCount(len(status.Problems), "problem"))
 			for index, problem := range status.Problems {
@@ -96,4 +97,15 @@ func writeGroupRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
 		fmt.Fprintf(table, "%d\t%s\t%v\t%v\t%s\t%t\n", group.GetId(), leader, group.GetReplicaNodeIds(), group.GetLaggingNodeIds(),
 			humanize.Bytes(group.GetOutstandingBytes()), group.GetReconfiguring())
 	}
+}
+
+func summarizeArchive(status *fairlogv1.GetStatusResponse) string {
+	summary, lagSeconds := "no archive", 0.0
+	for _, node := range status.Nodes {
+		if archive := node.Report.GetArchive(); archive != nil {
+			lagSeconds = max(lagSeconds, archive.LagSeconds)
+			summary = fmt.Sprintf("archive lag %.0f s", lagSeconds)
+		}
+	}
+	return summary
 }

@@ -145,13 +145,8 @@ func (c Chain) PutSegment(id groupstate.SegmentID, b *Builder, part *archivepb.P
 	return sizeBytes, c.Archive.CheckCreated() // A directory also accepts objects after its filesystem has been unmounted.
 }
 
-// findFirstNeeded returns the first segment that may have a record or a key which the head's state retains.
-func (c Chain) findFirstNeeded() (segment, error) {
-	head, err := c.Archive.loadSegment(c.getName(c.Head))
-	if err != nil {
-		return segment{}, err
-	}
-	log := head.DecodeLog()
+// findFirstNeeded returns the first segment that may have a record or a key which log retains.
+func (c Chain) findFirstNeeded(log *groupstate.Log) (segment, error) {
 	return c.findSegment(func(link *archivepb.Link) bool {
 		return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.KeyHorizon
 	})
@@ -159,7 +154,11 @@ func (c Chain) findFirstNeeded() (segment, error) {
 
 // DeleteExpired deletes the segments whose records are trimmed and whose keys have expired.
 func (c Chain) DeleteExpired() error {
-	first, err := c.findFirstNeeded()
+	head, err := c.Archive.loadSegment(c.getName(c.Head))
+	if err != nil {
+		return err
+	}
+	first, err := c.findFirstNeeded(head.DecodeLog())
 	if err != nil || first.getLink().Sequence == 1 {
 		return err
 	}

@@ -69,7 +69,7 @@ func (h *History) includePart(part Part) {
 // iterateParts yields the parts in order. It ends after an error.
 func (h *History) iterateParts(yield func(Part, error) bool) {
 	if h.chain.Head.Sequence != 0 {
-		current, err := h.chain.findFirstNeeded()
+		current, err := h.chain.findFirstNeeded(&h.Log)
 		for {
 			if !yield(current.Part, err) || err != nil {
 				return

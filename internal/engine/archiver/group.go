@@ -195,7 +195,11 @@ func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 		return true
 	}
 	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt
-	return t.hasPending(kindSegment) && (isFlushed || t.getPendingAge(kindSegment, elapsed) >= maxSegmentDelayIntervals*s.config.Interval)
+	maxDelay := maxSegmentDelayIntervals * s.config.Interval
+	if g.term.GetSpaceLevel() != storage.SpaceAvailable { // A few live appends keep a whole file, and a copy needs space.
+		maxDelay = collectionIntervals * s.config.Interval
+	}
+	return t.hasPending(kindSegment) && (isFlushed || t.getPendingAge(kindSegment, elapsed) >= maxDelay)
 }
 
 // isArchiveShared reports whether each replica's node has reached the archive, so that it is not one node's directory.

@@ -102,6 +102,9 @@ func NewService(config Config) *Service {
 	return &Service{config: config}
 }
 
+// GetLocalAge returns Options.LocalAge.
+func (s *Service) GetLocalAge() time.Duration { return s.config.LocalAge }
+
 // getObjectBytes returns the size at which an object takes no more appends.
 func (s *Service) getObjectBytes() int { return s.config.MemoryBytes / 8 }
 

@@ -91,6 +91,8 @@ func (s *Server) describeRequest(operation string, request proto.Message) auditE
 		if tenant := s.metadata.GetTenantByName(entry.tenant); tenant != nil {
 			entry.oldValues = listFields(s.metadata.DescribeTenant(tenant), true)
 		}
+	case *metadatapb.FinishRestore:
+		entry.tenant = s.metadata.GetTenant(request.TenantId).GetName()
 	case *fairlogv1.UpdateNodeRequest:
 		entry.oldValues = listFields(s.metadata.GetNode(request.NodeId), false)
 	case *fairlogv1.UpdateClusterRequest:

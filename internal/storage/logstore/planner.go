@@ -65,7 +65,8 @@ func (p *policy) getExpiryHorizon(t *table) time.Duration {
 // isExpiring reports whether retention will trim all of a section within horizon.
 func (p *policy) isExpiring(log *logState, live *section, horizon time.Duration) bool {
 	age := time.Duration(p.now - live.end.PreviousCommitTime)
-	if log.retentionAge > 0 && log.retentionAge-age <= horizon {
+	isEvicted := live.end.Offset <= log.evictionOffset && log.evictionAge-age <= horizon
+	if isEvicted || log.retentionAge > 0 && log.retentionAge-age <= horizon {
 		return true
 	}
 	// Extrapolate the rate at which the log has grown since the append before the section, or else since its last.

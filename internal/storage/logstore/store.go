@@ -51,6 +51,8 @@ type logState struct {
 	memtableStart  Boundary
 	retentionAge   time.Duration
 	retentionBytes uint64
+	evictionOffset uint64
+	evictionAge    time.Duration
 }
 
 // openLog is a logState and what only the loop uses.
@@ -241,6 +243,13 @@ func (s *Store) SetRetention(logID uint64, age time.Duration, bytes uint64) {
 	}
 	log := s.getOrCreateLog(logID)
 	log.retentionAge, log.retentionBytes = age, bytes
+}
+
+// SetEviction is like SetRetention, but applies only to the appends below offset, and an age of 0 is no exception.
+func (s *Store) SetEviction(logID, offset uint64, age time.Duration) {
+	if log := s.logsByID.Get(logID); log != nil {
+		log.evictionOffset, log.evictionAge = offset, age
+	}
 }
 
 // reportDamage passes err to OnFatal if it reports damage.

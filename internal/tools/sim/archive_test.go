@@ -11,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 // With these options, an object is full at objectBytes.
@@ -199,5 +200,33 @@ func TestDamagedChainStopsOnlyItsOwnTenant(t *testing.T) {
 		report := s.findLeader(scriptGroupID).process.engine.GetReport().Archive
 		s.assertTrue(report.ErrorCount > 0 && s.getAppliedLog().GetLocalBytes() > objectBytes, "report = {%v}, expected errors and no eviction", report)
 		mustSucceed(s.bucket.Memory.Put(name, original))
+	})
+}
+
+func TestDisksThatFillDuringAnOutageEmptyAfterIt(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.archive = archiver.Options{Interval: time.Second, LocalAge: time.Hour}
+	runScriptWith(t, sizes, func(s *script) {
+		s.bucket.isDown = true
+		for _, m := range s.machines {
+			m.disk.setFreeBytes(24 << 20)
+		}
+		isFull := func(m *machine) bool { return m.process.store.GetSpace().Level == storage.SpaceFull }
+		large := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		for range 150 {
+			s.store(s.newWrite(large, 1, 60000))
+			s.store(s.newPayment())
+		}
+		s.waitFor("full disks", func() bool {
+			for _, m := range s.machines {
+				m.disk.setFreeBytes(0)
+			}
+			s.advance(2 * time.Second)
+			return isFull(s.a) && isFull(s.b) && isFull(s.c)
+		})
+		s.submitTo(s.getTenantLeader(), s.newPayment()).expectReason(fairlogv1.Reason_DISK_FULL)
+		s.bucket.isDown = false
+		s.waitForEviction()
+		s.store(s.newPayment())
 	})
 }
