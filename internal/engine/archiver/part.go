@@ -87,7 +87,11 @@ func (p *part) copyKeys() {
 		p.copyAppends()
 		return
 	}
-	if u.getFreeBytes() <= 0 || !u.group.isArchivable(p.tracker) {
+	if !u.canExport && p.log.Start.Offset <= p.from.End.Offset {
+		p.copyAppends()
+		return
+	}
+	if !u.canExport || u.getFreeBytes() <= 0 || !u.group.isArchivable(p.tracker) {
 		p.finish(nil)
 		return
 	}

@@ -8,10 +8,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 // maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
 const maxUploadCount = 16
+
+const checkpointTimeout = time.Minute
 
 // The classes of uploads, from the highest priority. A log with a backlog thus adds nothing to the lag of the others.
 const (
@@ -38,6 +41,7 @@ type upload struct {
 	trackers []*tracker // A segment has one.
 
 	startedAt     int64 // On the group's elapsed clock.
+	canExport     bool
 	reservedBytes int
 	contentBytes  int // Before compression.
 	builder       archive.Builder
@@ -112,12 +116,26 @@ func (u *upload) start() {
 	u.uploads.runningCount++
 	u.uploads.reservedBytes += u.reservedBytes
 	u.config.Loop.Go(func() { u.builder.Reserve(u.reservedBytes) }, func() {
-		if needsKeys { // An export has only the keys that a checkpoint has flushed.
-			u.config.Store.RequestCheckpoint(u.startNextPart)
+		if needsKeys && u.config.Store.GetSpace().Level != storage.SpaceFull {
+			u.awaitCheckpoint()
 		} else {
 			u.startNextPart()
 		}
 	})
+}
+
+// awaitCheckpoint precedes an export, which has only flushed keys. If the disk fills meanwhile, the checkpoint can
+// depend on this upload's eviction, so the upload then continues without keys.
+func (u *upload) awaitCheckpoint() {
+	isWaiting := true
+	resume := func(hasCheckpoint bool) {
+		if isWaiting {
+			isWaiting, u.canExport = false, hasCheckpoint
+			u.startNextPart()
+		}
+	}
+	u.config.Store.RequestCheckpoint(func() { resume(true) })
+	u.config.Loop.After(checkpointTimeout, func() { resume(false) })
 }
 
 func (u *upload) getFreeBytes() int { return u.getObjectBytes() - u.contentBytes }

@@ -65,7 +65,7 @@ func (p *policy) getExpiryHorizon(t *table) time.Duration {
 // isExpiring reports whether retention will trim all of a section within horizon.
 func (p *policy) isExpiring(log *logState, live *section, horizon time.Duration) bool {
 	age := time.Duration(p.now - live.end.PreviousCommitTime)
-	isEvicted := live.end.Offset <= log.evictionOffset && log.evictionAge-age <= horizon
+	isEvicted := log.evictionOffset > 0 && live.end.Offset <= log.evictionOffset && log.evictionAge-age <= horizon
 	if isEvicted || log.retentionAge > 0 && log.retentionAge-age <= horizon {
 		return true
 	}
