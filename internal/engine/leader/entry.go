@@ -125,6 +125,7 @@ func (term *Term) HandleApplied(index uint64) {
 		return
 	}
 	applied := fifo.PopFirst(&term.proposals)
+	term.unconfirmedTailDeadline = applied.proposedAt + maxUnconfirmedTailTime
 	term.set.rounds.recordCommit(applied.round)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)

@@ -74,10 +74,15 @@ func refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Failure {
 	return failure
 }
 
+// maxUnconfirmedTailTime is how long after the proposal of a committed entry a tail needs no read barrier. It bounds
+// the time for which a replaced leader serves the records of a tenant that has been deleted since.
+const maxUnconfirmedTailTime = 100 * time.Millisecond
+
 // Read implements nodeapi.Engine.
 func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	runQuery(s, request.TenantID, done, func(t *tenant, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-		if request.Tailing && request.Offset < t.getApplied().EndOffset {
+		hasLedRecently := s.loop.Now() < t.term.unconfirmedTailDeadline
+		if request.Tailing && hasLedRecently && request.Offset < t.getApplied().EndOffset {
 			t.readApplied(request, done)
 			return
 		}

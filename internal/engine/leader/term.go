@@ -53,6 +53,8 @@ type Term struct {
 	// Both are in the order of their rounds, indexes and deadlines.
 	readBarriers, proposalBarriers barrierQueue
 
+	unconfirmedTailDeadline time.Duration // See maxUnconfirmedTailTime.
+
 	isHeld     bool
 	spaceLevel storage.SpaceLevel
 	pointRate  admission.Rate

@@ -161,7 +161,7 @@ type ReadRequest struct {
 	Offset    uint64
 	SinceTime int64 // If not 0, it replaces Offset by the first append with at least this commit time.
 	MaxBytes  int   // Of stored appends. Only the first append can exceed it.
-	// Tailing skips the read barrier where the result has records. They are committed, but may not be the newest.
+	// Tailing may skip the read barrier where the result has records. They are committed, but may not be the newest.
 	Tailing bool
 }
 

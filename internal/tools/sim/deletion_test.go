@@ -21,3 +21,18 @@ func TestLeaderWithStaleMetadataDoesNotServeADeletedTenant(t *testing.T) {
 		s.readFrom(leader, nodeapi.ReadRequest{}).expectReason(fairlogv1.Reason_TENANT_NOT_FOUND)
 	})
 }
+
+func TestReplacedLeaderServesNoTailOfADeletedTenant(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.setIsolated(true)
+		s.a.process.isPaused = true
+		s.waitForLeader(s.a)
+		s.deleteTenant(s.tenant, nil)
+		s.waitFor("the confirmed deletion", func() bool {
+			return s.metadata.GetTenant(s.tenant.id) == nil && len(s.metadata.ListUnconfirmedDeletions(scriptGroupID)) == 0
+		})
+		s.a.process.resumeLoop()
+		tail := s.readFrom(s.a, nodeapi.ReadRequest{MaxBytes: 1, Tailing: true})
+		tail.expectReason(fairlogv1.Reason_NOT_LEADER, fairlogv1.Reason_LEADERSHIP_LOST)
+	})
+}

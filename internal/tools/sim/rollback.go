@@ -65,7 +65,7 @@ func (m *machine) rollBackDisk(b *backup, isReboot bool) {
 	m.simulation.model.recordSynced(m.id, b.attemptIDs)
 	m.simulation.model.raft.forgetCandidacies(m)
 	m.isDamaged = m.isDamaged || b.diskID != m.diskID // The node must quarantine a directory that has been replaced.
-	m.diskID, m.isRolledBack, m.hasForked = b.diskID, true, true
+	m.diskID, m.isRolledBack, m.hasForked, m.hasWrongLineage = b.diskID, true, true, false
 	m.watchCatchUp()
 }
 
