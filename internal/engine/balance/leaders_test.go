@@ -104,6 +104,18 @@ func TestFirstTransfer(t *testing.T) {
 		{name: "leaving with its successor", prepare: func(c *cell) {
 			c.view.Groups[1].IsLeaving, c.view.Groups[1].Successors = true, []Successor{{c.b, true}}
 		}},
+		{name: "leaving beside misaddressed nodes", prepare: func(c *cell) {
+			c.view.Groups[1].IsLeaving, c.b.IsMisaddressed, c.c.IsMisaddressed = true, true, true
+		}},
+		{name: "slow disk whose only successor in a joint configuration is as slow", prepare: func(c *cell) {
+			other := &Node{DiskDelay: slowDisk, IsAvailable: true}
+			c.slowDisks(slowDisk, c.self)
+			c.view.Groups = []Group{{Voters: []*Node{c.self, c.b, c.c, other}, Successors: []Successor{{Node: other}}}}
+		}},
+		{name: "idle peer that is leaving", prepare: func(c *cell) {
+			c.removeLeadershipsOfB()
+			c.view.Groups[0].Successors[0].IsLeaving, c.view.Groups[1].Successors[0].IsLeaving = true, true
+		}},
 		{"idle peer", (*cell).removeLeadershipsOfB, Transfer{1, 2, CauseLoad}, 2000},
 		{name: "idle peer that is excluded", prepare: func(c *cell) {
 			c.removeLeadershipsOfB()
@@ -191,5 +203,15 @@ func TestChooseSuccessorRanksDefects(t *testing.T) {
 		if actual, exists := ChooseSuccessor(successors); !exists || actual != successors[1] {
 			t.Errorf("defect %d: successor = %+v, expected node 3", index, actual.Node)
 		}
+	}
+}
+
+func TestLeavingNodeWaitsForAHealthySuccessor(t *testing.T) {
+	c := newCell()
+	c.slowDisks(time.Second, c.b)
+	c.waitForTransfer(time.Second)
+	c.view.Groups[0].IsLeaving, c.view.Groups[0].Successors = true, []Successor{{Node: c.b}}
+	if actual := c.waitForTransfer(time.Minute); actual != (Transfer{}) {
+		t.Fatalf("transfer = %v, expected none", actual)
 	}
 }
