@@ -61,7 +61,9 @@ func (n *Node) sendEntries() {
 		if isCatchUp && !p.Status.Slow && !isUrgent {
 			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.Window.GetSize())-p.CatchUpBytes)
 		}
-		isSpare := isCatchUp && !isUrgent || p.Status.Slow && g.hasFastQuorum()
+		// One slow flush must not make a follower fall behind, because the other follower may fail next.
+		isPersistentlySlow := p.Status.Slow && n.balance.leaders.IsSlow(p.ID)
+		isSpare := isCatchUp && !isUrgent || isPersistentlySlow && g.hasFastQuorum()
 		if isSpare {
 			budgetBytes = min(budgetBytes, p.Link.GetFreeBytes())
 		}

@@ -135,6 +135,19 @@ func TestQuorumTrafficGoesFirstOnASaturatedLink(t *testing.T) {
 		s.t.Logf("the slow replica applied %d of %d entries", appliedCount, leaderCount)
 		s.assertTrue(appliedCount > leaderCount/3, "the slow replica applied %d entries, expected half of %d", appliedCount, leaderCount)
 	})
+	runCase("a brief stall leaves no replica behind", func(s *script, _ *load) {
+		s.advance(2 * time.Second)
+		s.getLink(s.a.id, s.c.id).extraDelay = 10 * time.Millisecond // It looks like a queue.
+		s.getLink(s.a.id, s.b.id).extraDelay = 10 * time.Millisecond
+		s.c.disk.syncDelay = 30 * time.Millisecond
+		s.after(50*time.Millisecond, func() { s.c.disk.syncDelay = 0 })
+		for range 50 {
+			s.advance(10 * time.Millisecond)
+			for _, progress := range s.a.getReplicaReport().Progress {
+				s.assertTrue(!progress.Lagging, "node %d lags", progress.NodeId)
+			}
+		}
+	})
 	runCase("catch-up", func(s *script, payments *load) {
 		s.c.stopNode(false)
 		s.a.egressBandwidth = 2 * egressBandwidth
