@@ -37,7 +37,8 @@ campaigned last, and the other waited for its timer. A replica that refuses a pr
 Without resets the median is 544 ms and the longest 655. Crossed pre-votes split the vote and cost an election timeout, so the higher ID now yields.
 
 Wrong guess: that this would bring a real power loss under 300 ms. On three virtual machines at 20,000 writes/s, one run gave 721 ms before and 669 ms after.
-@RESET@ The election timeout therefore decides. Meeting 300 ms needs a silence limit near 150 ms in the followers and in the SDK, which was not tried.
+In another, a client that polled the machine every 5 ms got its reset only after 424 ms of silence. So the reset gains little over the election timeout.
+Meeting 300 ms needs a silence limit near 150 ms in the followers and in the SDK, which was not tried.
 
 ## Tests
 Eighteen rules of this package, the transfer and the election were disabled one at a time. Five changed no test, and have tests now.
