@@ -105,6 +105,9 @@ func TestCellWithHalfOfAllWritesIsBalancedWithinFiveMinutes(t *testing.T) {
 		cellCount, groupCount, tenantCount int
 		zipfExponent                       float64
 	}{{4, 64, 3000, 0}, {4, 64, 3000, 0.7}, {32, 1024, 30_000, 0}, {32, 1024, 30_000, 0.6}} {
+		if testing.Short() && test.cellCount > 4 {
+			continue
+		}
 		m := newModel(test.cellCount, test.groupCount, test.tenantCount)
 		hot := m.listCellTenants(0)
 		for index, rank := range m.random.Perm(len(hot)) {
