@@ -20,7 +20,7 @@ The rejected options fail on a schedule, not on a number. Those marked as mutant
 | The leader's old acknowledgments | Raising the term at every reboot would cause an election in each of the node's groups | The leader resets its own progress for that follower. etcd raft's match index cannot be lowered, but it commits only entries within the floor |
 | A witnessed rollback | Quarantine, as before: one returning node could then make a running majority set its data aside | The disk catches up in place. It is still quarantined beside a peer of the first release, which cannot answer |
 | Replicas created after the start | Trusting them: an old disk creates a replica again under the same ID (mutant). Asking everyone: no drain or new group during an outage | One metadata sync gives the highest ID that can have existed. Higher ones are trusted |
-| A new cluster | Asking everyone: two of three nodes could no longer start it | A first boot and a majority in term 1. A copy from before the first start is therefore not covered |
+| A new cluster | Asking everyone: two of three nodes could no longer start it | A first boot and a majority in term 1. A copy from before the first start broke that; [a fixed pair](rollback-review.md) replaced the majority |
 
 ## Wrong guesses
 
