@@ -221,3 +221,99 @@ It was off for the rest of the fill, the payments, the verification and the rest
 Three 8-core machines each ran `cold-replay.yaml` on 513680c and on 5081058. The single reader had 278, 189 and 227 MB/s against 217, 250 and 238, so no change is evident, and one run missed 200.
 The 50 readers had 484, 317 and 554 MB/s against 713, 630 and 569: lower in all three pairs. 3a25b0b, which closes the stream of a reader that goes back, was the suspect.
 Four more pairs, in both orders and with compaction after 10 s, did not repeat it: 456, 421, 574 and 311 MB/s against 542, 428, 530 and 290. The single reader had 216, 200, 189 and 196 against 235, 231, 228 and 152.
+
+## Figures of the first release
+
+Commit 8a973ee unless another is named, with all nodes and the generator on one AMD EPYC virtual machine of 8 cores and 32 GiB. Data was on tmpfs, with **modelled disks** (1 ms for each fsync, 400 MB/s).
+Each workload ran three times, on three machines whose speed varies by a third or more, and the cells list the runs in the same order. Every run passed verification.
+**One run of `deep-state` and two of `cold-replay` failed their `expect` limits.** Figures that miss a limit are bold. A window is 5 s.
+Run a workload with the command below; `deep-state` and `rebuild-full-load` need a tmpfs of about 30 GB.
+
+```sh
+fairlog bench workloads/NAME.yaml --data-dir /dev/shm
+```
+
+### 30 minutes of mixed retention
+
+`mixed-retention` writes 14 MB/s and 10,000 keys/s to each of 3 nodes, 26 GB in all. The highest p99 of its four point populations was 8.8, 11.2 and 7.2 ms, and their worst window 13.4, 16.5 and 8.5 ms.
+The table covers all nine nodes, from the samples that `--json` records once a second:
+
+| Minutes | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|
+| Disk use, lowest and highest, GB | 1.65, 2.03 | 1.81, 2.31 | 1.99, 2.55 | 2.17, 2.77 | 2.38, 3.04 |
+| Highest RSS, MB | 336 | 362 | 391 | 377 | 386 |
+
+Keys and the tenants that never trim add about 0.18 GB in each interval. The peak RSS of any node was 429, 389 and 413 MiB.
+One run of 9142559 on 32 cores passed with a p99 of 9.5 ms and a peak RSS of 407 MiB. Its worst window, for which the file has no limit, was 23.7 ms.
+
+### 200 million keys
+
+`deep-state` fills **one node** with 200 million keys and 8-byte records of 750 tenants, and then adds 1.3 million payments. It has no bandwidth limit. To fit in memory, these runs used
+`fairlog dev --nodes 1 --zones 1 --groups 16` with the modelled fsync, the node's `key-index` directory (6.7 GB) mounted from the machine's ext4 disk, and `bench --cluster-file --keep-tenants`.
+A restart is the time from SIGKILL until a retry of a tenant's oldest key is answered; each answer was a duplicate at offset 0.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| p99 of 20,000 payments/s with random keys, ms | 15.0 | 6.2 | 6.6 |
+| Worst window, ms | **23.0** | 6.6 | 6.9 |
+| CPU steal time during the payments | 1 to 16% | 0 | 0 |
+| Restart of the idle node, s | 1.7, 1.6, 1.6 | 0.9, 0.8, 0.8 | 1.1, 0.9, 1.1 |
+| Restart under 20,000 payments/s of 750 new tenants, s | 3.7, 1.7, 1.9 | 2.3, 1.0, 1.0 | 2.1, 1.0, 1.1 |
+| Longest outage of those payments, s | 4.0 | 2.6 | 2.4 |
+| `key_memory_bytes` after an idle restart, MB; bytes for each key | 399; 1.98 | 400; 1.98 | 399; 1.98 |
+| The same before the restart, with the memtables of the load | 414; 2.06 | 405; 2.01 | 413; 2.05 |
+| RSS after an idle restart; peak, MiB | 450; 986 | 452; 944 | 456; 985 |
+| Disk use, GB | 24.0 | 23.9 | 23.9 |
+
+One run of 71f0a7f on 32 cores, all on tmpfs, passed with a p99 of 8.6 ms, a worst window of 9.3 ms and a peak RSS of 1.3 GiB.
+With all data on a real disk and a cold page cache, a restart with 203 million keys took 1.8, 1.6 and 1.5 s, on a 32-core machine and a build no later than 9dc835c.
+
+### Rebuild, drain and move
+
+From commit 9142559, on 32 cores. All nine runs passed. The point appends were not compacted yet, which is the slow case.
+
+| Event | Payments | Payments' p99, ms | Worst window, ms |
+|---|---|---|---|
+| `rebuild`: three nodes wiped in turn, with 2.6 to 3.6 GB of disk use | 4,000/s | 7.0, 9.8, 10.0 | 8.0, 12.5, 15.9 |
+| `relocation`: a drain of a node with 2.7 GB in 32, 34 and 30 s, then a tenant move of 2.0 GB in 21, 24 and 20 s | 4,000/s | 7.8, 9.4, 7.7 | 18.9, 10.7, 9.0 |
+| `rebuild-full-load`: a wipe after 20 s, with no retention, and a kill of another node after 92 s | 75,000/s | 15.2, 14.8, 11.6 | **34.8, 37.4, 32.5** |
+
+The first row's latencies leave out 2 s around each wipe. The last row shows that a rebuild ends under a production node's 75 MB/s, with the offered rate acknowledged
+and no outage over 96 ms, which is all that the workload expects. Its windows include the elections. From the wipe to the last snapshot, 32f49bb on 8 cores took 19 to 29 s in `rebuild`,
+and 28 to 34 s in `rebuild-full-load`. That load does not fit 8 cores: its p99 was **23 to 43 ms**.
+
+`relocation` needs a running cluster:
+
+```sh
+fairlog dev --nodes 4 --data-dir /dev/shm/cluster --enable-fault-injection \
+  --node-argument=--model-fsync-latency=1ms --node-argument=--model-disk-bandwidth=400MB/s &
+export FAIRLOG_CLUSTER_FILE=/dev/shm/cluster/cluster.json                   # Once the cluster is ready.
+fairlog bench workloads/relocation.yaml --cluster-file /dev/shm/cluster &
+fairlog node drain 1 --timeout 100s                                         # After 50 s.
+fairlog tenant move bench-ID-p1-payments-1 2 --timeout 100s                 # After 115 s. 'tenant list' shows ID.
+```
+
+### Cold reads
+
+A read of compacted records with a `max_bytes` of 256 KiB or more starts to read ahead, for up to 8 readers on a node. It returns the records that have arrived, usually about
+1 MiB, so a page can be shorter than `max_bytes` allows. Cold reads and copies slow down when they delay WAL flushes.
+
+| Readers of compacted 1 KB records | MB/s | p99 of 5,000 payments/s, ms |
+|---|---|---|
+| `cold-replay`: one loop of `Read` calls over 7.5 MB, where 200 tenants wrote in turn | **191**, 223, **194** | Idle cluster |
+| Commit 04f4a92: the same over one tenant's 1 GB, in a build that compacts after 10 s | 271, 277, 279 | Idle cluster |
+| `cold-replay`: 50 readers together | 364, 412, 426 | 13.4, 12.9, 12.5; worst window 15.2, 19.2, **20.4** |
+
+One run of `cold-replay` on 32f49bb passed, with 276 and 644 MB/s. One of 9142559 on 32 cores failed, with **164** and 836 MB/s and a p99 of 11.0 ms; its single reader ran at 4% steal time.
+**One reader missed the workload's 200 MB/s in two of the table's three runs.** It is limited by the CPU time of encoding and decoding its pages, and the generator checks their content outside the timed read.
+In each run the payments' worst window was the one in which the 50 readers start. The peak RSS beside them was 485 MiB.
+
+### Freed space
+
+One run of each, on a 32-core machine and a build no later than 9dc835c.
+
+| Action | Result on each node |
+|---|---|
+| Delete 104 tenants, and set `retention_bytes` of 96 to 1 MB, which together drops 1.5 GB | Compacted files shrank by 1.3 GB within 16 s |
+| Import 400 MB with a `storage_quota` of 300 MB | Refused at 294 MB, and accepted again after a trim |
+| Drain a node that has 2.7 GB | 0.2 GB remained after 2 minutes |
