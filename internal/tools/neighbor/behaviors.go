@@ -22,7 +22,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
-const neighborTenant = "neighbor"
+const (
+	neighborTenant = "neighbor"
+	recordsPath    = "/v1/tenants/" + neighborTenant + "/records"
+	// The neighbor's log starts with the largest record, 64 of 16 KiB, and an append of the most records.
+	manyRecordsOffset = 65
+	initialEndOffset  = manyRecordsOffset + fairlogv1.MaxRecordCount
+)
 
 var (
 	payload     = make([]byte, fairlogv1.MaxPayloadBytes)
@@ -128,6 +134,16 @@ func discardResponses[Response any](receive func() (Response, error)) {
 }
 
 func streamAppends(batchSize, recordBytes int, getKey func() string, readsResults bool) behavior {
+	return streamBatches(func() *fairlogv1.AppendBatch {
+		batch := new(fairlogv1.AppendBatch)
+		for range batchSize {
+			batch.Appends = append(batch.Appends, newAppend(getKey(), recordBytes))
+		}
+		return batch
+	}, readsResults)
+}
+
+func streamBatches(getBatch func() *fairlogv1.AppendBatch, readsResults bool) behavior {
 	return func(ctx context.Context, c *connection) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -136,11 +152,7 @@ func streamAppends(batchSize, recordBytes int, getKey func() string, readsResult
 			go discardResponses(stream.Recv)
 		}
 		for err == nil {
-			batch := new(fairlogv1.AppendBatch)
-			for range batchSize {
-				batch.Appends = append(batch.Appends, newAppend(getKey(), recordBytes))
-			}
-			err = stream.Send(batch)
+			err = stream.Send(getBatch())
 		}
 	}
 }
@@ -167,7 +179,7 @@ func openUnreadTails(ctx context.Context, c *connection) {
 }
 
 func tailAndAppend(ctx context.Context, c *connection) {
-	if tail, err := c.log.Tail(ctx, newTail(65)); err == nil {
+	if tail, err := c.log.Tail(ctx, newTail(initialEndOffset)); err == nil {
 		go discardResponses(tail.Recv)
 	}
 	for ctx.Err() == nil {
@@ -209,18 +221,27 @@ func repeatOneKey(ctx context.Context, _ *connection) {
 func callHTTP(method, record string) behavior {
 	return func(ctx context.Context, c *connection) {
 		prefix, suffix := `{"idempotencyKey":"`+client.NewKey()+`","records":["`, `"]}`
-		request, err := http.NewRequestWithContext(ctx, method, "http://"+os.Getenv(httpVariable)+"/v1/tenants/"+neighborTenant+"/records", nil)
-		if err != nil {
-			panic(err)
-		}
+		request := newHTTPRequest(ctx, method, recordsPath)
 		if record != "" {
 			request.ContentLength = int64(len(prefix) + len(record) + len(suffix))
 			request.Body = io.NopCloser(io.MultiReader(strings.NewReader(prefix), strings.NewReader(record), strings.NewReader(suffix)))
 		}
-		request.Header.Set("Authorization", "Bearer "+os.Getenv(tokenVariable))
-		if response, err := c.http.Do(request); err == nil {
-			_, _ = io.Copy(io.Discard, response.Body)
-			_ = response.Body.Close()
-		}
+		c.sendRequest(request)
+	}
+}
+
+func newHTTPRequest(ctx context.Context, method, path string) *http.Request {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+os.Getenv(httpVariable)+path, nil)
+	if err != nil {
+		panic(err)
+	}
+	request.Header.Set("Authorization", "Bearer "+os.Getenv(tokenVariable))
+	return request
+}
+
+func (c *connection) sendRequest(request *http.Request) {
+	if response, err := c.http.Do(request); err == nil {
+		_, _ = io.Copy(io.Discard, response.Body)
+		_ = response.Body.Close()
 	}
 }

@@ -2,8 +2,8 @@
 //
 // For each behavior it starts a local cluster of one group, and a second process in which the tenant
 // "neighbor" repeats valid calls on many connections. Meanwhile the tenant "payer" appends 1,000 times
-// a second, reads, and connects anew. The run fails if a call of the payer fails, if its p99 reaches
-// 20 ms, or if a node exceeds its memory limit.
+// a second, reads, does both through a follower, and connects anew. The run fails if a call of the payer
+// fails, if a p99 reaches 20 ms, or if a node exceeds its memory limit.
 //
 //	go run ./internal/tools/neighbor -binary ./fairlog -data-dir /dev/shm [BEHAVIOR...]
 package main
@@ -58,7 +58,9 @@ func main() {
 	if len(names) == 0 {
 		names = slices.Sorted(maps.Keys(behaviors))
 	}
-	fmt.Printf("%-20s %8s %8s %8s %9s %8s %12s\n", "behavior", "p50 ms", "p99 ms", "failures", "RSS MiB", "cores", "its calls/s")
+	fmt.Println("The payer's p99 in ms, at the leader and forwarded. The largest RSS. The cores that the leader used.")
+	fmt.Printf("%-20s %8s %8s %8s %8s %8s %9s %8s %12s\n",
+		"behavior", "append", "read", "f-append", "f-read", "failures", "RSS MiB", "cores", "its calls/s")
 	var failures []error
 	for _, name := range names {
 		if err := measureBehavior(ctx, name); err != nil {
@@ -97,12 +99,14 @@ func measureBehavior(ctx context.Context, name string) error {
 	}
 	leaderIndex := before.Groups[0].LeaderNodeId - 1
 	leader, follower := before.Nodes[leaderIndex], before.Nodes[(leaderIndex+1)%3]
-	neighbor := exec.CommandContext(ctx, os.Args[0], "-connections", fmt.Sprint(*connectionCount), "-duration", duration.String(), name)
+	// The neighbor's client would run on another machine, so it only gets the cores that are idle.
+	neighbor := exec.CommandContext(ctx, "nice", "-n", "19", os.Args[0],
+		"-connections", fmt.Sprint(*connectionCount), "-duration", duration.String(), name)
 	neighbor.Stderr, neighbor.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=8", tokenVariable+"="+tokens[neighborTenant],
 		leaderVariable+"="+leader.GrpcAddress, httpVariable+"="+leader.HttpAddress, followerVariable+"="+follower.GrpcAddress)
 	measured := make(chan *payerResult, 1)
 	go func() {
-		measured <- runPayer(ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: tokens[payerTenant]})
+		measured <- runPayer(ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: tokens[payerTenant]}, follower.GrpcAddress)
 	}()
 	callRate, neighborErr := neighbor.Output()
 	result := <-measured
@@ -118,9 +122,14 @@ func measureBehavior(ctx context.Context, name string) error {
 		peakBytes = max(peakBytes, node.Report.Process.PeakRssBytes)
 	}
 	cpuSeconds := after.Nodes[leaderIndex].Report.Process.CpuSeconds - leader.GetReport().GetProcess().GetCpuSeconds()
-	p50, p99 := result.findQuantile(0.5), result.findQuantile(0.99)
-	fmt.Printf("%-20s %8.1f %8.1f %8d %9d %8.1f %12s\n", name, p50.Seconds()*1e3, p99.Seconds()*1e3,
-		len(result.failures), peakBytes>>20, cpuSeconds/duration.Seconds(), callRate)
+	fmt.Printf("%-20s", name)
+	var p99 time.Duration
+	for kind := range connectAndRead {
+		latency := result.findQuantile(kind, 0.99)
+		fmt.Printf(" %8.1f", latency.Seconds()*1e3)
+		p99 = max(p99, latency)
+	}
+	fmt.Printf(" %8d %9d %8.1f %12s\n", len(result.failures), peakBytes>>20, cpuSeconds/duration.Seconds(), callRate)
 	switch {
 	case len(result.failures) > 0:
 		return fmt.Errorf("the payer's first failure: %w", result.failures[0])
@@ -130,7 +139,7 @@ func measureBehavior(ctx context.Context, name string) error {
 	return nil
 }
 
-// createTenants returns a token for each tenant. The neighbor's log starts with the largest append.
+// createTenants returns a token for each tenant.
 func createTenants(ctx context.Context, admin *client.Client) (map[string]string, error) {
 	tokens := map[string]string{}
 	for _, name := range []string{payerTenant, neighborTenant} {
@@ -147,6 +156,11 @@ func createTenants(ctx context.Context, admin *client.Client) (map[string]string
 	_, err := admin.AppendRecord(ctx, neighborTenant, payload)
 	for index := 0; index < 64 && err == nil; index++ {
 		_, err = admin.AppendRecord(ctx, neighborTenant, payload[:16<<10])
+	}
+	if err == nil {
+		_, err = admin.Append(ctx, client.AppendRequest{
+			Tenant: neighborTenant, Key: controlText, Records: emptyRecords, Headers: controlHeaders,
+		})
 	}
 	if err == nil {
 		_, err = admin.Cluster().UpdateTenant(ctx, &fairlogv1.UpdateTenantRequest{Name: neighborTenant, LimitRate: limitRate})

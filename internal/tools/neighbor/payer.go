@@ -2,65 +2,121 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 const payerTenant = "payer"
 
-// payerResult has the latency of each append, and every failed call.
+// callKind is a kind of the payer's calls. The latency limit applies to those below connectAndRead.
+type callKind int
+
+const (
+	directAppend callKind = iota
+	directRead
+	forwardedAppend
+	forwardedRead
+	connectAndRead
+	callKindCount
+)
+
+var callNames = [callKindCount]string{"append", "read", "forwarded append", "forwarded read", "read on a new client"}
+
+// callIntervalsMs has the time between two calls of each kind.
+var callIntervalsMs = [callKindCount]int64{1, 5, 5, 5, 500}
+
+// payerResult has the latency of each call, and every failure.
 type payerResult struct {
 	mutex     sync.Mutex
-	latencies []time.Duration
+	latencies [callKindCount][]time.Duration
 	failures  []error
 }
 
-func (r *payerResult) addOutcome(err error, latencies ...time.Duration) {
+func (r *payerResult) addOutcome(kind callKind, err error, latency time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.latencies = append(r.latencies, latencies...)
+	r.latencies[kind] = append(r.latencies[kind], latency)
 	if err != nil {
-		r.failures = append(r.failures, err)
+		r.failures = append(r.failures, fmt.Errorf("%s: %w", callNames[kind], err))
 	}
 }
 
-func (r *payerResult) findQuantile(quantile float64) time.Duration {
-	if len(r.latencies) == 0 {
+func (r *payerResult) findQuantile(kind callKind, quantile float64) time.Duration {
+	latencies := r.latencies[kind]
+	if len(latencies) == 0 {
 		return 0
 	}
-	slices.Sort(r.latencies)
-	return r.latencies[int(quantile*float64(len(r.latencies)))]
+	slices.Sort(latencies)
+	return latencies[int(quantile*float64(len(latencies)))]
 }
 
-// runPayer appends each millisecond, and reads on a new client twice a second. Each call has one attempt.
-func runPayer(ctx context.Context, config client.Config) *payerResult {
-	result := new(payerResult)
+// payer appends and reads 1 KB with the SDK, and with unary calls that a follower forwards. Each call has one attempt.
+type payer struct {
+	config     client.Config
+	sdk        *client.Client
+	follower   fairlogv1.LogServiceClient
+	lastOffset atomic.Uint64 // Of an acknowledged append.
+}
+
+func runPayer(ctx context.Context, config client.Config, followerAddress string) *payerResult {
 	config.Retry.Attempts = 1
-	payer, err := client.New(ctx, config)
+	sdk, err := client.New(ctx, config)
 	if err != nil {
-		result.addOutcome(err)
-		return result
+		return &payerResult{failures: []error{err}}
 	}
-	defer func() { _ = payer.Close() }()
-	result.addOutcome(payer.LoadRoutes(ctx, payerTenant))
+	defer func() { _ = sdk.Close() }()
+	follower, err := localcluster.NewConnection(followerAddress, config.Token, nil)
+	if err != nil {
+		return &payerResult{failures: []error{err}}
+	}
+	defer func() { _ = follower.Close() }()
+	if err := sdk.LoadRoutes(ctx, payerTenant); err != nil {
+		return &payerResult{failures: []error{err}}
+	}
+	p, result := &payer{config: config, sdk: sdk, follower: fairlogv1.NewLogServiceClient(follower)}, new(payerResult)
 	var calls sync.WaitGroup
 	startTime := time.Now()
 	for index := range duration.Milliseconds() {
 		time.Sleep(time.Until(startTime.Add(time.Duration(index) * time.Millisecond)))
 		sendTime := time.Now()
-		calls.Go(func() {
-			_, err := payer.AppendRecord(ctx, payerTenant, payload[:1000])
-			result.addOutcome(err, time.Since(sendTime))
-		})
-		if index%500 == 0 {
-			calls.Go(func() { result.addOutcome(readOnNewClient(ctx, config)) })
+		for kind := range callKindCount {
+			if index%callIntervalsMs[kind] == 0 {
+				calls.Go(func() { result.addOutcome(kind, p.makeCall(ctx, kind), time.Since(sendTime)) })
+			}
 		}
 	}
 	calls.Wait()
 	return result
+}
+
+func (p *payer) makeCall(ctx context.Context, kind callKind) (err error) {
+	readOffset := rand.Uint64N(p.lastOffset.Load() + 1)
+	switch kind {
+	case directAppend:
+		var stored client.AppendResult
+		if stored, err = p.sdk.AppendRecord(ctx, payerTenant, payload[:1000]); err == nil {
+			p.lastOffset.Store(stored.FirstOffset)
+		}
+	case directRead:
+		_, err = p.sdk.Read(ctx, client.ReadRequest{Tenant: payerTenant, Offset: readOffset, MaxBytes: 1})
+	case forwardedAppend:
+		request := newAppend(client.NewKey(), 1000)
+		request.Tenant = payerTenant
+		_, err = p.follower.Append(ctx, request)
+	case forwardedRead:
+		_, err = p.follower.Read(ctx, &fairlogv1.ReadRequest{Tenant: payerTenant, Offset: readOffset, MaxBytes: 1})
+	default:
+		err = readOnNewClient(ctx, p.config)
+	}
+	return err
 }
 
 func readOnNewClient(ctx context.Context, config client.Config) error {
