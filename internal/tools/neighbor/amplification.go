@@ -46,7 +46,7 @@ func init() {
 		"read-since":         callUnary("LogService/Read", 8, newSinceRead),
 		"read-padded":        callUnary("LogService/Read", 1, sync.OnceValue(func() any { return addPadding(newRead(0, 1)) })),
 		"check-deletion":     callUnary("ClusterService/CheckDeletion", 8, newDeletionCheck),
-		"tails-padded":       followTail(sync.OnceValue(func() *fairlogv1.TailRequest { return addPadding(newTail(initialEndOffset)) })),
+		"tails-padded":       openPaddedTail,
 		"tails-denied":       followTail(sync.OnceValue(newDeniedTail)),
 		"reflection":         requestDescriptors,
 		"http-read-records":  sendHTTP(http.MethodGet, fmt.Sprint(recordsPath, "?offset=", manyRecordsOffset), ""),
@@ -171,6 +171,17 @@ func appendAndResolve(ctx context.Context, c *connection) {
 func followTail(getRequest func() *fairlogv1.TailRequest) behavior {
 	return func(ctx context.Context, c *connection) {
 		if tail, err := c.log.Tail(ctx, getRequest()); err == nil {
+			discardResponses(tail.Recv)
+		}
+	}
+}
+
+var getPaddedTail = sync.OnceValue(func() *fairlogv1.TailRequest { return addPadding(newTail(initialEndOffset)) })
+
+// openPaddedTail leaves its call open.
+func openPaddedTail(ctx context.Context, c *connection) {
+	if tail, err := c.log.Tail(ctx, getPaddedTail()); err == nil {
+		if headers, _ := tail.Header(); headers == nil {
 			discardResponses(tail.Recv)
 		}
 	}

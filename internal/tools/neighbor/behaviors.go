@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -74,9 +75,18 @@ type connection struct {
 	http             http.Client
 }
 
+// dialSocket limits the send buffer. Thousands of full ones would exhaust the TCP memory that the nodes' kernel has.
+func dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		_ = socket.(*net.TCPConn).SetWriteBuffer(128 << 10)
+	}
+	return socket, err
+}
+
 func dialNode(variable string) *grpc.ClientConn {
 	dialed, err := grpc.NewClient("passthrough:"+os.Getenv(variable), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithStaticConnWindowSize(16<<20),
+		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithStaticConnWindowSize(16<<20), grpc.WithContextDialer(dialSocket),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(2*len(payload))))
 	if err != nil {
 		panic(err)

@@ -28,7 +28,7 @@ func init() {
 
 // withSocket runs send on a new connection to the leader, and discards what the leader sends.
 func withSocket(ctx context.Context, preface string, send func(net.Conn)) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", os.Getenv(leaderVariable))
+	socket, err := dialSocket(ctx, os.Getenv(leaderVariable))
 	if err != nil {
 		return
 	}

@@ -13,10 +13,13 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -38,12 +41,13 @@ const (
 )
 
 var (
-	binary          = flag.String("binary", "fairlog", "executable of the nodes")
-	dataDirectory   = flag.String("data-dir", os.TempDir(), "directory under which the nodes' data is created and then deleted")
-	connectionCount = flag.Int("connections", 2000, "connections of the neighbor")
-	duration        = flag.Duration("duration", 8*time.Second, "time for each behavior")
-	memoryLimit     = flag.Uint64("memory-limit", 1<<30, "the nodes' --memory-limit in bytes")
-	limitRate       = flag.Uint64("limit-rate", 0, "the neighbor's limit_rate in bytes per second")
+	binary           = flag.String("binary", "fairlog", "executable of the nodes")
+	dataDirectory    = flag.String("data-dir", os.TempDir(), "directory under which the nodes' data is created and then deleted")
+	connectionCount  = flag.Int("connections", 2000, "connections of the neighbor")
+	duration         = flag.Duration("duration", 8*time.Second, "time for each behavior")
+	memoryLimit      = flag.Uint64("memory-limit", 1<<30, "the nodes' --memory-limit in bytes")
+	limitRate        = flag.Uint64("limit-rate", 0, "the neighbor's limit_rate in bytes per second")
+	profileDirectory = flag.String("profile-dir", "", "directory that receives the leader's CPU profile of each behavior")
 )
 
 func main() {
@@ -59,8 +63,8 @@ func main() {
 		names = slices.Sorted(maps.Keys(behaviors))
 	}
 	fmt.Println("The payer's p99 in ms, at the leader and forwarded. The largest RSS. The cores that the leader used.")
-	fmt.Printf("%-20s %8s %8s %8s %8s %8s %9s %8s %12s\n",
-		"behavior", "append", "read", "f-append", "f-read", "failures", "RSS MiB", "cores", "its calls/s")
+	fmt.Printf("%-20s %8s %8s %8s %8s %8s %8s %9s %8s %12s\n",
+		"behavior", "append", "read", "f-append", "f-read", "old-read", "failures", "RSS MiB", "cores", "its calls/s")
 	var failures []error
 	for _, name := range names {
 		if err := measureBehavior(ctx, name); err != nil {
@@ -108,6 +112,13 @@ func measureBehavior(ctx context.Context, name string) error {
 	go func() {
 		measured <- runPayer(ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: tokens[payerTenant]}, follower.GrpcAddress)
 	}()
+	if *profileDirectory != "" {
+		go func() {
+			if err := saveProfile(ctx, leader.HttpAddress, cluster.GetAdminToken(), name); err != nil {
+				fmt.Fprintln(os.Stderr, "save the profile:", err)
+			}
+		}()
+	}
 	callRate, neighborErr := neighbor.Output()
 	result := <-measured
 	after, err := cluster.GetStatus(ctx)
@@ -137,6 +148,25 @@ func measureBehavior(ctx context.Context, name string) error {
 		return fmt.Errorf("p99 is %v and peak RSS is %d MiB", p99, peakBytes>>20)
 	}
 	return nil
+}
+
+func saveProfile(ctx context.Context, address, token, behaviorName string) error {
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", address, max(int(duration.Seconds())-1, 1))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	profile, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(*profileDirectory, behaviorName+".pprof"), profile, 0o600)
 }
 
 // createTenants returns a token for each tenant.

@@ -24,14 +24,17 @@ const (
 	directRead
 	forwardedAppend
 	forwardedRead
+	oldRead // Of any earlier record. The others read the newest.
 	connectAndRead
 	callKindCount
 )
 
-var callNames = [callKindCount]string{"append", "read", "forwarded append", "forwarded read", "read on a new client"}
+var callNames = [callKindCount]string{
+	"append", "read", "forwarded append", "forwarded read", "read of an old record", "read on a new client",
+}
 
 // callIntervalsMs has the time between two calls of each kind.
-var callIntervalsMs = [callKindCount]int64{1, 5, 5, 5, 500}
+var callIntervalsMs = [callKindCount]int64{1, 5, 5, 5, 10, 500}
 
 // payerResult has the latency of each call, and every failure.
 type payerResult struct {
@@ -98,7 +101,7 @@ func runPayer(ctx context.Context, config client.Config, followerAddress string)
 }
 
 func (p *payer) makeCall(ctx context.Context, kind callKind) (err error) {
-	readOffset := rand.Uint64N(p.lastOffset.Load() + 1)
+	readOffset := p.lastOffset.Load()
 	switch kind {
 	case directAppend:
 		var stored client.AppendResult
@@ -107,6 +110,8 @@ func (p *payer) makeCall(ctx context.Context, kind callKind) (err error) {
 		}
 	case directRead:
 		_, err = p.sdk.Read(ctx, client.ReadRequest{Tenant: payerTenant, Offset: readOffset, MaxBytes: 1})
+	case oldRead:
+		_, err = p.sdk.Read(ctx, client.ReadRequest{Tenant: payerTenant, Offset: rand.N(readOffset + 1), MaxBytes: 1})
 	case forwardedAppend:
 		request := newAppend(client.NewKey(), 1000)
 		request.Tenant = payerTenant
