@@ -60,14 +60,16 @@ func TestGroupThatDoesNotCommitIsBoundedAndStopsNoOther(t *testing.T) {
 	f := newFixture()
 	stalled := f.addGroup()
 	stalledTenant, healthyTenant := stalled.credits.AddTenant(largeShare), f.credits.AddTenant(largeShare)
-	for range 1000 {
-		f.enqueuePoints(stalledTenant, stalled, 1, 1000)
-		f.runRounds(time.Millisecond)
-	}
-	f.enqueuePoints(healthyTenant, f.manualGroup, 64, 1000) // More than the over-share window alone takes.
+	f.enqueuePoints(stalledTenant, stalled, 1, 1000)
+	f.enqueuePoints(healthyTenant, f.manualGroup, 1, 1000)
+	f.runRounds(time.Second)
+	stalled.credits.RecordCommit(f.now, stalled.lastIndex)
+	f.enqueuePoints(stalledTenant, stalled, 2000, 1000)
+	f.runRounds(time.Second)
+	f.enqueuePoints(healthyTenant, f.manualGroup, 100, 1000)
 	admittedBytes := f.runRounds(time.Millisecond)
-	if _, uncommittedBytes := f.scheduler.Audit(); admittedBytes != 64_000 || uncommittedBytes > 128<<10 {
-		t.Errorf("the healthy group admitted %d bytes and the stalled one holds %d, expected 64000 and at most 128 KiB",
+	if _, uncommittedBytes := f.scheduler.Audit(); admittedBytes != 100_000 || uncommittedBytes > 512<<10 {
+		t.Errorf("the healthy group admitted %d bytes and the stalled one holds %d, expected 100000 and at most 512 KiB",
 			admittedBytes, uncommittedBytes)
 	}
 }

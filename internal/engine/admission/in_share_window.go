@@ -12,8 +12,9 @@ type inShareWindow struct {
 	bandWindow
 	// testedLimit allows for a delay that a cut has shown the band not to cause. Probes do not pause this band, so their
 	// baseline would rise without bound under a queue of in-share appends that grows slowly.
-	testedLimit time.Duration
-	cut         windowCut
+	testedLimit    time.Duration
+	newTenantBytes int // Admitted in this round trip.
+	cut            windowCut
 }
 
 // windowCut is a series of round trips in which the window shrinks, and the other bands are held at their minimum.
@@ -33,6 +34,7 @@ func (w *inShareWindow) recordCommit(t timing, now, proposedAt time.Duration) {
 	if !w.recordDelay(now, proposedAt) {
 		return
 	}
+	w.newTenantBytes = 0
 	if hasProbedSinceCut := !w.isSampling && w.sampleStart > w.cut.startedAt; hasProbedSinceCut {
 		w.testedLimit = min(w.testedLimit, t.getDelayLimit(slices.Max(w.probeDelays[:]), queueAllowances[InShare]))
 	}

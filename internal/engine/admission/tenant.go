@@ -125,17 +125,26 @@ func (t *Tenant) canPassOnArrival() bool {
 
 func (t *Tenant) canUseInShareBand() bool {
 	g := t.group
-	return !t.IsBacklogged() && (g.hasInShareRoom(1) || t.isSteady() && g.hasInShareRoom(steadyWindowFactor))
+	if t.IsBacklogged() || g.scheduler.inShare.newTenantBytes >= idleWindowBytes && t.isNew() {
+		return false
+	}
+	return g.hasInShareRoom(1) || t.isSteady() && g.hasInShareRoom(steadyWindowFactor)
 }
 
-// isSteady reports whether the tenant precedes the others when the in-share window is full. The first bursts of
-// floods that start together add up to any size, and so do the shares of floods that have grown slowly.
+// isNew reports whether the tenant has just begun to write. The first bursts of floods that start together add up to
+// any size, so all new tenants share one small budget.
+func (t *Tenant) isNew() bool {
+	s := t.group.scheduler
+	return s.now-t.activeSince < s.getTime(burstTime)
+}
+
+// isSteady reports whether the tenant precedes the others when the in-share window is full.
+// Bursts can fill it, and so can the shares of floods that have grown slowly.
 func (t *Tenant) isSteady() bool {
 	s := t.group.scheduler
-	isNew := s.now-t.activeSince < s.getTime(burstTime)
 	isBursting := t.getLeadBytes() > t.shareRate*s.getSeconds(steadyBurstTime)
 	fillsWindow := s.now-t.waitedAt < s.getTime(burstTime) && t.getRatePerWeight() > busyRateFactor*s.fairRate.average
-	return !isNew && !isBursting && !fillsWindow
+	return !t.isNew() && !isBursting && !fillsWindow
 }
 
 func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
@@ -148,6 +157,9 @@ func (t *Tenant) dequeuePoint(band Band) *Item {
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes(t.shareRate)) + float64(item.Cost)
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
+	}
+	if band == InShare && t.isNew() {
+		s.inShare.newTenantBytes += item.Cost
 	}
 	if !isOverShare || s.now-item.ArrivedAt <= s.getTime(minBaseline) {
 		t.establishedRate.Add(s.now, item.Cost)

@@ -95,7 +95,7 @@ func TestStepToARateThatTheClusterCanStoreIsNotRefused(t *testing.T) {
 	c.runFor(time.Second)
 	payments := c.addPopulation(load{tenantCount: 2700, rate: 600_000})
 	c.runFor(time.Second)
-	payments.expectLatency(t, 2*latencyTarget)
+	payments.expectLatency(t, 5*latencyTarget) // The windows must first grow.
 	c.runFor(time.Second)
 	payments.expectLatency(t, maxP99)
 }
