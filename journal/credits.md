@@ -1,5 +1,7 @@
 # Credits: the window
 
+The ledger remains. [shares.md](shares.md) has the controller that replaced this one.
+
 ## Problem
 
 Whatever is already in a socket, the Raft log or a flush is ahead of the next payment. Imports and floods must use the spare capacity of a disk

@@ -1,5 +1,7 @@
 # The scheduler, and who is within their share
 
+[shares.md](shares.md) has the design that replaced this one.
+
 ## Problem
 
 A tenant is within its share up to its weighted max-min share of a capacity that nobody knows. The busiest payer sends 5.6 MB/s, 65 times its guaranteed rate, and must still
