@@ -1,0 +1,58 @@
+package main
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
+	type request = fairlogv1.RestoreLogRequest
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
+	service, err := c.GetClusterService(1)
+	c.requireNoError(err)
+	origin := &metadatapb.Origin{ArchiveId: "a", TenantId: 50, HashSecret: make([]byte, 16)}
+	entry, err := (&metadatapb.Tenant{Name: "payments", Origin: origin}).MarshalVT()
+	c.requireNoError(err)
+	tenant, err := service.RestoreTenant(c.newContext(), &fairlogv1.RestoreTenantRequest{Tenant: entry, NextId: 100})
+	c.requireNoError(err)
+	sendRequests := func(requests ...*request) error {
+		stream, err := service.RestoreLog(c.newContext())
+		c.requireNoError(err)
+		for _, next := range slices.Insert(requests, 0, &request{TenantId: tenant.TenantId}) {
+			_ = stream.Send(next) // Recv returns the cause.
+		}
+		_, err = stream.Recv()
+		c.requireNoError(err)
+		_, err = stream.Recv()
+		return err
+	}
+	encodeAppend := func(recordCount uint32) []byte {
+		records := [][]byte{[]byte("payment")}
+		digest, bodyBytes := record.DigestRecords(records)
+		stored := record.Append{CommitTime: 1, Digest: digest, RecordCount: recordCount, BodyBytes: uint32(bodyBytes), Key: []byte("k")}
+		return record.EncodeBody(stored.EncodeEnvelope(nil), records)
+	}
+	valid, log := encodeAppend(1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).Encode(nil)
+	for description, requests := range map[string][]*request{
+		"wrong record count":  {{Appends: encodeAppend(2)}},
+		"repeated offset":     {{Appends: bytes.Repeat(valid, 2)}},
+		"no envelope":         {{Appends: make([]byte, 100_000)}},
+		"truncated append":    {{Appends: valid[:len(valid)-1]}, {Log: log}},
+		"malformed key page":  {{KeyPage: []byte("page")}},
+		"commands after ages": {{Log: log, Ages: []byte{0, 0, 99}}},
+	} {
+		c.checkReason(description, sendRequests(requests...), fairlogv1.Reason_INVALID_ARGUMENT)
+	}
+	c.checkReason("missing append", sendRequests(&request{Log: log}), fairlogv1.Reason_FAILED_PRECONDITION)
+	c.checkReason("second copy", sendRequests(&request{Appends: valid[:5]}, &request{Appends: valid[5:]}, &request{Appends: valid}),
+		fairlogv1.Reason_FAILED_PRECONDITION)
+	c.requireNoError(sendRequests(&request{Log: log}))
+	c.checkStdout("read payments", "payment\n")
+}
