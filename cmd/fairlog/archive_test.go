@@ -197,12 +197,14 @@ func checkRestore(t *testing.T, address, interval string, environment ...string)
 	second := startArchivingCluster(t, 3, address, interval)
 	second.environment = append(second.environment, environment...)
 	var summary struct{ ArchiveID string }
-	second.requireNoError(json.Unmarshal([]byte(second.checkCommand("restore --json --archive-url "+address, "", 0, "")), &summary))
+	second.requireNoError(json.Unmarshal([]byte(second.checkCommand("restore --json --archive-url "+address, "", 0, "")),
+		&summary))
 	second.checkStdout("read empty", "")
 	checkTenant(second)
 	second.checkCommand(fmt.Sprint("tenant move payments ", 3-second.fetchTenant("payments").GroupId), "", 0, "")
 	for _, isDuplicate := range []bool{false, true} {
-		if result, err := second.appendWithKey("payments", "lost", nil, nil); err != nil || result.FirstOffset != 16 || result.Duplicate != isDuplicate {
+		if result, err := second.appendWithKey("payments", "lost", nil, nil); err != nil || result.FirstOffset != 16 ||
+			result.Duplicate != isDuplicate {
 			t.Errorf("retry of the lost append = %+v, error = %v, expected offset 16 and Duplicate=%v", result, err, isDuplicate)
 		}
 	}

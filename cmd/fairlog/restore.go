@@ -26,7 +26,8 @@ fences and settings. A tenant serves as soon as it is complete. Repeat an interr
 	}
 	address := command.Flags().String("archive-url", "", "the --archive-url of the cluster that wrote the archive (required)")
 	archiveID := command.Flags().String("archive-id", "", "the archive to use, if several clusters have written to that URL")
-	isBeforeRecovery := command.Flags().Bool("before-recovery", false, "restore the tenants as they were before 'node recover' discarded records")
+	isBeforeRecovery := command.Flags().Bool("before-recovery", false,
+		"restore the tenants as they were before 'node recover' discarded records")
 	_ = command.MarkFlagRequired("archive-url")
 	command.RunE = runWithClient(func(connection *client.Client, names []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
@@ -43,7 +44,8 @@ fences and settings. A tenant serves as soon as it is complete. Repeat an interr
 		}
 		run := &restore.Restore{Source: source, Client: connection, StallTimeout: globalFlags.timeout}
 		stopProgress := startProgress(func() string {
-			return fmt.Sprintf("restored %d of %d tenants, %s", run.FinishedCount.Load(), run.TenantCount.Load(), humanize.Bytes(run.SentBytes.Load()))
+			return fmt.Sprintf("restored %d of %d tenants, %s", run.FinishedCount.Load(), run.TenantCount.Load(),
+				humanize.Bytes(run.SentBytes.Load()))
 		})
 		results, err := run.Run(command.Context())
 		stopProgress()

@@ -36,7 +36,8 @@ func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 	encodeAppend := func(recordCount uint32) []byte {
 		records := [][]byte{[]byte("payment")}
 		digest, bodyBytes := record.DigestRecords(records)
-		stored := record.Append{CommitTime: 1, Digest: digest, RecordCount: recordCount, BodyBytes: uint32(bodyBytes), Key: []byte("k")}
+		stored := record.Append{CommitTime: 1, Digest: digest, RecordCount: recordCount, BodyBytes: uint32(bodyBytes),
+			Key: []byte("k")}
 		return record.EncodeBody(stored.EncodeEnvelope(nil), records)
 	}
 	valid, log := encodeAppend(1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).Encode(nil)
@@ -51,7 +52,8 @@ func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 		c.checkReason(description, sendRequests(requests...), fairlogv1.Reason_INVALID_ARGUMENT)
 	}
 	c.checkReason("missing append", sendRequests(&request{Log: log}), fairlogv1.Reason_FAILED_PRECONDITION)
-	c.checkReason("second copy", sendRequests(&request{Appends: valid[:5]}, &request{Appends: valid[5:]}, &request{Appends: valid}),
+	c.checkReason("second copy", sendRequests(&request{Appends: valid[:5]}, &request{Appends: valid[5:]},
+		&request{Appends: valid}),
 		fairlogv1.Reason_FAILED_PRECONDITION)
 	c.requireNoError(sendRequests(&request{Log: log}))
 	c.checkStdout("read payments", "payment\n")

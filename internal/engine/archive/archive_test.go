@@ -78,14 +78,16 @@ func readHistory(bucket objectstore.Bucket, packed ...Part) (offsets []uint64, e
 func TestSearchReadsOneManifestForEachPowerOfTheFanout(t *testing.T) {
 	const segmentCount, maxRequestCount = 1000, 4
 	requestCount := 0
-	bucket := objectstore.Faulty{Bucket: new(objectstore.Memory), DrawFault: func() objectstore.Fault { requestCount++; return objectstore.NoFault }}
+	bucket := objectstore.Faulty{Bucket: new(objectstore.Memory),
+		DrawFault: func() objectstore.Fault { requestCount++; return objectstore.NoFault }}
 	chain, _ := putChain(t, bucket, segmentCount)
 	for offset := range uint64(segmentCount) {
 		for _, limit := range []logstore.BoundaryLimit{{Offset: offset}, {CommitTime: int64(offset) + 1}} {
 			requestCount = 0
 			found, err := chain.FindBlocks(limit)
 			if err != nil || found.Blocks[0].Start.Offset != offset || requestCount > maxRequestCount {
-				t.Fatalf("FindBlocks(%+v) = %v, error = %v, in %d requests, expected at most %d", limit, found, err, requestCount, maxRequestCount)
+				t.Fatalf("FindBlocks(%+v) = %v, error = %v, in %d requests, expected at most %d", limit, found, err, requestCount,
+					maxRequestCount)
 			}
 		}
 	}
@@ -130,7 +132,8 @@ func TestMissingObjectIsAnError(t *testing.T) {
 		t.Errorf("error without the first pack = %v, expected ErrCorrupt", err)
 	}
 	for _, sequence := range []uint64{2, 1} {
-		requireNoError(t, chain.Archive.DeleteObjects([]string{chain.getName(groupstate.SegmentID{LogEpoch: 1, Sequence: sequence})}))
+		requireNoError(t, chain.Archive.DeleteObjects([]string{chain.getName(groupstate.SegmentID{LogEpoch: 1,
+			Sequence: sequence})}))
 		if _, err := readHistory(bucket); !errors.Is(err, objectstore.ErrNotFound) {
 			t.Errorf("error without segment %d = %v, expected ErrNotFound", sequence, err)
 		}

@@ -42,7 +42,8 @@ func (a *Archive) Create() error {
 func (a *Archive) CheckCreated() error {
 	_, err := a.ReadManifest(markerName)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		return fmt.Errorf("the bucket lacks the cluster's archive, so --archive-url differs between nodes or has changed: %s", err.Error())
+		return fmt.Errorf("the bucket lacks the cluster's archive, so --archive-url differs between nodes or has changed: %s",
+			err.Error())
 	}
 	return err
 }

@@ -99,7 +99,8 @@ func (c Chain) FindBlocks(limit logstore.BoundaryLimit) (Location, error) {
 	if err != nil {
 		return Location{}, err
 	}
-	blocks := slices.DeleteFunc(found.ListAppendBlocks(), func(b Block) bool { return limit.SelectsAllBelow(DecodeBoundary(b.End)) })
+	blocks := slices.DeleteFunc(found.ListAppendBlocks(),
+		func(b Block) bool { return limit.SelectsAllBelow(DecodeBoundary(b.End)) })
 	if len(blocks) == 0 {
 		return Location{}, newCorruptError(found.ObjectName, "has no append after %+v", limit)
 	}
@@ -121,7 +122,9 @@ func isLinked(sequence, fromSequence uint64) bool {
 }
 
 // PutSegment stores b, which has the blocks of part, as the segment id after c's head. end is the end of part.
-func (c Chain) PutSegment(id groupstate.SegmentID, b *Builder, part *archivepb.Part, end logstore.Boundary) (sizeBytes int, err error) {
+func (c Chain) PutSegment(
+	id groupstate.SegmentID, b *Builder, part *archivepb.Part, end logstore.Boundary,
+) (sizeBytes int, err error) {
 	manifest := &archivepb.Manifest{Name: c.getName(id), Parts: []*archivepb.Part{part}}
 	added := &archivepb.Link{
 		LogEpoch: id.LogEpoch, Sequence: id.Sequence, Term: id.Term, Nonce: id.Nonce, End: encodeBoundary(end),

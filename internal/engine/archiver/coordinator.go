@@ -66,7 +66,8 @@ func (c *coordinator) createArchive(now time.Duration) {
 // writeCatalog replaces the catalog. The earlier ones are deleted only by a confirmed leader, so that none is newer.
 func (c *coordinator) writeCatalog(now time.Duration) {
 	c.isWriting = true
-	catalog, nonce := &archivepb.Catalog{Time: c.config.Loop.UnixNano(), HashSecret: c.config.HashSecret[:]}, c.config.Random.Uint64()
+	catalog, nonce := &archivepb.Catalog{Time: c.config.Loop.UnixNano(),
+		HashSecret: c.config.HashSecret[:]}, c.config.Random.Uint64()
 	var earlierNames []string
 	finish := func(err error) {
 		if c.isWriting = false; err == nil {

@@ -51,7 +51,8 @@ func (s *Service) ReadAppends(
 			done(nil, 0, err)
 			return
 		}
-		appends := block.appends[sort.Search(len(block.appends), func(index int) bool { return block.appends[index].GetEndOffset() > offset }):]
+		appends := block.appends[sort.Search(len(block.appends),
+			func(index int) bool { return block.appends[index].GetEndOffset() > offset }):]
 		if appends[0].FirstOffset > offset {
 			done(nil, 0, fmt.Errorf("%w: object %s lacks offset %d", archive.ErrCorrupt, block.ObjectName, offset))
 			return
@@ -73,7 +74,9 @@ func (s *Service) ReadAppends(
 
 // FindBoundary is logstore.Store.FindBoundary for a limit that selects only a part of log's chain. blockEnd is the
 // next boundary that a search in another block can return.
-func (s *Service) FindBoundary(log *groupstate.Log, limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, err error)) {
+func (s *Service) FindBoundary(
+	log *groupstate.Log, limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, err error),
+) {
 	limit.Offset = max(limit.Offset, log.Start.Offset)
 	s.findBlock(log, limit, func(_ *reader, block *cachedBlock, err error) {
 		if err != nil {

@@ -72,7 +72,8 @@ func (r *reader) addBlock(block *cachedBlock) {
 		r.dropOldestBlock()
 	}
 	for s.getFreeBlockBytes() < 0 {
-		largest := slices.MaxFunc(s.reads.readers, func(a, b *reader) int { return cmp.Compare(a.getDroppableBytes(), b.getDroppableBytes()) })
+		largest := slices.MaxFunc(s.reads.readers,
+			func(a, b *reader) int { return cmp.Compare(a.getDroppableBytes(), b.getDroppableBytes()) })
 		if largest.getDroppableBytes() == 0 {
 			return
 		}

@@ -198,7 +198,8 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport) {
 		addProblem("archive_failing", "warning", "cannot use the archive: %s", report.Archive.Error)
 	}
 	if lag > maxLagIntervals*s.config.Interval {
-		addProblem("archive_lagging", "critical", "leads groups whose last %v are not archived. Their records stay on the disks meanwhile",
+		addProblem("archive_lagging", "critical",
+			"leads groups whose last %v are not archived. Their records stay on the disks meanwhile",
 			lag.Round(time.Second))
 	}
 }

@@ -47,11 +47,14 @@ func (t *tenant) checkArchiveResult(err error) *fairlogv1.Failure {
 	}
 	// The cause names the bucket, so only the node's log and the status have it.
 	// UNAVAILABLE would make clients look for another leader, which delays the appends of the whole group.
-	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "node %d could not read the archive", t.set.nodeID).WithRetryAfter(time.Second)
+	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "node %d could not read the archive",
+		t.set.nodeID).WithRetryAfter(time.Second)
 }
 
 // findBoundary is logstore.Store.FindBoundary for the whole log. A search of the archive also returns the end of its block.
-func (t *tenant) findBoundary(limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, failure *fairlogv1.Failure)) {
+func (t *tenant) findBoundary(
+	limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, failure *fairlogv1.Failure),
+) {
 	if endsInArchive(t.getApplied(), limit) {
 		t.set.archive.FindBoundary(t.getApplied(), limit, func(found, blockEnd logstore.Boundary, err error) {
 			done(groupstate.SelectLater(t.getApplied().Start, found), blockEnd, t.checkArchiveResult(err))
@@ -69,19 +72,23 @@ func (t *tenant) findBoundary(limit logstore.BoundaryLimit, done func(found, blo
 
 // readSince reads from the first append that was committed at request.SinceTime or later.
 func (t *tenant) readSince(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	t.findBoundary(logstore.BoundaryLimit{CommitTime: request.SinceTime}, func(found, _ logstore.Boundary, failure *fairlogv1.Failure) {
-		if failure != nil {
-			done(nodeapi.ReadResult{}, failure)
-			return
-		}
-		request.Offset = found.Offset
-		t.readApplied(request, done)
-	})
+	t.findBoundary(logstore.BoundaryLimit{CommitTime: request.SinceTime},
+		func(found, _ logstore.Boundary, failure *fairlogv1.Failure) {
+			if failure != nil {
+				done(nodeapi.ReadResult{}, failure)
+				return
+			}
+			request.Offset = found.Offset
+			t.readApplied(request, done)
+		})
 }
 
-func (t *tenant) readArchived(request nodeapi.ReadRequest, result nodeapi.ReadResult, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	t.set.archive.ReadAppends(t.getApplied(), request.Offset, request.MaxBytes, func(appends []record.Append, loadedBytes int, err error) {
-		result.Appends, result.LoadedBytes = appends, loadedBytes
-		done(result, t.checkArchiveResult(err))
-	})
+func (t *tenant) readArchived(
+	request nodeapi.ReadRequest, result nodeapi.ReadResult, done func(nodeapi.ReadResult, *fairlogv1.Failure),
+) {
+	t.set.archive.ReadAppends(t.getApplied(), request.Offset, request.MaxBytes,
+		func(appends []record.Append, loadedBytes int, err error) {
+			result.Appends, result.LoadedBytes = appends, loadedBytes
+			done(result, t.checkArchiveResult(err))
+		})
 }

@@ -68,7 +68,8 @@ func (s *Set) openRestore(tenantID uint64) (Import, *fairlogv1.Failure) {
 	case !metadata.IsRestoring(record) || term.getTenant(record, record.LogId).isRestoring:
 		return Import{}, newRestoreConflict("another call is restoring tenant %q", record.Name)
 	case term.spaceLevel != storage.SpaceAvailable:
-		return Import{}, fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are too full for a restore", term.groupID)
+		return Import{}, fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are too full for a restore",
+			term.groupID)
 	default:
 		return term.openImport(record, record.LogId), term.CheckCommitting()
 	}
@@ -110,7 +111,8 @@ func (i Import) runRestoreStep(step nodeapi.RestoreStep, done func(*fairlogv1.Fa
 	case step.Log != nil && step.Log.EndOffset == end.Offset && isBetween(start, t.getApplied().Start, end):
 		i.Activate(step.Log, step.Ages, succeed)
 	default:
-		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the request does not match tenant %q, which has the offsets %d to %d",
+		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"the request does not match tenant %q, which has the offsets %d to %d",
 			t.record.Name, t.getApplied().Start.Offset, end.Offset))
 	}
 }

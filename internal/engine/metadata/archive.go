@@ -51,7 +51,8 @@ func NewKeyHasher(tenant *metadatapb.Tenant) *keyindex.TenantHasher {
 	if origin == nil {
 		return nil
 	}
-	return &keyindex.TenantHasher{Hasher: keyindex.NewHasher([hashSecretBytes]byte(origin.HashSecret)), TenantID: origin.HashTenantId}
+	return &keyindex.TenantHasher{Hasher: keyindex.NewHasher([hashSecretBytes]byte(origin.HashSecret)),
+		TenantID: origin.HashTenantId}
 }
 
 // applyArchiveCommand applies the operations of this file and of erasure.go.
@@ -106,7 +107,8 @@ func (s *State) startRestore(request *metadatapb.StartRestore) *fairlogv1.Failur
 	}
 	firstID := s.nextID
 	s.nextID = max(s.nextID, request.NextId) // No later tenant ID or epoch equals one in a reader's saved position.
-	reservation := cmp.Or(s.idReservation, &metadatapb.IDReservation{ArchiveId: origin.ArchiveId, FirstId: firstID, EndId: s.nextID})
+	reservation := cmp.Or(s.idReservation,
+		&metadatapb.IDReservation{ArchiveId: origin.ArchiveId, FirstId: firstID, EndId: s.nextID})
 	if failure := s.createTenants([]*fairlogv1.CreateTenantRequest{describeSettings(archived)}); failure != nil {
 		s.nextID = firstID
 		return failure

@@ -55,5 +55,6 @@ func (n *Node) tickErasure() {
 		return
 	}
 	w.isConfirming = true
-	n.ProposeMetadata(metadata.NewErasureConfirmation(n.id, w.version, n.clock.UnixNano()), func(*fairlogv1.Failure) { *w = erasureWatch{} })
+	n.ProposeMetadata(metadata.NewErasureConfirmation(n.id, w.version, n.clock.UnixNano()),
+		func(*fairlogv1.Failure) { *w = erasureWatch{} })
 }

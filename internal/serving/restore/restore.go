@@ -128,7 +128,8 @@ func (t *tenantRestore) openStream(ctx context.Context) (fairlogv1.ClusterServic
 		return nil, cmp.Or(err, errors.New("the tenant has been deleted"))
 	}
 	nodeIDs := routes.Groups[0].ReplicaNodeIds
-	connection, err := t.Client.ConnectNode(ctx, cmp.Or(t.leaderNodeID, routes.Groups[0].LeaderNodeId, nodeIDs[t.attemptCount%len(nodeIDs)]))
+	connection, err := t.Client.ConnectNode(ctx,
+		cmp.Or(t.leaderNodeID, routes.Groups[0].LeaderNodeId, nodeIDs[t.attemptCount%len(nodeIDs)]))
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +171,8 @@ func (t *tenantRestore) createTenant(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	created, err := t.Client.Cluster().RestoreTenant(ctx, &fairlogv1.RestoreTenantRequest{Tenant: entry, NextId: t.Source.Catalog.NextId})
+	created, err := t.Client.Cluster().RestoreTenant(ctx,
+		&fairlogv1.RestoreTenantRequest{Tenant: entry, NextId: t.Source.Catalog.NextId})
 	t.result.TenantID = created.GetTenantId()
 	return err
 }
@@ -208,7 +210,9 @@ func (t *tenantRestore) startDownloads(ctx context.Context, history *archive.His
 	return downloads
 }
 
-func (t *tenantRestore) sendHistory(ctx context.Context, stream fairlogv1.ClusterService_RestoreLogClient, history *archive.History) error {
+func (t *tenantRestore) sendHistory(
+	ctx context.Context, stream fairlogv1.ClusterService_RestoreLogClient, history *archive.History,
+) error {
 	offset := t.result.EndOffset
 	for finished := range t.startDownloads(ctx, history, offset) {
 		d := <-finished

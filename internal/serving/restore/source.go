@@ -72,7 +72,8 @@ func OpenSource(bucket objectstore.Bucket, id string, names []string) (*Source, 
 		fmt.Fprintf(&descriptions, "\n  %s: %d tenants, listed at %s", source.ID, len(source.Catalog.Tenants),
 			time.Unix(0, source.Catalog.Time).UTC().Format(time.RFC3339))
 	}
-	return nil, fmt.Errorf("the bucket has the archives of %d clusters; select one with --archive-id:%s", len(sources), &descriptions)
+	return nil, fmt.Errorf("the bucket has the archives of %d clusters; select one with --archive-id:%s", len(sources),
+		&descriptions)
 }
 
 func (s *Source) checkNames(names []string) error {
@@ -146,7 +147,8 @@ func (s *Source) loadTenants(ctx context.Context) (tenants []*archivedTenant, er
 // encodeEntry returns the catalog's entry of tenant, with the origin that the restored tenant gets.
 func (s *Source) encodeEntry(tenant *metadatapb.Tenant) ([]byte, error) {
 	entry := tenant.CloneVT()
-	entry.Origin = &metadatapb.Origin{ArchiveId: s.ID, TenantId: tenant.Id, HashSecret: s.Catalog.HashSecret, HashTenantId: tenant.Id}
+	entry.Origin = &metadatapb.Origin{ArchiveId: s.ID, TenantId: tenant.Id, HashSecret: s.Catalog.HashSecret,
+		HashTenantId: tenant.Id}
 	if earlier := tenant.Origin; earlier != nil {
 		entry.Origin.HashSecret, entry.Origin.HashTenantId = earlier.HashSecret, earlier.HashTenantId
 	}

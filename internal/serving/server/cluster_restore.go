@@ -22,7 +22,9 @@ const (
 	maxStoredAppendBytes = maxEnvelopeBytes + fairlogv1.MaxPayloadBytes + fairlogv1.MaxRecordCount*maxLengthPrefixBytes
 )
 
-func (s clusterService) ListDeletions(ctx context.Context, request *fairlogv1.ListDeletionsRequest) (*fairlogv1.ListDeletionsResponse, error) {
+func (s clusterService) ListDeletions(
+	ctx context.Context, request *fairlogv1.ListDeletionsRequest,
+) (*fairlogv1.ListDeletionsResponse, error) {
 	if failure := requireAdmin(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
@@ -44,9 +46,11 @@ func (s clusterService) RestoreTenant(ctx context.Context, request *fairlogv1.Re
 	}
 	start := &metadatapb.StartRestore{Tenant: new(metadatapb.Tenant), NextId: request.NextId}
 	if len(request.Tenant) > maxJSONBytes || start.Tenant.UnmarshalVT(request.Tenant) != nil {
-		return nil, newStatusError(newInvalidArgument("tenant has %d bytes that are not an entry of a catalog", len(request.Tenant)))
+		return nil, newStatusError(newInvalidArgument("tenant has %d bytes that are not an entry of a catalog",
+			len(request.Tenant)))
 	}
-	return s.changeTenant(ctx, start.Tenant.Name, &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}})
+	return s.changeTenant(ctx, start.Tenant.Name,
+		&metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}})
 }
 
 // restoreStream is one RestoreLog call.
@@ -83,7 +87,8 @@ func (s clusterService) RestoreLog(call fairlogv1.ClusterService_RestoreLogServe
 			return newStatusError(failure)
 		}
 		if isFirst || r.result.IsFilled {
-			if err := call.Send(&fairlogv1.RestoreLogResponse{EndOffset: r.result.EndOffset, Complete: r.result.IsFilled}); err != nil {
+			if err := call.Send(&fairlogv1.RestoreLogResponse{EndOffset: r.result.EndOffset,
+				Complete: r.result.IsFilled}); err != nil {
 				return err
 			}
 		}
@@ -166,7 +171,8 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 		}
 		sizeBytes := envelopeBytes + int(stored.BodyBytes)
 		isWellFormed := err == nil && sizeBytes == stored.GetStoredSize() && stored.BodyBytes > 0 && stored.CommitTime > 0
-		isWithinLimits := sizeBytes <= maxStoredAppendBytes && envelopeBytes <= maxEnvelopeBytes && stored.RecordCount <= fairlogv1.MaxRecordCount
+		isWithinLimits := sizeBytes <= maxStoredAppendBytes && envelopeBytes <= maxEnvelopeBytes &&
+			stored.RecordCount <= fairlogv1.MaxRecordCount
 		if !isWellFormed || !isWithinLimits || len(appends) > 0 && !isSuccessor(&stored, &appends[len(appends)-1]) {
 			return newInvalidArgument("append %d after offset %d is malformed or not consecutive", len(appends), r.result.EndOffset)
 		}
@@ -187,7 +193,8 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 }
 
 func isSuccessor(stored, previous *record.Append) bool {
-	return stored.FirstOffset == previous.GetEndOffset() && stored.FirstByte == previous.FirstByte+uint64(previous.GetStoredSize())
+	return stored.FirstOffset == previous.GetEndOffset() &&
+		stored.FirstByte == previous.FirstByte+uint64(previous.GetStoredSize())
 }
 
 func (r *restoreStream) finishRestore() *fairlogv1.Failure {

@@ -55,7 +55,9 @@ func (b directoryBucket) Put(name string, data []byte) error {
 }
 
 // readRange reads the bytes that selectRange chooses for the object's size.
-func (b directoryBucket) readRange(name string, selectRange func(objectBytes int64) (position, sizeBytes int64)) ([]byte, error) {
+func (b directoryBucket) readRange(
+	name string, selectRange func(objectBytes int64) (position, sizeBytes int64),
+) ([]byte, error) {
 	file, err := os.Open(b.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("open %s: %w", b.getPath(name), ErrNotFound)

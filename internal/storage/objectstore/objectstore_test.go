@@ -37,7 +37,8 @@ func putObjects(t *testing.T, bucket Bucket, directory string, names ...string) 
 func checkListing(t *testing.T, bucket Bucket, directory string, expected ...string) {
 	t.Helper()
 	if actual, err := ListAll(bucket, directory); err != nil || !slices.Equal(actual, expected) {
-		t.Errorf("ListAll(%q) = %d names from %q, error = %v, expected %d", directory, len(actual), actual[:min(len(actual), 5)], err, len(expected))
+		t.Errorf("ListAll(%q) = %d names from %q, error = %v, expected %d", directory, len(actual),
+			actual[:min(len(actual), 5)], err, len(expected))
 	}
 }
 
@@ -94,7 +95,8 @@ func TestDeleteRemovesOnlyAbandonedUploads(t *testing.T) {
 	directory := t.TempDir()
 	bucket := openBucket(t, "file://"+directory)
 	putObjects(t, bucket, temporaryDirectory+"/", "abandoned", "running")
-	if err := os.Chtimes(filepath.Join(directory, temporaryDirectory, "abandoned"), time.Time{}, time.Now().Add(-time.Hour)); err != nil {
+	if err := os.Chtimes(filepath.Join(directory, temporaryDirectory, "abandoned"), time.Time{},
+		time.Now().Add(-time.Hour)); err != nil {
 		t.Fatal(err)
 	}
 	if err := bucket.Delete(); err != nil {
@@ -112,7 +114,8 @@ func TestOpenNamesTheMistakeOfAURL(t *testing.T) {
 		"s3://user:hunter@bucket": "has credentials",
 		"s3://user:hunter@[":      "missing ']'",
 	} {
-		if _, err := Open(address); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "hunter") {
+		if _, err := Open(address); err == nil || !strings.Contains(err.Error(), expected) ||
+			strings.Contains(err.Error(), "hunter") {
 			t.Errorf("error of Open(%q) = %v, expected %q and no password", address, err, expected)
 		}
 	}

@@ -117,7 +117,11 @@ func (b *s3Bucket) List(directory, after string, limit int) (names []string, err
 	}
 	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && len(names) < limit; {
 		var page *s3.ListObjectsV2Output
-		if err := b.call(directory, 0, func(ctx context.Context) (err error) { page, err = pages.NextPage(ctx); return err }); err != nil {
+		if err := b.call(directory, 0, func(ctx context.Context) (err error) {
+			page,
+				err = pages.NextPage(ctx)
+			return err
+		}); err != nil {
 			return nil, err
 		}
 		for _, object := range page.Contents {

@@ -25,7 +25,8 @@ func TestS3IsABucket(t *testing.T) {
 	// Neither mistake may look like a missing object, which the archive takes for a deleted one.
 	absent := openBucket(t, strings.Replace(server.GetURL(""), "s3://", "s3://absent-", 1))
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	for expected, bucket := range map[string]Bucket{"NoSuchBucket": absent, "SignatureDoesNotMatch": openBucket(t, server.GetURL(""))} {
+	for expected, bucket := range map[string]Bucket{"NoSuchBucket": absent,
+		"SignatureDoesNotMatch": openBucket(t, server.GetURL(""))} {
 		if _, err := bucket.List("", "", 1); err == nil || errors.Is(err, ErrNotFound) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %s", err, expected)
 		}

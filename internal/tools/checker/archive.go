@@ -61,7 +61,8 @@ func (s *session) compareRestored(ctx context.Context) (err error) {
 	}
 	s.printProgress("comparing a restored cluster")
 	local := s.options.Local
-	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: local.Binary, Directory: local.Directory, Temporary: true, NodeCount: 1})
+	cluster, err := localcluster.Start(ctx,
+		localcluster.Options{Binary: local.Binary, Directory: local.Directory, Temporary: true, NodeCount: 1})
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,8 @@ const (
 )
 
 // Environment gives a process the server's credentials, and keeps it from looking for others.
-var Environment = []string{"AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_EC2_METADATA_DISABLED=true"}
+var Environment = []string{"AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey,
+	"AWS_EC2_METADATA_DISABLED=true"}
 
 // Server is an S3 server with one empty bucket.
 type Server struct {
@@ -135,7 +136,8 @@ func createBucket(ctx context.Context, address *url.URL) error {
 	}
 	// The first uploads to a new bucket can wait many seconds for its volumes.
 	for attempt := 0; attempt < 3 && err == nil; attempt++ {
-		_, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucketName), Key: new("probe"), Body: strings.NewReader("probe")})
+		_, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucketName), Key: new("probe"),
+			Body: strings.NewReader("probe")})
 	}
 	if err == nil {
 		_, err = client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucketName), Key: new("probe")})

@@ -114,7 +114,8 @@ func TestRefillsAndMovesCopyOnlyLocalAppends(t *testing.T) {
 		s.advance(10 * time.Second)
 		s.waitForRest()
 		logs, logID := s.b.process.store.Logs, s.metadata.GetTenant(s.tenant.id).LogId
-		s.assertTrue(logs.GetEndOffset(logID)-logs.GetStartOffset(logID) == 2, "the refilled node has more than the 2 local records")
+		s.assertTrue(logs.GetEndOffset(logID)-logs.GetStartOffset(logID) == 2,
+			"the refilled node has more than the 2 local records")
 		for _, stored := range archived {
 			s.assertTrue(stored.attempt.syncedNodes == 0, "the archived %v was written to a WAL again", stored)
 		}
@@ -189,16 +190,17 @@ func TestDamagedChainStopsOnlyItsOwnTenant(t *testing.T) {
 		s.archiveSegments(1)
 		damaged, healthy := s.tenant, s.addTenant(&fairlogv1.CreateTenantRequest{})
 		name := fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), damaged.id, s.listSegments(s.tenant)[0])
-		original, err := s.bucket.Memory.GetSuffix(name, 2*objectBytes)
+		original, err := s.bucket.GetSuffix(name, 2*objectBytes)
 		mustSucceed(err)
 		s.advance(archiveAuditPeriod - s.now%archiveAuditPeriod) // The next audit must find the object again.
-		mustSucceed(s.bucket.Memory.Delete(name))
+		mustSucceed(s.bucket.Delete(name))
 		s.store(s.newWrite(damaged, 1, objectBytes))
 		s.tenant = healthy
 		s.archiveSegments(10)
 		s.tenant = damaged
 		report := s.findLeader(scriptGroupID).process.engine.GetReport().Archive
-		s.assertTrue(report.ErrorCount > 0 && s.getAppliedLog().GetLocalBytes() > objectBytes, "report = {%v}, expected errors and no eviction", report)
+		s.assertTrue(report.ErrorCount > 0 && s.getAppliedLog().GetLocalBytes() > objectBytes,
+			"report = {%v}, expected errors and no eviction", report)
 		mustSucceed(s.bucket.Memory.Put(name, original))
 	})
 }

@@ -127,7 +127,8 @@ func (s *simulation) listBucketFaults() []fault {
 		})},
 		{"armed bucket trigger", 8, alwaysPossible(func(*machine) {
 			b.triggerStep = b.stepCount + 1 + s.random.IntN(12)
-			b.trigger = drawElement(s.random, s.isolateNode, func(m *machine) { m.process.crash(true) }, func(m *machine) { s.pauseNode(m) },
+			b.trigger = drawElement(s.random, s.isolateNode, func(m *machine) { m.process.crash(true) },
+				func(m *machine) { s.pauseNode(m) },
 				func(m *machine) { s.transferRandomLeader(m) }, func(m *machine) { s.moveRandomTenant(m) })
 		})},
 	}

@@ -122,7 +122,8 @@ func (s *simulation) auditArchive() {
 		}
 		restored, _ := v.restoreTenant(t)
 		for _, log := range logs {
-			if uploaded := log.GetArchive().Uploaded; restored.EndOffset < uploaded.End.Offset || restored.LastTime < uploaded.KeyTime {
+			if uploaded := log.GetArchive().Uploaded; restored.EndOffset < uploaded.End.Offset ||
+				restored.LastTime < uploaded.KeyTime {
 				s.fail(checkArchive, "a restore of tenant %d gives %+v, but a replica has recorded %+v", t.id, restored, uploaded)
 			}
 			if localStart := log.GetLocalStart().Offset; localStart > max(log.Start.Offset, restored.Start.Offset) {
@@ -158,7 +159,8 @@ func (s *simulation) compareArchive() {
 	for _, t := range s.listLiveTenants() {
 		log, keys := v.restoreTenant(t)
 		if log.EndOffset != t.endOffset || log.Start.Offset < t.observedStart {
-			s.fail(checkArchive, "a restore of tenant %d gives %+v, expected offsets %d to %d", t.id, log, t.observedStart, t.endOffset)
+			s.fail(checkArchive, "a restore of tenant %d gives %+v, expected offsets %d to %d", t.id, log, t.observedStart,
+				t.endOffset)
 		}
 		s.checkStartOffset(t, log.Start.Offset)
 		for _, k := range t.keys {
