@@ -138,9 +138,12 @@ func (h *Holder) Acquire(ctx context.Context, amount int) error {
 }
 
 // Release ends one reservation of amount.
-func (h *Holder) Release(amount int) {
+func (h *Holder) Release(amount int) { h.Shrink(amount, 0) }
+
+// Shrink turns one reservation of amount into one of newAmount, which is not larger.
+func (h *Holder) Shrink(amount, newAmount int) {
 	p := h.Pool
-	limited := p.limitAmount(amount)
+	limited := p.limitAmount(amount) - p.limitAmount(newAmount)
 	p.used.Add(-limited)
 	h.used.Add(-limited)
 	if h.IsDelayingOthers() {

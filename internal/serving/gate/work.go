@@ -12,9 +12,11 @@ const (
 	CallWork       = 100 * time.Microsecond // A call, or a read.
 	SocketReadWork = 25 * time.Microsecond
 	MessageWork    = 10 * time.Microsecond // A message of a stream.
+	FrameWork      = 5 * time.Microsecond  // A frame of HTTP/2.
 	AppendWork     = time.Microsecond      // An append on a stream.
 	ReadAppendWork = 2 * time.Microsecond  // An append that storage finds, reads and verifies.
 	FieldWork      = 100 * time.Nanosecond // A field of an append, such as a record.
+	TextByteWork   = 40 * time.Nanosecond  // A byte of a query, or of JSON other than plain records.
 	ByteWork       = 2 * time.Nanosecond
 )
 
@@ -28,6 +30,7 @@ const workBurstTime = 20 * time.Millisecond
 // A tenant counts those with a lower guaranteed rate than its own in proportion to that rate.
 type workMeter struct {
 	paidTime      atomic.Int64
+	totalWork     atomic.Int64
 	waiterCount   atomic.Int32
 	delayedWeight atomic.Int64  // The account's part of Gate.delayedWeight.
 	firstWaiter   chan struct{} // A FIFO lock. Only its holder watches paidTime.
@@ -38,6 +41,7 @@ func (a *Account) ChargeWork(work time.Duration) {
 	if a.IsShared() {
 		return
 	}
+	a.meter.totalWork.Add(int64(work))
 	delayedCount := min(int64(a.gate.delayedCount.Load()), a.gate.delayedWeight.Load()/int64(a.weight.Load()))
 	partCount := fairpool.FreeDivisor + max(delayedCount, 1)
 	now, duration := int64(ReadClock()), int64(work)*partCount/int64(a.gate.options.CoreCount)
@@ -47,6 +51,9 @@ func (a *Account) ChargeWork(work time.Duration) {
 		}
 	}
 }
+
+// GetTotalWork returns all work that the account has been charged.
+func (a *Account) GetTotalWork() time.Duration { return time.Duration(a.meter.totalWork.Load()) }
 
 // AwaitWork waits until the tenant has no debt and then charges work, unless canceled is closed first.
 // Work that is charged meanwhile delays the callers that are already waiting too.

@@ -86,6 +86,16 @@ func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.F
 	return nil
 }
 
+// awaitWork precedes work of the call of ctx. Hundreds of a tenant's calls can be admitted before any of them is
+// charged, so more work than that of a socket read waits, even if the call is canceled.
+func awaitWork(ctx context.Context, work time.Duration) {
+	if account := getCaller(ctx).account; work > gate.SocketReadWork {
+		account.AwaitWork(nil, work)
+	} else {
+		account.ChargeWork(work)
+	}
+}
+
 // getAccount returns the account that pays for the call of ctx, or the shared one outside a call.
 func (s *Server) getAccount(ctx context.Context) *gate.Account {
 	if c, ok := ctx.Value(callerKey{}).(*caller); ok {

@@ -159,6 +159,9 @@ func (r *batchReader) submitFields(data []byte, message *pinnedMessage) (rest []
 // the rest. It stops before an incomplete field.
 func splitBatch(appends []encodedAppend, data []byte) (_ []encodedAppend, rest []byte, ok bool) {
 	for len(data) > 0 && len(appends) < maxSubmittedAppends {
+		if startsWithGroup(data) {
+			return nil, nil, false
+		}
 		number, wireType, fieldBytes := protowire.ConsumeField(data)
 		if fieldBytes < 0 {
 			return appends, data, errors.Is(protowire.ParseError(fieldBytes), io.ErrUnexpectedEOF)

@@ -37,7 +37,8 @@ func (d dispatchingCredentials) ServerHandshake(socket net.Conn) (net.Conn, cred
 		return nil, nil, err
 	}
 	if string(preface) != framed.Preface {
-		return &rewoundConnection{secured, io.MultiReader(bytes.NewReader(preface), secured)}, information, nil
+		rewound := &rewoundConnection{secured, io.MultiReader(bytes.NewReader(preface), secured)}
+		return newFrameMeter(rewound, d.server.gate.GetAnonymousAccount()), information, nil
 	}
 	d.server.framedStreams.Go(func() { d.server.serveFramedStream(framed.NewConnection(secured)) })
 	return nil, nil, credentials.ErrConnDispatched

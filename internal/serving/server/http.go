@@ -20,6 +20,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 const (
@@ -84,10 +85,10 @@ func (s *Server) newHTTPServer() *http.Server {
 	} {
 		mux.Handle(pattern, s.authenticateRequests(handler))
 	}
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
-	mux.HandleFunc("GET /readyz", s.handleReadiness)
+	mux.Handle("GET /healthz", s.meterAnonymously(handleLiveness))
+	mux.Handle("GET /readyz", s.meterAnonymously(s.handleReadiness))
 	if s.options.StatusPage != nil {
-		mux.Handle("/", s.options.StatusPage)
+		mux.Handle("/", s.meterAnonymously(s.options.StatusPage.ServeHTTP))
 	}
 	return &http.Server{
 		Handler:           mux,
@@ -113,6 +114,7 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			writeFailure(writer, failure)
 			return
 		}
+		awaitWork(ctx, estimateHeaderWork(request))
 		c := getCaller(ctx)
 		c.mayForward = c.mayForward && request.Header.Get(clientcore.NoForwardHeader) != "1"
 		if text := request.URL.Query().Get(timeoutParameter); text != "" {
@@ -133,6 +135,27 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			writeFailure(writer, failure)
 		}
 	}
+}
+
+// estimateHeaderWork returns the work of parsing the path, the query and the headers of request.
+func estimateHeaderWork(request *http.Request) time.Duration {
+	work := time.Duration(len(request.RequestURI)) * gate.TextByteWork * 2
+	for _, values := range request.Header {
+		work += time.Duration(len(values)) * 2 * gate.FieldWork
+	}
+	return work
+}
+
+// meterAnonymously limits the processor time of a route that needs no token.
+func (s *Server) meterAnonymously(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		s.gate.GetAnonymousAccount().AwaitWork(s.stopping.Done(), gate.CallWork+estimateHeaderWork(request))
+		handler(writer, request)
+	}
+}
+
+func handleLiveness(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(writer, "ok\n")
 }
 
 func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
@@ -228,7 +251,7 @@ func withReceiveTimeout(writer http.ResponseWriter, receive func()) {
 // which are named after its fields. The path takes precedence.
 func decodeRequest(request *http.Request, body []byte, message proto.Message) *fairlogv1.Failure {
 	if len(body) > 0 {
-		if err := unmarshalJSON(body, message); err != nil {
+		if err := unmarshalJSON(request.Context(), body, message); err != nil {
 			return newInvalidArgument("invalid JSON body: %s", formatError(err))
 		}
 	}
@@ -261,11 +284,15 @@ func decodeRequest(request *http.Request, body []byte, message proto.Message) *f
 	return nil
 }
 
-func unmarshalJSON(body []byte, message proto.Message) error {
-	if request, ok := message.(*fairlogv1.AppendRequest); ok {
-		return unmarshalAppendJSON(body, request)
+func unmarshalJSON(ctx context.Context, body []byte, message proto.Message) error {
+	unmarshal := func(text []byte, message proto.Message) error {
+		awaitWork(ctx, time.Duration(len(text))*gate.TextByteWork)
+		return protojson.Unmarshal(text, message)
 	}
-	return protojson.Unmarshal(body, message)
+	if request, ok := message.(*fairlogv1.AppendRequest); ok {
+		return unmarshalAppendJSON(body, request, unmarshal)
+	}
+	return unmarshal(body, message)
 }
 
 func setField(message protoreflect.Message, field protoreflect.FieldDescriptor, text string) *fairlogv1.Failure {
@@ -332,13 +359,17 @@ func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
 		statusCode = http.StatusInternalServerError
 		body = encodeJSON(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "the response has no JSON encoding"))
 	}
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	startJSON(writer, statusCode)
+	_, _ = writer.Write(body)
+}
+
+func startJSON(writer http.ResponseWriter, statusCode int) {
 	header := writer.Header()
 	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 	// net/http clears the deadline when the response is complete.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout))
 	writer.WriteHeader(statusCode)
-	_, _ = writer.Write(body)
 }

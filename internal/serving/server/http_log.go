@@ -2,6 +2,8 @@ package server
 
 import (
 	"bytes"
+	"context"
+	"encoding/base64"
 	"io"
 	"net/http"
 	"time"
@@ -38,7 +40,7 @@ func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request)
 	}
 	// An empty record takes 3 bytes of JSON and 24 bytes decoded, so the count is checked first.
 	commaCount := bytes.Count(body, []byte{','})
-	memory.account.ChargeWork(time.Duration(commaCount) * gate.FieldWork)
+	awaitWork(ctx, time.Duration(min(commaCount, maxAppendCommaCount))*gate.FieldWork)
 	if commaCount > maxAppendCommaCount {
 		return newTooLarge("append has more than %d records", fairlogv1.MaxRecordCount)
 	}
@@ -86,9 +88,24 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *
 		return failure
 	}
 	defer result.release()
-	body := encodeReadJSON(result.ReadResponse)
-	result.Records = nil
-	defer result.watchForEviction(getCaller(request.Context()).connection, len(body))()
-	writeJSON(writer, http.StatusOK, body)
+	receiver := getCaller(request.Context()).connection
+	defer result.watchForEviction(receiver, base64.StdEncoding.EncodedLen(min(result.reservedBytes, maxResponseBytes)))()
+	startJSON(writer, http.StatusOK)
+	_ = writeReadJSON(&meteredWriter{Writer: writer, ctx: request.Context()}, result.ReadResponse)
 	return nil
+}
+
+// meteredWriter waits for the caller's processor time before each write but the first.
+type meteredWriter struct {
+	io.Writer
+	ctx        context.Context
+	hasWritten bool
+}
+
+func (w *meteredWriter) Write(data []byte) (int, error) {
+	if w.hasWritten {
+		awaitWork(w.ctx, time.Duration(len(data))*gate.ByteWork/2)
+	}
+	w.hasWritten = true
+	return w.Writer.Write(data)
 }

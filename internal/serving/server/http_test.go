@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
 // expectJSON compares the fields that expectedJSON has.
@@ -132,7 +134,8 @@ func FuzzDecodeRequest(f *testing.F) {
 	f.Add("fenceToken=1&records=x", []byte(`{"tenant": "other", "records": ["eA=="]}`))
 	f.Add("tenant=other&timeoutMs=4294967295", []byte(nil))
 	f.Fuzz(func(t *testing.T, query string, body []byte) {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+		ctx := context.WithValue(t.Context(), callerKey{}, &caller{account: new(gate.Account)})
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
 		request.URL.RawQuery = query
 		request.SetPathValue("tenant", "alpha")
 		message := new(fairlogv1.AppendRequest)

@@ -5,11 +5,12 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"maps"
+	"io"
 	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -21,18 +22,20 @@ const (
 	jsonWhitespace = " \t\r\n"
 	// recordJSONBytes is the usual size of a Record in JSON without its data, key and headers.
 	recordJSONBytes = 224
+	// jsonPieceBytes is the size from which a response is written. base64 does not pad a multiple of 3.
+	jsonPieceBytes = 48 << 10
 )
 
-// unmarshalAppendJSON has the same results as protojson.Unmarshal.
-func unmarshalAppendJSON(body []byte, message *fairlogv1.AppendRequest) error {
+// unmarshalAppendJSON has the same results as unmarshal, which is protojson.Unmarshal, and passes it no plain records.
+func unmarshalAppendJSON(body []byte, message *fairlogv1.AppendRequest, unmarshal func([]byte, proto.Message) error) error {
 	if elements := findRecordsArray(body); elements != nil {
 		records, rest, ok := decodeBase64Elements(elements)
-		if ok && protojson.Unmarshal(slices.Concat(body[:len(body)-len(elements)], rest), message) == nil {
+		if ok && unmarshal(slices.Concat(body[:len(body)-len(elements)], rest), message) == nil {
 			message.Records = records
 			return nil
 		}
 	}
-	return protojson.Unmarshal(body, message)
+	return unmarshal(body, message)
 }
 
 // findRecordsArray returns what follows the opening bracket of the top-level member "records", or nil.
@@ -93,42 +96,50 @@ func cutToken(text []byte, token byte) (rest []byte, ok bool) {
 	return bytes.CutPrefix(bytes.TrimLeft(text, jsonWhitespace), []byte{token})
 }
 
-// encodeReadJSON returns the same JSON value as encodeJSON.
-func encodeReadJSON(response *fairlogv1.ReadResponse) []byte {
-	sizeBytes := recordJSONBytes
-	for _, record := range response.Records {
-		sizeBytes += recordJSONBytes + len(record.IdempotencyKey) + base64.StdEncoding.EncodedLen(len(record.Data))
-	}
-	body := append(make([]byte, 0, sizeBytes), `{"records":[`...)
+// writeReadJSON writes the same JSON value as encodeJSON, in pieces. Escapes in the key and headers that each record
+// repeats can make it 3,000 times as large as its append.
+func writeReadJSON(writer io.Writer, response *fairlogv1.ReadResponse) (err error) {
 	var (
+		piece        = append(make([]byte, 0, recordJSONBytes), `{"records":[`...)
 		previous     *fairlogv1.Record
 		appendFields []byte
 	)
+	writeFrom := func(minBytes int) {
+		if len(piece) >= minBytes && err == nil {
+			_, err = writer.Write(piece)
+			piece = piece[:0]
+		}
+	}
 	for _, record := range response.Records {
 		if previous != nil {
-			body = append(body, ',')
+			piece = append(piece, ',')
 		}
-		if previous == nil || record.AppendFirstOffset != previous.AppendFirstOffset || !maps.Equal(record.Headers, previous.Headers) {
-			if appendFields = encodeAppendFields(appendFields[:0], record); appendFields == nil {
-				return nil
+		// The records of an append have all of its headers or none.
+		if previous == nil || record.AppendFirstOffset != previous.AppendFirstOffset || len(record.Headers) != len(previous.Headers) {
+			appendFields = encodeAppendFields(appendFields[:0], record)
+		}
+		piece = append(strconv.AppendUint(append(piece, `{"offset":"`...), record.Offset, 10), `","data":"`...)
+		for data := range slices.Chunk(record.Data, jsonPieceBytes) {
+			piece = base64.StdEncoding.AppendEncode(piece, data)
+			if writeFrom(jsonPieceBytes); err != nil {
+				return err
 			}
 		}
-		body = strconv.AppendUint(append(body, `{"offset":"`...), record.Offset, 10)
-		body = base64.StdEncoding.AppendEncode(append(body, `","data":"`...), record.Data)
-		body, previous = append(append(body, `",`...), appendFields...), record
+		piece, previous = append(append(piece, `",`...), appendFields...), record
+		if writeFrom(jsonPieceBytes); err != nil {
+			return err
+		}
 	}
-	return fmt.Appendf(body, `],"nextOffset":"%d","endOffset":"%d","startOffset":"%d","tenantId":"%d","logEpoch":"%d"}`+"\n",
+	piece = fmt.Appendf(piece, `],"nextOffset":"%d","endOffset":"%d","startOffset":"%d","tenantId":"%d","logEpoch":"%d"}`+"\n",
 		response.NextOffset, response.EndOffset, response.StartOffset, response.TenantId, response.LogEpoch)
+	writeFrom(0)
+	return err
 }
 
 // encodeAppendFields appends the members that the records of one append share, and the closing brace.
-// It returns nil if the commit time is out of range.
 func encodeAppendFields(buffer []byte, record *fairlogv1.Record) []byte {
-	commitTime, err := protojson.Marshal(record.CommitTime)
-	if err != nil {
-		return nil
-	}
-	key, _ := json.Marshal(record.IdempotencyKey) // Strings and maps of them always have an encoding.
+	commitTime, _ := protojson.Marshal(record.CommitTime) // Unix nanoseconds are always in range.
+	key, _ := json.Marshal(record.IdempotencyKey)         // Strings and maps of them always have an encoding.
 	headers := []byte("{}")
 	if len(record.Headers) > 0 {
 		headers, _ = json.Marshal(record.Headers)

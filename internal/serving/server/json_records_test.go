@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -27,7 +28,7 @@ func FuzzAppendJSONMatchesProtojson(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var actual, expected fairlogv1.AppendRequest
-		actualError, expectedError := unmarshalAppendJSON(body, &actual), protojson.Unmarshal(body, &expected)
+		actualError, expectedError := unmarshalAppendJSON(body, &actual, protojson.Unmarshal), protojson.Unmarshal(body, &expected)
 		if fmt.Sprint(actualError) != fmt.Sprint(expectedError) || !proto.Equal(&actual, &expected) {
 			t.Errorf("decoded %q as %v with error %v, expected %v with error %v", body, &actual, actualError, &expected, expectedError)
 		}
@@ -39,13 +40,15 @@ func TestReadJSONMatchesProtojson(t *testing.T) {
 	records := []*fairlogv1.Record{
 		{Offset: 0, Data: []byte{0xff, 0xfe}, IdempotencyKey: "k\"\\\u2028", CommitTime: commitTime, AppendRecordCount: 3, Headers: headers},
 		{Offset: 1, IdempotencyKey: "k\"\\\u2028", CommitTime: commitTime, AppendRecordCount: 3, Headers: headers},
-		{Offset: 2, Data: []byte("x"), IdempotencyKey: "k\"\\\u2028", CommitTime: commitTime, AppendRecordCount: 3},
+		{Offset: 2, Data: makeRandomBytes(2*jsonPieceBytes + 1), IdempotencyKey: "k\"\\\u2028", CommitTime: commitTime, AppendRecordCount: 3},
 		{Offset: 1 << 60, BinaryIdempotencyKey: []byte{0xff}, CommitTime: new(timestamppb.Timestamp), AppendFirstOffset: 1 << 60, AppendRecordCount: 1},
 	}
 	for recordCount := range len(records) + 1 {
 		response := &fairlogv1.ReadResponse{Records: records[:recordCount], NextOffset: 4, EndOffset: 5, StartOffset: uint64(recordCount)}
 		var actual, expected any
-		must(0, json.Unmarshal(encodeReadJSON(response), &actual))
+		var body bytes.Buffer
+		must(0, writeReadJSON(&body, response))
+		must(0, json.Unmarshal(body.Bytes(), &actual))
 		must(0, json.Unmarshal(encodeJSON(response), &expected))
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("JSON of %d records = %v, expected %v", recordCount, actual, expected)

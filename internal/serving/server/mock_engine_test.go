@@ -36,6 +36,7 @@ type mockEngine struct {
 	throttledCount int
 	isSlow         bool
 	keyFailure     *fairlogv1.Failure // Answers every key query, if set.
+	readAnswers    chan func()        // Receives the answer of each read instead of its caller, if set.
 }
 
 func (e *mockEngine) checkLeader() *fairlogv1.Failure {
@@ -170,6 +171,10 @@ func (e *mockEngine) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadRes
 			}
 			result.Appends = append(result.Appends, stored)
 		}
+	}
+	if e.readAnswers != nil {
+		e.readAnswers <- func() { done(result, failure) }
+		return
 	}
 	done(result, failure)
 }

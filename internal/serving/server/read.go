@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -109,7 +110,6 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, t
 		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
 			sizeBytes, failure = s.readFromLeader(ctx, request, result)
 		}
-		result.account.ChargeWork(time.Duration(min(sizeBytes, maxResponseBytes)) * gate.ByteWork)
 		if failure != nil {
 			result.release()
 			return nil, failure
@@ -138,18 +138,48 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	if failure := startRead(ctx, target.account, gate.Reads); failure != nil {
 		return 0, failure
 	}
-	defer target.account.Release(gate.Reads, 1)
-	result, failure := callEngine(ctx, s, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) { s.engine.Read(query, done) })
+	result, failure := s.readFromEngine(ctx, target.account, query)
 	if failure != nil {
 		return 0, failure
 	}
-	target.account.ChargeWork(time.Duration(len(result.Appends))*gate.ReadAppendWork + time.Duration(result.LoadedBytes)*gate.ByteWork)
+	paidBytes := sumBodyBytes(result.Appends)
 	sizeBytes := limitResponse(&result, query.MaxBytes)
+	target.account.ChargeWork(time.Duration(max(min(sizeBytes, maxResponseBytes)-paidBytes, 0)) * gate.ByteWork)
 	if target.tryReserve(sizeBytes) {
 		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
 		target.TenantId, target.LogEpoch = query.TenantID, result.LogEpoch
 	}
 	return sizeBytes, nil
+}
+
+// readFromEngine takes over a reservation of gate.Reads. The engine cannot cancel a read, so it is the engine's answer,
+// even after ctx has ended, that releases the reservation and charges for what was read.
+func (s *Server) readFromEngine(
+	ctx context.Context, account *gate.Account, query nodeapi.ReadRequest,
+) (nodeapi.ReadResult, *fairlogv1.Failure) {
+	var isClaimed atomic.Bool // By the side that releases the reservation.
+	result, failure := callEngine(ctx, s, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+		if isClaimed.Swap(true) {
+			return
+		}
+		s.engine.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
+			byteCount := result.LoadedBytes + sumBodyBytes(result.Appends)
+			account.ChargeWork(time.Duration(len(result.Appends))*gate.ReadAppendWork + time.Duration(byteCount)*gate.ByteWork)
+			account.Release(gate.Reads, 1)
+			done(result, failure)
+		})
+	})
+	if !isClaimed.Swap(true) {
+		account.Release(gate.Reads, 1)
+	}
+	return result, failure
+}
+
+func sumBodyBytes(appends []record.Append) (bodyBytes int) {
+	for index := range appends {
+		bodyBytes += int(appends[index].BodyBytes)
+	}
+	return bodyBytes
 }
 
 // readFromLeader is readLocally for a tenant that another node leads.
@@ -160,6 +190,7 @@ func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequ
 	defer target.account.Release(gate.ForwardedReads, 1)
 	response, failure := forwardRequest(ctx, s, (*clientcore.Client).ForwardRead, request)
 	sizeBytes := response.SizeVT()
+	target.account.ChargeWork(time.Duration(sizeBytes) * gate.ByteWork)
 	if failure == nil && target.tryReserve(sizeBytes) {
 		target.ReadResponse = response
 	}

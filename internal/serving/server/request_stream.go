@@ -51,13 +51,12 @@ func (r streamRegistrar) RegisterService(service *grpc.ServiceDesc, implementati
 
 func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 	return func(implementation any, stream grpc.ServerStream) error {
+		c := getCaller(stream.Context())
 		wrapped := &requestStream{
-			ServerStream: stream, account: getCaller(stream.Context()).account, isClientStream: method.ClientStreams,
+			ServerStream: stream, account: c.account, isClientStream: method.ClientStreams, unsent: new(unsentMessages),
 		}
 		err := method.Handler(implementation, wrapped)
-		if wrapped.hasWindow {
-			wrapped.account.Release(gate.UnreadBytes, streamWindowBytes)
-		}
+		wrapped.finishCall(c)
 		return err
 	}
 }
@@ -69,6 +68,36 @@ type requestStream struct {
 	account        *gate.Account
 	isClientStream bool
 	hasWindow      bool // Of gate.UnreadBytes, for the requests that arrive while the handler sends.
+	retainedBytes  int  // Of gate.MessageBytes, for the last request. Its decoded fields alias all of it.
+	unsent         *unsentMessages
+}
+
+// SendMsg implements grpc.ServerStream.
+func (s *requestStream) SendMsg(response any) error {
+	if s.account.IsShared() { // Its connection can carry the calls of many tenants, and so is never closed for one.
+		return s.ServerStream.SendMsg(response)
+	}
+	return s.ServerStream.SendMsg(countedMessage{response, s.unsent})
+}
+
+// finishCall exchanges the reservations of the handler, which has returned, for that of what gRPC still holds.
+func (s *requestStream) finishCall(c *caller) {
+	s.releaseRequest()
+	if s.hasWindow {
+		s.account.Release(gate.UnreadBytes, streamWindowBytes)
+	}
+	if s.isClientStream {
+		s.unsent.reserveUntilSent(c, gate.UnreadBytes, streamWindowBytes)
+	} else {
+		s.unsent.reserveUntilSent(c, gate.Calls, 1)
+	}
+}
+
+func (s *requestStream) releaseRequest() {
+	if s.retainedBytes > 0 {
+		s.account.Release(gate.MessageBytes, s.retainedBytes)
+		s.retainedBytes = 0
+	}
 }
 
 // RecvMsg implements grpc.ServerStream.
@@ -79,6 +108,7 @@ func (s *requestStream) RecvMsg(request any) error {
 		}
 		s.hasWindow = true
 	}
+	s.releaseRequest()
 	messages := newMessageReader(s.Context())
 	sizeBytes, err := messages.readSize(maxRequestBytes)
 	if err != nil {
@@ -89,7 +119,8 @@ func (s *requestStream) RecvMsg(request any) error {
 		if failure := s.account.TryAcquire(gate.MessageBytes, reservedBytes); failure != nil {
 			return newStatusError(failure)
 		}
-		defer s.account.Release(gate.MessageBytes, reservedBytes)
+		s.retainedBytes = 2 * sizeBytes
+		defer s.account.GetHolder(gate.MessageBytes).Shrink(reservedBytes, s.retainedBytes)
 	}
 	data, err := messages.appendBytes(nil, sizeBytes)
 	if err == nil && !s.isClientStream {
@@ -98,8 +129,11 @@ func (s *requestStream) RecvMsg(request any) error {
 	if err != nil {
 		return err
 	}
-	fieldCount := countFields(data)
+	fieldCount, ok := countFields(data)
 	s.account.ChargeWork(time.Duration(fieldCount) * gate.AppendWork)
+	if !ok {
+		return newStatusError(newInvalidArgument("malformed request: the field at index %d is invalid", fieldCount))
+	}
 	if fieldCount > maxFieldCount {
 		return newStatusError(newTooLarge("the request has more than %d fields", maxFieldCount))
 	}
@@ -109,16 +143,19 @@ func (s *requestStream) RecvMsg(request any) error {
 	return nil
 }
 
-// countFields returns the number of well-formed fields at the start of a message, up to one above maxFieldCount.
-func countFields(data []byte) (fieldCount int) {
+// countFields counts the fields of a message, up to one above maxFieldCount. ok is false if it met an invalid one.
+func countFields(data []byte) (fieldCount int, ok bool) {
 	for ; len(data) > 0 && fieldCount <= maxFieldCount; fieldCount++ {
+		if startsWithGroup(data) {
+			return fieldCount, false
+		}
 		_, _, fieldBytes := protowire.ConsumeField(data)
 		if fieldBytes < 0 {
-			break
+			return fieldCount, false
 		}
 		data = data[fieldBytes:]
 	}
-	return fieldCount
+	return fieldCount, true
 }
 
 // readEnd checks that the client has closed its side, so that nothing more can be buffered for the call.

@@ -33,12 +33,19 @@ type appendSummary struct {
 	recordCount, headerCount int
 }
 
+// startsWithGroup reports whether the first field of data, which is not empty, is a group. proto3 has none, and
+// protowire skips one by recursion, which turns 10 KB of nested ones into a stack of 1 MiB.
+func startsWithGroup(data []byte) bool {
+	_, wireType := protowire.DecodeTag(uint64(data[0]))
+	return wireType == protowire.StartGroupType
+}
+
 // scanAppend returns false if data is not a protobuf message.
 func scanAppend(data []byte) (appendSummary, bool) {
 	var summary appendSummary
 	for len(data) > 0 {
 		number, wireType, tagBytes := protowire.ConsumeTag(data)
-		if tagBytes < 0 {
+		if tagBytes < 0 || startsWithGroup(data) {
 			return summary, false
 		}
 		data = data[tagBytes:]

@@ -1,0 +1,188 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
+)
+
+func (f *fixture) getLeaderAccount(tenant string) *gate.Account {
+	return f.leader.gate.GetAccount(f.leader.metadata.GetTenantByName(tenant).Id)
+}
+
+func (f *fixture) expectCharge(description string, minWork time.Duration, act func()) {
+	f.Helper()
+	account := f.getLeaderAccount("alpha")
+	initialWork := account.GetTotalWork()
+	act()
+	if actual := account.GetTotalWork() - initialWork; actual < minWork {
+		f.Errorf("work charged for %s = %v, expected at least %v", description, actual, minWork)
+	}
+}
+
+// windowlessClient is an HTTP/2 client of the tenant "alpha" that accepts no response data.
+type windowlessClient struct {
+	*http2.Framer
+	socket       net.Conn
+	token        string
+	nextStreamID uint32
+}
+
+func (f *fixture) dialWithoutWindow() *windowlessClient {
+	socket := must(net.Dial("tcp", f.leader.grpcAddress))
+	f.Cleanup(func() { _ = socket.Close() })
+	must(io.WriteString(socket, http2.ClientPreface))
+	c := &windowlessClient{http2.NewFramer(socket, socket), socket, f.createToken("alpha", "append").Token, 1}
+	must(0, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	return c
+}
+
+// startCall sends one empty request.
+func (c *windowlessClient) startCall(method string, isUnary bool) {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range [][2]string{
+		{":method", "POST"}, {":scheme", "http"}, {":path", method}, {":authority", "localhost"},
+		{"content-type", "application/grpc"}, {"authorization", "Bearer " + c.token},
+	} {
+		must(0, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
+	}
+	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.nextStreamID, BlockFragment: block.Bytes(), EndHeaders: true})
+	_ = c.WriteData(c.nextStreamID, isUnary, make([]byte, 5))
+	c.nextStreamID += 2
+}
+
+func TestEndedCallsAreCountedUntilTheirResponsesAreWritten(t *testing.T) {
+	f := startFixture(t)
+	c, account := f.dialWithoutWindow(), f.getLeaderAccount("alpha")
+	c.startCall(fairlogv1.ClusterService_GetRoutes_FullMethodName, true)
+	c.startCall(fairlogv1.LogService_Upload_FullMethodName, false)
+	waitForReservations := func(count int) {
+		f.waitUntil("the ended calls have the expected reservations", func() bool {
+			return account.GetHolder(gate.UnreadBytes).GetUsed() == count*streamWindowBytes &&
+				account.GetHolder(gate.Calls).GetUsed() == count
+		})
+	}
+	waitForReservations(1)
+	must(0, c.WriteWindowUpdate(1, 1<<16))
+	must(0, c.WriteWindowUpdate(3, 1<<16))
+	waitForReservations(0)
+
+	for range f.leader.getCapacity(gate.UnreadBytes) / streamWindowBytes {
+		c.startCall(fairlogv1.LogService_Upload_FullMethodName, false)
+	}
+	f.waitUntil("the connection is closed", func() bool { return account.GetHolder(gate.Connections).GetUsed() == 0 })
+	f.waitUntilReleased()
+}
+
+func TestFramesThatReachNoHandlerAreCharged(t *testing.T) {
+	f := startFixture(t)
+	c, account := f.dialWithoutWindow(), f.getLeaderAccount("alpha")
+	c.startCall(fairlogv1.LogService_AppendStream_FullMethodName, false)
+	f.waitUntil("the call is admitted", func() bool { return account.GetHolder(gate.Calls).GetUsed() == 1 })
+	const frameCount = 3000
+	var frame bytes.Buffer
+	must(0, http2.NewFramer(&frame, nil).WriteSettings())
+	must(c.socket.Write(bytes.Repeat(frame.Bytes(), frameCount)))
+	f.waitUntil("every frame is charged", func() bool { return account.GetTotalWork() >= frameCount*gate.FrameWork })
+}
+
+func TestFrameCountDoesNotDependOnReadSizes(t *testing.T) {
+	encoded, payloadSizes := bytes.NewBufferString(http2.ClientPreface), []int{0, 1, 300, 0, 70000, 9}
+	for _, sizeBytes := range payloadSizes {
+		must(0, http2.NewFramer(encoded, nil).WriteData(1, false, makeRandomBytes(sizeBytes)))
+	}
+	for _, readBytes := range []int{1, 2, 7, 4096, encoded.Len()} {
+		meter, actual := frameMeter{skippedBytes: len(http2.ClientPreface)}, 0
+		for data := range slices.Chunk(encoded.Bytes(), readBytes) {
+			actual += meter.countFrames(data)
+		}
+		if actual != len(payloadSizes) {
+			t.Errorf("frame count with reads of %d bytes = %d, expected %d", readBytes, actual, len(payloadSizes))
+		}
+	}
+}
+
+func TestLargeRequestIsReservedUntilItsCallEnds(t *testing.T) {
+	f := startFixture(t)
+	const paddingBytes = 1 << 20
+	request := &fairlogv1.TailRequest{Positions: []*fairlogv1.TailPosition{{Tenant: "alpha"}}}
+	tag := protowire.AppendTag(nil, 100, protowire.BytesType)
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(tag, make([]byte, paddingBytes)))
+	ctx, cancel := context.WithCancel(f.withTenantToken("alpha"))
+	must(must(f.leader.log.Tail(ctx, request)).Header())
+	if actual := f.leader.getUsed(gate.MessageBytes); actual < paddingBytes {
+		t.Errorf("message_bytes of an open tail = %d, expected at least %d", actual, paddingBytes)
+	}
+	cancel()
+	f.waitUntilReleased()
+}
+
+func TestCanceledReadIsReservedAndChargedUntilTheEngineAnswers(t *testing.T) {
+	f := startFixture(t)
+	const recordBytes = 1 << 20
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", strings.Repeat("x", recordBytes))))
+	answers := make(chan func(), 1)
+	f.runOnLoop(func() { f.leader.mock.readAnswers = answers })
+	ctx, cancel := context.WithCancel(f.withTenantToken("alpha"))
+	go func() { _, _ = f.leader.log.Read(ctx, &fairlogv1.ReadRequest{Tenant: "alpha"}) }()
+	answerRead := <-answers
+	cancel()
+	f.waitUntil("the call has ended", func() bool { return f.leader.getUsed(gate.Calls) == 0 })
+	if actual := f.leader.getUsed(gate.Reads); actual != 1 {
+		t.Errorf("reads after the cancellation = %d, expected 1", actual)
+	}
+	f.expectCharge("a canceled read", recordBytes*gate.ByteWork, func() { f.runOnLoop(answerRead) })
+	f.waitUntilReleased()
+}
+
+func TestTextThatIsSlowToDecodeIsCharged(t *testing.T) {
+	f := startFixture(t)
+	token, text := f.createToken("alpha", "append", "read").Token, strings.Repeat("a&", 5000)
+	for route, body := range map[string]string{
+		"POST /v1/tenants/alpha/records":        `{"idempotencyKey": "` + text + `", "records": ["eA=="]}`,
+		"POST /v1/tenants/alpha/keys:lookup":    `{"idempotencyKey": "` + text + `"}`,
+		"GET /v1/tenants/alpha/records?" + text: "",
+	} {
+		f.expectCharge(route[:30], time.Duration(len(text))*gate.TextByteWork, func() { f.callHTTP(f.leader, token, route, body) })
+	}
+}
+
+func TestProtobufGroupsAreMalformed(t *testing.T) {
+	group := protowire.AppendGroup(protowire.AppendTag(nil, 100, protowire.StartGroupType), 100, nil)
+	_, isRequest := countFields(group)
+	_, isAppend := scanAppend(group)
+	if _, _, isBatch := splitBatch(nil, group); isRequest || isAppend || isBatch {
+		t.Errorf("accepted as a request, an append and a batch = %v, %v and %v, expected none", isRequest, isAppend, isBatch)
+	}
+}
+
+// writeSizes is an io.Writer that records the size of each write.
+type writeSizes []int
+
+func (w *writeSizes) Write(data []byte) (int, error) {
+	*w = append(*w, len(data))
+	return len(data), nil
+}
+
+func TestReadJSONIsWrittenInBoundedPieces(t *testing.T) {
+	records := slices.Repeat([]*fairlogv1.Record{{IdempotencyKey: strings.Repeat("\x01", fairlogv1.MaxKeyBytes)}}, 1000)
+	records = append(records, &fairlogv1.Record{Data: make([]byte, 1<<20)})
+	var sizes writeSizes
+	must(0, writeReadJSON(&sizes, &fairlogv1.ReadResponse{Records: records}))
+	if actual, limit := slices.Max(sizes), 3*jsonPieceBytes; actual > limit {
+		t.Errorf("the largest write has %d bytes, expected at most %d", actual, limit)
+	}
+}
