@@ -33,6 +33,17 @@ func TestLeaderHintIsSharedByGroup(t *testing.T) {
 	requireEqual(t, "route lookups", cluster.getEventCount("GetRoutes"), lookupCount)
 }
 
+func TestRefusalOfANodeThatStillLeadsKeepsTheRoute(t *testing.T) {
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{Retry: oneAttempt, SilenceTimeout: time.Minute})
+	requireAppend(t, c, "a", "before")
+	lookupCount, refusal := cluster.getEventCount("GetRoutes"), refuseWith(fairlogv1.Reason_UNAVAILABLE, time.Millisecond)
+	refusal.failure.LeaderNodeId = 1
+	cluster.injectFaults(refusal)
+	requireAppend(t, c, "a", "refused once")
+	requireEqual(t, "route lookups", cluster.getEventCount("GetRoutes"), lookupCount)
+}
+
 func TestAppendsWaitInClientDuringElection(t *testing.T) {
 	cluster := startCluster(t)
 	c, ctx := cluster.newClient(client.Config{Retry: oneAttempt}), newContext(t)

@@ -221,7 +221,7 @@ type Failure struct {
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// Set where a retry can help.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
-	// Routing hints of NOT_LEADER; 0 if unknown.
+	// Routing hints of NOT_LEADER; 0 if unknown. UNAVAILABLE has leader_node_id if its sender still leads the group.
 	GroupId       uint32 `protobuf:"varint,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	LeaderNodeId  uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	FirstOffset   uint64 `protobuf:"varint,7,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`

@@ -157,6 +157,17 @@ func TestEndOfTermRefusesOnlyUnproposedAppends(t *testing.T) {
 	}
 }
 
+func TestAppendThatResolveKeyOvertakesNamesTheLeader(t *testing.T) {
+	f := leadertest.New(t, "a")
+	overtaken := submitAppend(f, "a", "key")
+	query := nodeapi.KeyQuery{TenantID: f.Metadata.GetTenantByName("a").Id, Key: []byte("key"), Resolve: true}
+	f.Set.QueryKey(query, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+	expectOutcome(t, "UNAVAILABLE", overtaken)
+	if actual := overtaken.result.Failure.LeaderNodeId; actual != 1 {
+		t.Fatalf("leader_node_id = %d, expected 1", actual)
+	}
+}
+
 func TestReadWaitsForConfirmedRound(t *testing.T) {
 	f := leadertest.New(t, "a")
 	var failures []*fairlogv1.Failure

@@ -148,7 +148,7 @@ func (op *operation) lockKey() {
 	case op.resolve != nil && holder.request != nil && holder.stage == stageWaiting:
 		holder.waiters = append([]*operation{op}, holder.waiters...)
 		// KEY_FENCED would be a guess: the fence has not committed, and this leader may have been replaced.
-		holder.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "a ResolveKey for the key is in progress").WithRetryAfter(electionRetryDelay))
+		holder.refuse(t.refuseAsUnavailable(electionRetryDelay, "a ResolveKey for the key is in progress"))
 	case !op.refuseIfOverloaded():
 		op.joinQueue(&holder.waiters)
 	}
@@ -297,8 +297,8 @@ func (op *operation) refuseAsExpired(now time.Duration) {
 	switch {
 	case op.stage >= stageProposed:
 	case t.term.IsBlocked() || op.upload == nil && !t.share.IsBacklogged():
-		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d could not take the request within %v",
-			t.term.groupID, (now - op.arrivedAt).Round(time.Millisecond)).WithRetryAfter(t.set.addJitter(100 * time.Millisecond)))
+		op.refuse(t.refuseAsUnavailable(t.set.addJitter(100*time.Millisecond),
+			"group %d could not take the request within %v", t.term.groupID, (now - op.arrivedAt).Round(time.Millisecond)))
 	default:
 		op.refuse(t.refuseAsThrottled(t.share.EstimateRetryDelay(now, t.pendingBytes), "the tenant is over its share, and the append waited too long"))
 	}

@@ -130,6 +130,16 @@ func (t *tenant) refuseAsMoving() *fairlogv1.Failure {
 		WithRetryAfter(t.set.addJitter(50 * time.Millisecond))
 }
 
+// refuseAsUnavailable returns a refusal that the tenant's own requests can cause. Unless the group is blocked, it names
+// this node as the leader, so that a client which other tenants share does not look for another.
+func (t *tenant) refuseAsUnavailable(delay time.Duration, format string, arguments ...any) *fairlogv1.Failure {
+	failure := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, format, arguments...)
+	if !t.term.IsBlocked() {
+		failure.LeaderNodeId = t.set.nodeID
+	}
+	return failure.WithRetryAfter(delay)
+}
+
 // refuseAsThrottled returns a refusal whose hint is about delay.
 func (t *tenant) refuseAsThrottled(delay time.Duration, message string) *fairlogv1.Failure {
 	failure := &fairlogv1.Failure{Outcome: fairlogv1.Outcome_NOT_STORED, Reason: fairlogv1.Reason_THROTTLED, Message: message}

@@ -87,6 +87,8 @@ func (c *Client) updateRoute(call *call, failure *fairlogv1.Failure) {
 			c.startHold(call, failure)
 		}
 	case group == nil:
+	case failure.Reason == fairlogv1.Reason_UNAVAILABLE && c.nodesByID[failure.LeaderNodeId] == call.node:
+		c.startHold(call, failure) // The node still leads. A search would stop the group's other tenants too.
 	case failure.GroupId != 0 && failure.GroupId != group.id:
 		call.tenant.group = nil
 		c.preferredNode = call.node // Its metadata has the move.
