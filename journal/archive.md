@@ -1,0 +1,57 @@
+# The archive
+
+## Problem
+
+At 75,000 appends/s a node stores 7.5 TB a day, so default retention could not last a week. There was no backup either: a copy of the data
+directories is inconsistent between nodes, and an export loses the keys, so a retried payment was stored twice.
+
+## What goes into one object
+
+Uploads have a price (taken as $5 per million), most tenants are small, and a deleted tenant must be erasable. Computed for a lag of 15 s:
+
+| Layout | Uploads/s, 30,000 tenants at 100 bytes/s | Objects in a year of such a tenant | Erasure |
+|---|---|---|---|
+| One object per tenant and interval | 2,000, or $26,000 a month | 2 million | Delete a prefix |
+| One object per group and interval | 4 | 2 million | Rewrite the group's whole history |
+| **Short-lived packs per group, and segments per tenant** | 17 | 8,760 | Delete a prefix, and let an hour of packs end |
+
+Only the third was built. Reads never touch a pack, because replicas keep an append until it is in a segment.
+
+**When a segment is due.** The first rule (f31f3ba) was the economic one: when size times age reaches 16 MiB times 15 s. It made large objects,
+but nearly every byte was read from the disk and uploaded twice. On three machines with real disks at 75,000/s, a node uploaded 8.0 GB in 801 objects, and the lag grew
+without bound, to 94 s after 3 minutes. With a fixed threshold of 1 MiB and paced starts (d79f61d) it uploaded 5.9 GB in 2,011 objects, and the lag stayed at 19 to 37 s.
+That costs at most $5 per TB, a week of its storage. The S3 server also moved off the generator's machine between the two runs, so their p99 (100 to 200 ms in most seconds, then about 30;
+about 16 without an archive) does not isolate the rule.
+
+Small segments made reads wait for one manifest after another, so read-ahead now searches the next segments in parallel. With 30 ms added to each request,
+one reader still gets 275 to 295 MB/s, against 300 without.
+
+## Finding a record
+
+| Option | Why not |
+|---|---|
+| A list of segments in the group's state | Grows with history, and is in every checkpoint and snapshot |
+| Names sorted by offset, and a listing | Cannot tell a committed object from a discarded one after a recovery, and cannot search by time or byte |
+| **Links in each manifest, thinned by powers of 16** | Chosen. The state has one name, and a search of 1,000 segments reads at most 4 manifests |
+
+## Keys
+
+Appends contain their keys, but fences and the keys of trimmed records exist only as keyed hashes. Keeping raw fences in the replicated state until their upload would have
+needed a bound, and so a refusal during an outage of the bucket; it also misses everything from before the archive was turned on. Instead the archive has pages of
+the key index, and a restored tenant keeps its first cluster's hash secret and tenant ID. That costs such a tenant a second hash of each key at the leader.
+
+## Restore
+
+The command reads the bucket and sends the appends through Raft, on the path of a tenant move. Letting the new cluster refer to the old objects would serve sooner, but it must read
+every record anyway to rebuild the keys, and two clusters would own one object.
+
+## Wrong guesses
+
+- **That two segments with one sequence number are ordered.** A failed upload can have more appends while the committed one has more fences, or an older key horizon.
+  A restore that chose one lost fences or asked for a deleted segment. The first 300 simulator seeds with an archive passed; about 1% of further ones did not. It now merges them.
+- **That a full disk empties once the bucket returns.** Everything was uploaded and nothing was freed: each data file held a few appends of small tenants that were only in packs, and
+  copying them out needed space. Low space now gives every log a segment. The test for that found a second deadlock: the export of keys waited for a checkpoint, which waited for space.
+- **That a failed read is `UNAVAILABLE`.** Clients take that as a lost leader, and would reroute the whole group's appends.
+- **That compaction needs no hint.** Logs are evicted at different times, so files became half empty and were rewritten seconds before they would have died:
+  up to 9.2 bytes written per payload byte instead of 6.6, and a p99 of 11.2 to 12.4 ms instead of 6.8 to 7.1.
+- **That `file://` is shared.** With a directory of its own on each node, one node's disk would have held the only copy. Eviction now waits until every replica's node has seen the archive.
