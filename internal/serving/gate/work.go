@@ -15,9 +15,15 @@ const (
 	FrameWork      = 5 * time.Microsecond  // A frame of HTTP/2.
 	AppendWork     = time.Microsecond      // An append on a stream.
 	ReadAppendWork = 2 * time.Microsecond  // An append that storage finds, reads and verifies.
+	HeaderWork     = time.Microsecond      // A header of an append, which is decoded into a map and sorted.
 	FieldWork      = 100 * time.Nanosecond // A field of an append, such as a record.
 	TextByteWork   = 40 * time.Nanosecond  // A byte of a query, or of JSON other than plain records.
 	ByteWork       = 2 * time.Nanosecond
+
+	// Admission charges only for what it stores. UnstoredWork is the price of an append that the engine refuses or finds
+	// to be a duplicate, perhaps after a disk read. RefusalWork is that of one which does not reach the engine.
+	UnstoredWork = 25 * time.Microsecond
+	RefusalWork  = 2 * time.Microsecond
 )
 
 // workBurstTime is how far a tenant's work may run ahead of its rate.

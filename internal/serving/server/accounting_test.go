@@ -160,6 +160,17 @@ func TestTextThatIsSlowToDecodeIsCharged(t *testing.T) {
 	}
 }
 
+func TestDuplicatesAndConflictsOnAStreamAreCharged(t *testing.T) {
+	f := startFixture(t)
+	stream := must(f.leader.log.AppendStream(f.withTenantToken("alpha")))
+	sendBatch(stream, newAppend("alpha", "key", "0"))
+	var appends []*fairlogv1.AppendRequest
+	for range 100 {
+		appends = append(appends, newAppend("alpha", "key", "0"), newAppend("alpha", "key", "1"))
+	}
+	f.expectCharge("unstored appends", time.Duration(len(appends))*gate.UnstoredWork, func() { sendBatch(stream, appends...) })
+}
+
 func TestProtobufGroupsAreMalformed(t *testing.T) {
 	group := protowire.AppendGroup(protowire.AppendTag(nil, 100, protowire.StartGroupType), 100, nil)
 	_, isRequest := countFields(group)

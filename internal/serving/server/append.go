@@ -94,7 +94,7 @@ func (s *Server) serveAppend(call grpc.ServerStream) error {
 	}
 	defer memory.release()
 	summary, ok := scanAppend(data)
-	memory.account.ChargeWork(time.Duration(summary.fieldCount) * gate.FieldWork)
+	memory.account.ChargeWork(summary.estimateWork())
 	if !ok {
 		return newStatusError(newInvalidArgument("malformed AppendRequest"))
 	}

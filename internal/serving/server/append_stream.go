@@ -74,6 +74,7 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 	stream.mutex.Lock()
 	if stream.closed {
 		stream.mutex.Unlock()
+		stream.caller.account.ChargeWork(estimateUnstoredWork([]*streamAppend{a}, nil))
 		a.releaseMemory(gate.ReadClock())
 		return
 	}
@@ -165,12 +166,23 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 		if len(refusals) > 0 {
 			signalWakeup(a.spaceWakeup)
 		}
+		a.caller.account.ChargeWork(estimateUnstoredWork(completed, refusals))
 		if err := writeResults(sink, completed, refusals); err != nil || isFinished {
 			return cmp.Or(err, endError)
 		}
 		clear(completed)
 		clear(refusals)
 	}
+}
+
+func estimateUnstoredWork(completed []*streamAppend, refusals []streamRefusal) time.Duration {
+	work := time.Duration(len(refusals)) * gate.RefusalWork
+	for _, finished := range completed {
+		if finished.result.Failure != nil || finished.result.Duplicate {
+			work += gate.UnstoredWork
+		}
+	}
+	return work
 }
 
 // writeResults releases every append in completed, even after an error.
@@ -258,6 +270,7 @@ func (a *appendStream) close() {
 	a.readingEnded, a.closed = true, true
 	a.completed, a.refusals = nil, nil
 	a.mutex.Unlock()
+	a.caller.account.ChargeWork(estimateUnstoredWork(completed, nil))
 	for _, finished := range completed {
 		finished.releaseMemory(gate.ReadClock())
 	}

@@ -112,13 +112,19 @@ func (r *batchReader) readPinned(messages messageSource, message *pinnedMessage,
 // readPieces holds at most one incomplete append of the message. Each admitted append gets its own copy.
 func (r *batchReader) readPieces(messages messageSource, sizeBytes int) (err error) {
 	pooled := grpccodec.Pool.Get(min(sizeBytes, 2*pieceBytes))
-	defer grpccodec.Pool.Put(pooled)
-	buffer, rest := *pooled, []byte(nil)
+	defer func() { grpccodec.Pool.Put(pooled) }()
+	var buffer, rest []byte
 	for ; sizeBytes > 0; sizeBytes -= pieceBytes {
 		if len(rest) > maxPointRequestBytes {
 			return newStatusError(newTooLarge("AppendStream takes point appends, which cost at most %d", fairlogv1.MaxPointCost))
 		}
-		if buffer, err = messages.appendBytes(append(buffer[:0], rest...), min(sizeBytes, pieceBytes)); err != nil {
+		readBytes := min(sizeBytes, pieceBytes)
+		if smaller := pooled; len(rest)+readBytes > cap(*smaller) {
+			pooled = grpccodec.Pool.Get(len(rest) + readBytes)
+			rest = append((*pooled)[:0], rest...)
+			grpccodec.Pool.Put(smaller)
+		}
+		if buffer, err = messages.appendBytes(append((*pooled)[:0], rest...), readBytes); err != nil {
 			return err
 		}
 		if rest, err = r.submitFields(buffer, nil); err != nil {
@@ -147,7 +153,7 @@ func (r *batchReader) submitFields(data []byte, message *pinnedMessage) (rest []
 		}
 		var work time.Duration
 		for index := range r.appends {
-			work += gate.AppendWork + time.Duration(r.appends[index].fieldCount)*gate.FieldWork
+			work += gate.AppendWork + r.appends[index].estimateWork()
 		}
 		r.account.ChargeWork(work)
 		r.submitter.submitAppends(r.appends, message)

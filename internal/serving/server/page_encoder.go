@@ -18,6 +18,8 @@ const (
 	// minAliasedBytes is the size from which a record's data is sent without a copy. The runtime cannot
 	// preempt a copy, so one of 16 MiB would prolong a stop of all goroutines for garbage collection.
 	minAliasedBytes = 4 << 10
+	// pageBufferBytes bounds one allocation for the same reason. A page can have hundreds.
+	pageBufferBytes = 256 << 10
 	// minTrackedBytes is above the capacity up to which gRPC does not report that it has written a buffer.
 	minTrackedBytes = 2 << 10
 )
@@ -47,20 +49,25 @@ func encodePage(records []*fairlogv1.Record, recordsField protowire.Number, enve
 			copiedBytes += len(record.Data)
 		}
 	}
-	encoded, buffer := &trackedMessage{written: make(chan struct{}, 1)}, make([]byte, 0, copiedBytes)
+	encoded, buffer := &trackedMessage{written: make(chan struct{}, 1)}, make([]byte, 0, min(copiedBytes, pageBufferBytes))
 	for _, record := range records {
-		data := record.Data
-		if len(data) < minAliasedBytes {
-			sizeBytes := record.SizeVT()
+		var aliased []byte
+		if len(record.Data) >= minAliasedBytes {
+			aliased, record.Data = record.Data, nil
+		}
+		sizeBytes := record.SizeVT()
+		if len(buffer)+sizeBytes+recordOverheadBytes > cap(buffer) {
+			encoded.prefix = append(encoded.prefix, mem.SliceBuffer(buffer))
+			buffer = make([]byte, 0, min(2*copiedBytes, pageBufferBytes))
+		}
+		if aliased == nil {
 			buffer = appendMessage(appendFieldHeader(buffer, recordsField, sizeBytes), record, sizeBytes)
 			continue
 		}
-		record.Data = nil
-		sizeBytes := record.SizeVT()
-		dataFieldBytes := protowire.SizeTag(recordDataField) + protowire.SizeBytes(len(data))
+		dataFieldBytes := protowire.SizeTag(recordDataField) + protowire.SizeBytes(len(aliased))
 		buffer = appendFieldHeader(buffer, recordsField, sizeBytes+dataFieldBytes)
-		buffer = appendFieldHeader(appendMessage(buffer, record, sizeBytes), recordDataField, len(data))
-		encoded.prefix, buffer = append(encoded.prefix, mem.SliceBuffer(buffer), mem.SliceBuffer(data)), buffer[len(buffer):]
+		buffer = appendFieldHeader(appendMessage(buffer, record, sizeBytes), recordDataField, len(aliased))
+		encoded.prefix, buffer = append(encoded.prefix, mem.SliceBuffer(buffer), mem.SliceBuffer(aliased)), buffer[len(buffer):]
 	}
 	encoded.data = appendMessage(slices.Grow(buffer, minTrackedBytes), envelope, envelope.SizeVT())
 	return encoded

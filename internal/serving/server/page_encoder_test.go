@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,20 @@ func TestEncodedPageEqualsItsMessage(t *testing.T) {
 	records := envelope.Records
 	envelope.Records = nil
 	encoded := must(serverCodec{}.Marshal(encodePage(records, tailRecordsField, envelope)))
+	if err := proto.Unmarshal(encoded.Materialize(), actual); err != nil || !proto.Equal(actual, expected) {
+		t.Errorf("the decoded page differs from its message, with error %v", err)
+	}
+}
+
+func TestLargePageIsEncodedInSmallBuffers(t *testing.T) {
+	record := &fairlogv1.Record{IdempotencyKey: "key", Headers: map[string]string{"name": string(make([]byte, 250))}}
+	expected, actual := &fairlogv1.ReadResponse{Records: slices.Repeat([]*fairlogv1.Record{record}, 10000)}, new(fairlogv1.ReadResponse)
+	encoded := must(serverCodec{}.Marshal(encodePage(expected.Records, readRecordsField, new(fairlogv1.ReadResponse))))
+	for _, buffer := range encoded {
+		if buffer.Len() > pageBufferBytes {
+			t.Errorf("a buffer has %d bytes, expected at most %d", buffer.Len(), pageBufferBytes)
+		}
+	}
 	if err := proto.Unmarshal(encoded.Materialize(), actual); err != nil || !proto.Equal(actual, expected) {
 		t.Errorf("the decoded page differs from its message, with error %v", err)
 	}

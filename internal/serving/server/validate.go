@@ -9,6 +9,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -31,6 +32,11 @@ type appendSummary struct {
 	requestID, tenantID      uint64
 	fieldCount               int
 	recordCount, headerCount int
+}
+
+func (s *appendSummary) estimateWork() time.Duration {
+	decodedHeaderCount := min(s.headerCount, fairlogv1.MaxHeaderCount)
+	return time.Duration(s.fieldCount)*gate.FieldWork + time.Duration(decodedHeaderCount)*gate.HeaderWork
 }
 
 // startsWithGroup reports whether the first field of data, which is not empty, is a group. proto3 has none, and
