@@ -21,6 +21,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -83,6 +84,16 @@ func measureBehavior(ctx context.Context, name string) error {
 	}
 	options := localcluster.Options{Binary: *binary, Directory: *dataDirectory, Temporary: true, GroupCount: 1}
 	options.ExtraArguments = []string{fmt.Sprint("--memory-limit=", *memoryLimit)}
+	if strings.HasPrefix(name, archivePrefix) {
+		archiveDirectory, err := os.MkdirTemp(*dataDirectory, "archive")
+		if err != nil {
+			return err
+		}
+		defer func() { _ = os.RemoveAll(archiveDirectory) }()
+		options.ArchiveURL = "file://" + archiveDirectory
+		options.ExtraArguments = append(options.ExtraArguments,
+			fmt.Sprint("--archive-interval=", archiveInterval), fmt.Sprint("--archive-local-age=", archiveInterval))
+	}
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return err
@@ -94,6 +105,9 @@ func measureBehavior(ctx context.Context, name string) error {
 	}
 	defer func() { _ = admin.Close() }()
 	tokens, err := createTenants(ctx, admin)
+	if err == nil {
+		err = writeHistory(ctx, admin, name)
+	}
 	if err != nil {
 		return err
 	}
