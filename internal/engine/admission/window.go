@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -29,8 +30,8 @@ func (w *Window) recordAcknowledgment(s *Scheduler, now, proposedAt time.Duratio
 	isProbeRound := w.roundStart < w.probeEnd
 	if w.recordDelay(now, proposedAt) && !isProbeRound {
 		overShareBytes := w.bands[OverShare].peakBytes
-		w.resizeBand(s, &w.bands[OverShare], w.getOverShareAllowance(s), 0)
-		w.resizeBand(s, &w.bands[Bulk], queueAllowances[Bulk], bulkToOverShareRatio*float64(overShareBytes))
+		w.resizeBand(s, &w.bands[OverShare], s.getDelayLimit(w.baseline, w.getOverShareAllowance(s)), 0)
+		w.resizeBand(s, &w.bands[Bulk], w.getBulkDelayLimit(s), bulkToOverShareRatio*float64(overShareBytes))
 	}
 }
 
@@ -42,8 +43,14 @@ func (w *Window) getOverShareAllowance(s *Scheduler) float64 {
 	return min(factor*s.getOverShareAllowance(), queueAllowances[InShare])
 }
 
-func (w *Window) resizeBand(s *Scheduler, band *pacedWindow, allowance, minBytes float64) {
-	delay, delayLimit := w.roundDelays[0], s.getDelayLimit(w.baseline, allowance)
+// getBulkDelayLimit counts from the lowest probe, so imports give way on a path whose delay varies.
+func (w *Window) getBulkDelayLimit(s *Scheduler) time.Duration {
+	baseline := max(slices.Min(w.probeDelays[:]), s.getTime(minBaseline))
+	return baseline + scaleDuration(max(s.latencyTarget, baseline), queueAllowances[Bulk])
+}
+
+func (w *Window) resizeBand(s *Scheduler, band *pacedWindow, delayLimit time.Duration, minBytes float64) {
+	delay := w.roundDelays[0]
 	// A disk with a token bucket shows no delay until its tokens are spent, so the size doubles at most once per
 	// latency target. Under the delay limit it falls slowly, so that it outlasts a pause of the load.
 	maxBytes := band.sizeBytes * (1 + float64(max(delay, s.getTime(minBaseline)))/float64(s.latencyTarget))
