@@ -66,11 +66,23 @@ func TestGroupThatDoesNotCommitIsBoundedAndStopsNoOther(t *testing.T) {
 	stalled.credits.RecordCommit(f.now, stalled.lastIndex)
 	f.enqueuePoints(stalledTenant, stalled, 2000, 1000)
 	f.runRounds(time.Second)
-	f.enqueuePoints(healthyTenant, f.manualGroup, 100, 1000)
+	f.enqueuePoints(healthyTenant, f.manualGroup, 1000, 1000) // A burst, which may not exceed the window.
 	admittedBytes := f.runRounds(time.Millisecond)
-	if _, uncommittedBytes := f.scheduler.Audit(); admittedBytes != 100_000 || uncommittedBytes > 512<<10 {
-		t.Errorf("the healthy group admitted %d bytes and the stalled one holds %d, expected 100000 and at most 512 KiB",
+	if _, uncommittedBytes := f.scheduler.Audit(); admittedBytes < 100_000 || uncommittedBytes > 512<<10 {
+		t.Errorf("the healthy group admitted %d bytes and the stalled one holds %d, expected at least 100000 and at most 512 KiB",
 			admittedBytes, uncommittedBytes)
+	}
+}
+
+func TestSmallWindowIsSpentOnFewGroups(t *testing.T) {
+	f := newFixture()
+	for range 20 {
+		g := f.addGroup()
+		f.enqueuePoints(g.credits.AddTenant(admission.Share{}), g, 100, 1000)
+	}
+	items := f.runRound()[:20]
+	if slices.ContainsFunc(items, func(item *admission.Item) bool { return item.Owner != items[0].Owner }) {
+		t.Error("the first 20 appends belong to several groups, expected one")
 	}
 }
 

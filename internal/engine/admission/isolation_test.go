@@ -205,7 +205,7 @@ func TestPaymentsStayFastOnTokenBucketDisks(t *testing.T) {
 		c, payments := startPayments(machine)
 		others := c.addPopulation(background)
 		c.runFor(time.Second)
-		payments.expectLatency(t, 2*latencyTarget)
+		payments.expectLatency(t, latencyTarget*3/2) // The disks lose two thirds of their bandwidth at once.
 		c.runFor(3 * time.Second)
 		payments.expectLatency(t, maxP99)
 		others.expectGoodput(t, 0.85*machine.bandwidth)

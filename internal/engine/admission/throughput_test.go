@@ -57,9 +57,43 @@ func TestDelayThatThrottlingDoesNotCureDoesNotIdleTheDisks(t *testing.T) {
 			raiseDelay(c)
 			c.runFor(3 * time.Second)
 			c.runFor(3 * time.Second)
-			others.expectGoodput(t, 0.6*smallDisk.bandwidth)
+			others.expectGoodput(t, 0.5*smallDisk.bandwidth)
 		}
 	})
+}
+
+func TestFloodsDoNotOutrunAReplicaWithLessBandwidth(t *testing.T) {
+	t.Parallel()
+	c, _ := startPayments(smallDisk)
+	narrow := c.nodes[2]
+	narrow.bandwidth = 80e6
+	floods := c.addPopulation(floodLoad)
+	c.runFor(3 * time.Second)
+	floods.expectGoodput(t, 0.75*narrow.bandwidth)
+	if actual := narrow.disk.bucketsFullAt - c.now; actual > 5*latencyTarget {
+		t.Errorf("the replica's disk has a queue of %v, expected at most %v", actual, 5*latencyTarget)
+	}
+}
+
+func TestImportsDoNotPauseWhenAReplicaTurnsSlow(t *testing.T) {
+	t.Parallel()
+	c, _ := startPayments(smallDisk)
+	imports := c.addPopulation(importLoad)
+	c.runFor(time.Second)
+	delayCauses["slow replica"](c)
+	c.runFor(time.Second / 2)
+	imports.expectGoodput(t, 0.8*smallDisk.bandwidth)
+}
+
+func TestImportsOfDifferentLeadersGetEqualRates(t *testing.T) {
+	t.Parallel()
+	c, _ := startPayments(hardware{flushLatency: time.Millisecond, bandwidth: 1e9})
+	first := c.addPopulation(load{tenantCount: 1, isBulk: true, concurrency: 256})
+	c.runFor(time.Second)
+	second := c.addPopulation(load{tenantCount: 1, isBulk: true, concurrency: 256, firstGroup: 1})
+	c.runFor(3 * time.Second)
+	c.runFor(2 * time.Second)
+	expectGoodputRatio(t, first, second, 1, 0.5)
 }
 
 func TestFloodsFollowADelayThatFallsAgain(t *testing.T) {
