@@ -40,6 +40,7 @@ func (w *inShareWindow) recordCommit(t timing, now, proposedAt time.Duration) {
 	}
 	delayLimit, standingDelay := w.getDelayLimit(t), w.GetStandingDelay()
 	isHalved := w.peakBytes <= w.cut.initial.peakBytes/2 || w.sizeBytes <= maxPointBytes
+	hasRisen := scaleDuration(standingDelay, cutFactor) > w.cut.initialDelay
 	switch {
 	case standingDelay <= delayLimit:
 		w.cut.isActive = false
@@ -47,10 +48,10 @@ func (w *inShareWindow) recordCommit(t timing, now, proposedAt time.Duration) {
 		w.sizeBytes = max(w.sizeBytes, maxPointBytes)
 	case !w.cut.isActive: // For one round trip, only the other bands give way.
 		w.startCut(now)
-	case isHalved && standingDelay > scaleDuration(w.cut.initialDelay, cutFactor):
+	case isHalved && !hasRisen && standingDelay > scaleDuration(w.cut.initialDelay, cutFactor):
 		w.undoCut(t)
 	default:
-		if isHalved {
+		if isHalved || hasRisen {
 			w.startCut(now)
 		}
 		// A gradual cut would let the other leaders fill the queue as fast as it drains.

@@ -44,9 +44,11 @@ func (w *Window) getOverShareAllowance(s *Scheduler) float64 {
 }
 
 // getBulkDelayLimit counts from the lowest probe, so imports give way on a path whose delay varies.
+// A window above one upload's grant has a lower limit, or it would starve a leader whose path is slightly longer.
 func (w *Window) getBulkDelayLimit(s *Scheduler) time.Duration {
 	baseline := max(slices.Min(w.probeDelays[:]), s.getTime(minBaseline))
-	return baseline + scaleDuration(max(s.latencyTarget, baseline), queueAllowances[Bulk])
+	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/w.bands[Bulk].sizeBytes, 1)))
+	return baseline + scaleDuration(max(s.latencyTarget, baseline), sizeFactor*queueAllowances[Bulk])
 }
 
 func (w *Window) resizeBand(s *Scheduler, band *pacedWindow, delayLimit time.Duration, minBytes float64) {
@@ -121,10 +123,8 @@ func (b *bandWindow) addOutstanding(cost int) {
 // An unused window therefore stays small enough for any burst that fills it.
 func (b *bandWindow) resize(delay, delayLimit time.Duration) {
 	usedBytes := min(float64(max(b.peakBytes, idleWindowBytes)), b.sizeBytes)
-	desiredBytes := usedBytes * float64(delayLimit) / float64(delay)
-	if delay < delayLimit {
-		desiredBytes += minWindowBytes // The additive increase makes the windows of a disk's leaders converge.
-	}
+	// The additive increase makes the windows of a disk's leaders converge.
+	desiredBytes := usedBytes*float64(delayLimit)/float64(delay) + minWindowBytes
 	b.sizeBytes = min(max(math.Sqrt(b.sizeBytes*desiredBytes), minWindowBytes), maxWindowBytes)
 	b.peakBytes = 0
 }
