@@ -42,33 +42,30 @@ func (b *cachedBlock) contains(limit logstore.BoundaryLimit) bool {
 }
 
 // ReadAppends passes done the appends of log's chain from the one that contains offset. It stops before maxBytes or
-// at the end of a block, but returns at least one. loadedBytes is the size of that block at its first use.
-func (s *Service) ReadAppends(
-	log *groupstate.Log, offset uint64, maxBytes int, done func(appends []record.Append, loadedBytes int, err error),
-) {
+// at the end of a block, but returns at least one.
+func (s *Service) ReadAppends(log *groupstate.Log, offset uint64, maxBytes int, done func([]record.Append, error)) {
 	s.findBlock(log, logstore.BoundaryLimit{Offset: offset}, func(r *reader, block *cachedBlock, err error) {
 		if err != nil {
-			done(nil, 0, err)
+			done(nil, err)
 			return
 		}
 		appends := block.appends[sort.Search(len(block.appends),
 			func(index int) bool { return block.appends[index].GetEndOffset() > offset }):]
 		if appends[0].FirstOffset > offset {
-			done(nil, 0, fmt.Errorf("%w: object %s lacks offset %d", archive.ErrCorrupt, block.ObjectName, offset))
+			done(nil, fmt.Errorf("%w: object %s lacks offset %d", archive.ErrCorrupt, block.ObjectName, offset))
 			return
 		}
 		fittingCount := sort.Search(len(appends), func(index int) bool {
 			return int(appends[index].FirstByte-appends[0].FirstByte)+appends[index].GetStoredSize() > maxBytes
 		})
-		loadedBytes := 0
 		if !block.isUsed {
-			block.isUsed, loadedBytes = true, block.GetStoredBytes()
+			block.isUsed = true
 			r.dropBlocks(func(other *cachedBlock) bool { return other.isUsed && other.End.Offset == block.Start.Offset })
 		}
 		if maxBytes >= minReadAheadBytes {
 			r.readAhead(block.End.Offset)
 		}
-		done(appends[:max(fittingCount, 1)], loadedBytes, nil)
+		done(appends[:max(fittingCount, 1)], nil)
 	})
 }
 
@@ -170,9 +167,16 @@ func (r *reader) loadBlock(located archive.Block) *cachedBlock {
 	block := &cachedBlock{Block: located}
 	r.addBlock(block)
 	var appends []record.Append
+	tenantID := r.log.TenantID
 	r.downloads = append(r.downloads, readJob{
 		sizeBytes: located.GetStoredBytes(),
-		work:      func() (err error) { _, appends, err = s.archive.ReadAppends(located); return err },
+		work: func() (err error) {
+			if s.config.AwaitDownload != nil {
+				s.config.AwaitDownload(tenantID, located.GetStoredBytes())
+			}
+			_, appends, err = s.archive.ReadAppends(located)
+			return err
+		},
 		done: func(err error) {
 			if block.appends, s.downloadedBytes = appends, s.downloadedBytes+uint64(located.SizeBytes); err != nil {
 				r.dropBlocks(func(other *cachedBlock) bool { return other == block })

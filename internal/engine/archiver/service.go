@@ -56,6 +56,8 @@ type Options struct {
 	LocalAge time.Duration
 	// MemoryBytes is divided equally between uploads and reads. Default 64 MiB.
 	MemoryBytes int
+	// AwaitDownload, if set, runs in the job of each block that a tenant's reads and searches load, and may block.
+	AwaitDownload func(tenantID uint64, decodedBytes int)
 }
 
 // Host is what a Service needs from its node.

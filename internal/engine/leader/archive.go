@@ -14,8 +14,8 @@ import (
 
 // Archive reads the appends that the replicas have dropped. Each method calls done in a later event.
 type Archive interface {
-	// ReadAppends returns at least the append that contains offset. loadedBytes is what the call had to decode.
-	ReadAppends(log *groupstate.Log, offset uint64, maxBytes int, done func(appends []record.Append, loadedBytes int, err error))
+	// ReadAppends returns at least the append that contains offset.
+	ReadAppends(log *groupstate.Log, offset uint64, maxBytes int, done func(appends []record.Append, err error))
 	// FindBoundary also returns the end of the block that it had to download.
 	FindBoundary(log *groupstate.Log, limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, err error))
 }
@@ -87,8 +87,8 @@ func (t *tenant) readArchived(
 	request nodeapi.ReadRequest, result nodeapi.ReadResult, done func(nodeapi.ReadResult, *fairlogv1.Failure),
 ) {
 	t.set.archive.ReadAppends(t.getApplied(), request.Offset, request.MaxBytes,
-		func(appends []record.Append, loadedBytes int, err error) {
-			result.Appends, result.LoadedBytes = appends, loadedBytes
+		func(appends []record.Append, err error) {
+			result.Appends = appends
 			done(result, t.checkArchiveResult(err))
 		})
 }

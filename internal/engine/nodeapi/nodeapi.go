@@ -169,7 +169,6 @@ type ReadRequest struct {
 type ReadResult struct {
 	Appends     []record.Append
 	Offset      uint64 // The result of ReadRequest.SinceTime.
-	LoadedBytes int    // What the read has decoded from the archive.
 	StartOffset uint64
 	EndOffset   uint64
 	LogEpoch    uint64

@@ -13,6 +13,8 @@ func (d *daemon) newEngine() (*node.Node, error) {
 	if archive.Bucket != nil && d.config.EnableFaultInjection {
 		archive.Bucket = d.bucketFaults.wrapBucket(archive.Bucket)
 	}
+	// The server exists before the loop runs.
+	archive.AwaitDownload = func(tenantID uint64, decodedBytes int) { d.server.AwaitDownload(tenantID, decodedBytes) }
 	return node.New(node.Config{
 		NodeID: d.config.NodeID, Loop: d.loop, Store: d.store, Transport: d.transport, Metadata: d.metadata,
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,

@@ -163,7 +163,7 @@ func (s *Server) readFromEngine(
 			return
 		}
 		s.engine.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
-			byteCount := result.LoadedBytes + sumBodyBytes(result.Appends)
+			byteCount := sumBodyBytes(result.Appends)
 			account.ChargeWork(time.Duration(len(result.Appends))*gate.ReadAppendWork + time.Duration(byteCount)*gate.ByteWork)
 			account.Release(gate.Reads, 1)
 			done(result, failure)
@@ -173,6 +173,11 @@ func (s *Server) readFromEngine(
 		account.Release(gate.Reads, 1)
 	}
 	return result, failure
+}
+
+// AwaitDownload implements archiver.Options.AwaitDownload with the tenant's processor time.
+func (s *Server) AwaitDownload(tenantID uint64, decodedBytes int) {
+	s.gate.GetAccount(tenantID).AwaitWork(s.stopping.Done(), gate.CallWork+time.Duration(decodedBytes)*gate.ByteWork)
 }
 
 func sumBodyBytes(appends []record.Append) (bodyBytes int) {
