@@ -40,7 +40,7 @@ func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request)
 	}
 	// An empty record takes 3 bytes of JSON and 24 bytes decoded, so the count is checked first.
 	commaCount := bytes.Count(body, []byte{','})
-	awaitWork(ctx, time.Duration(min(commaCount, maxAppendCommaCount))*gate.FieldWork)
+	awaitWork(ctx, time.Duration(min(commaCount, maxAppendCommaCount))*3*gate.FieldWork)
 	if commaCount > maxAppendCommaCount {
 		return newTooLarge("append has more than %d records", fairlogv1.MaxRecordCount)
 	}

@@ -48,6 +48,7 @@ var (
 	duration         = flag.Duration("duration", 8*time.Second, "time for each behavior")
 	memoryLimit      = flag.Uint64("memory-limit", 1<<30, "the nodes' --memory-limit in bytes")
 	limitRate        = flag.Uint64("limit-rate", 0, "the neighbor's limit_rate in bytes per second")
+	nodeCoreCount    = flag.Int("node-cores", 0, "pin each node to this many cores of its own")
 	profileDirectory = flag.String("profile-dir", "", "directory that receives the leader's CPU profile of each behavior")
 )
 
@@ -83,6 +84,7 @@ func measureBehavior(ctx context.Context, name string) error {
 		return fmt.Errorf("unknown behavior: expected one of %v", slices.Sorted(maps.Keys(behaviors)))
 	}
 	options := localcluster.Options{Binary: *binary, Directory: *dataDirectory, Temporary: true, GroupCount: 1}
+	options.NodeCoreCount = *nodeCoreCount
 	options.ExtraArguments = []string{fmt.Sprint("--memory-limit=", *memoryLimit)}
 	if strings.HasPrefix(name, archivePrefix) {
 		archiveDirectory, err := os.MkdirTemp(*dataDirectory, "archive")
