@@ -15,6 +15,7 @@ const (
 	maxActiveReadCount    = 32
 	maxLogActiveReadCount = 2
 	maxReadJobCount       = 8
+	maxSmallReadBytes     = 4096
 	// The reads that are queued or active divide roundOperationCount, within these limits for each. A new
 	// read therefore waits for a bounded amount of work, however scattered the appends of the others are.
 	roundOperationCount   = 1024
@@ -122,6 +123,19 @@ func (r *readScheduler) deactivateRead(request *readRequest) {
 	s.releaseTables(request.tables)
 }
 
+// isSmall reports whether the read is for so few records that it should not wait behind large transfers.
+func (r *readRequest) isSmall() bool {
+	return r.ranges == nil && !r.isScrub && (r.endOffset-r.offset <= minReadOperationCount || r.maxBytes <= maxSmallReadBytes)
+}
+
+func (r *readScheduler) startJob(request *readRequest, cost pacer.Cost, work, done func()) {
+	if request.isSmall() {
+		r.store.pacer.GoUrgently(r.priority, cost, work, done)
+	} else {
+		r.store.pacer.GoWithCost(r.priority, cost, work, done)
+	}
+}
+
 // planRead pays for its reads of the index afterwards, because most of them are cached.
 func (r *readScheduler) planRead(request *readRequest) {
 	s := r.store
@@ -132,7 +146,7 @@ func (r *readScheduler) planRead(request *readRequest) {
 		request.view, request.scan = s.options.WAL.AcquireView(0), s.makeScanView()
 	}
 	var batches []batch
-	s.pacer.GoWithCost(r.priority, pacer.Cost{}, func() {
+	r.startJob(request, pacer.Cost{}, func() {
 		defer files.closeFiles()
 		if batches = request.prepareData(&files); len(batches) == 0 && request.data != nil {
 			request.verifyData(s.directory)
@@ -194,7 +208,7 @@ func (r *readScheduler) readNextBatch(request *readRequest) {
 	walReader := s.options.WAL.NewReader()
 	var hasUnreadable bool
 	var err error
-	s.pacer.GoWithCost(r.priority, next.cost, func() {
+	r.startJob(request, next.cost, func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
 		hasUnreadable, err = readAroundBadSectors(walReader, &files, next.fragments, request.data)

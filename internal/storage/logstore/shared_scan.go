@@ -84,7 +84,7 @@ func (s *Store) joinScan(request *readRequest, resume func()) bool {
 		}
 	}
 	request.scan = scanView{}
-	if len(request.batches) == 0 || request.isScrub || request.hasJoinedScan {
+	if len(request.batches) == 0 || request.isScrub || request.isSmall() || request.hasJoinedScan {
 		return false
 	}
 	position, windowBytes := request.batches[0].fragments[0].position, s.getScanWindowBytes()

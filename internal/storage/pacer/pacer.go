@@ -73,6 +73,8 @@ type Pacer struct {
 	nextStart   time.Duration // When the budgets have paid for the jobs that have started.
 	queuedTime  time.Duration // The budget time of one operation of each running job, which a flush can wait for.
 	timerEnd    time.Duration // Of the earliest pending timer, if that is in the future.
+
+	nextUrgentStart time.Duration // When half of the budgets have paid for the urgent jobs.
 }
 
 // New returns a Pacer that runs its jobs on loop.
@@ -93,6 +95,18 @@ func (p *Pacer) GoWithCost(priority Priority, cost Cost, work, done func()) {
 	class := &p.classes[priority]
 	class.queue = append(class.queue, job{cost, work, done})
 	p.startJobs()
+}
+
+// GoUrgently is GoWithCost for a small job that a caller waits for. The job starts at once, ahead of the queued
+// jobs, while such jobs take less than half of the budgets.
+func (p *Pacer) GoUrgently(priority Priority, cost Cost, work, done func()) {
+	now := p.loop.Now()
+	if cost.Bytes > OperationBytes || p.nextUrgentStart > now+adjustInterval || p.classes[priority].runningCount >= 2*maxJobCount {
+		p.GoWithCost(priority, cost, work, done)
+		return
+	}
+	p.nextUrgentStart = max(p.nextUrgentStart, now) + 2*p.getCostTime(priority, cost)
+	p.runJob(priority, job{cost, work, done})
 }
 
 // Charge counts I/O that a job has performed beyond its estimate. Later jobs wait for it.
@@ -122,7 +136,7 @@ func (p *Pacer) selectPriority(now time.Duration) (selected Priority, start time
 	for priority := range priorityCount {
 		class := &p.classes[priority]
 		isDeviceQueueFull := !isIdle && class.runningCount > 0 && p.queuedTime >= p.delayTarget/2
-		if len(class.queue) == 0 || class.runningCount == maxJobCount || isDeviceQueueFull {
+		if len(class.queue) == 0 || class.runningCount >= maxJobCount || isDeviceQueueFull {
 			continue
 		}
 		classStart := max(now, min(max(p.nextStart, class.nextStart), p.busyUntil))
@@ -155,8 +169,13 @@ func (p *Pacer) startJob(priority Priority) {
 	next := class.queue[0]
 	class.queue[0] = job{}
 	class.queue = class.queue[1:]
-	class.runningCount++
 	p.virtualTime = max(p.virtualTime, class.virtualTime)
+	p.runJob(priority, next)
+}
+
+func (p *Pacer) runJob(priority Priority, next job) {
+	class := &p.classes[priority]
+	class.runningCount++
 	p.Charge(priority, next.cost)
 	operationTime := p.getCostTime(priority, next.cost) / time.Duration(max(next.cost.OperationCount, 1))
 	p.queuedTime += operationTime

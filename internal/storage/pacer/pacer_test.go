@@ -196,3 +196,27 @@ func TestOnlyDelayedFlushesAreCongestion(t *testing.T) {
 		t.Fatal("IsCongested without flushes = true, expected false")
 	}
 }
+
+func TestUrgentJobsStartAtOnceWithoutStarvingOthers(t *testing.T) {
+	for interval, isWithinAllowance := range map[time.Duration]bool{5 * time.Millisecond: true, time.Millisecond: false} {
+		d := newModelDisk(2000e6, 100_000, 10e6)
+		d.addedDelay = 20 * time.Millisecond // It holds the budgets at their minimum.
+		d.keepBusy(Checkpoint, GetSequentialCost(stepBytes))
+		delayedCount := 0
+		var submitJob func()
+		submitJob = func() {
+			delayedCount++
+			submitTime, cost := d.Now(), GetSequentialCost(4096)
+			d.pacer.GoUrgently(Read, cost, func() {
+				if d.jobCost = cost; d.Now() == submitTime {
+					delayedCount--
+				}
+			}, func() {})
+			d.After(interval, submitJob)
+		}
+		submitJob()
+		if rates, _ := d.measure(); (delayedCount == 0) != isWithinAllowance || rates[Checkpoint].Bytes < 0.4*requiredByteRate {
+			t.Errorf("with an urgent job every %v, delayedCount = %d and checkpoints = %+v/s", interval, delayedCount, rates[Checkpoint])
+		}
+	}
+}
