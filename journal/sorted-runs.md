@@ -45,7 +45,7 @@ The noisy machine had up to 12% steal time, and an fsync p99 of about 8 ms again
 
 - The first build read a tail's logs one at a time, and evicted a run during its sort. Both were changed; which of them caused the fall was not established.
 - The run that exceeded 1 GiB collapsed at 690 s, as disk reads passed 4,000/s. Those reads are probably lookups of random keys that had outgrown their 64 MiB. The key index changed before the
-  repeat, which reached 6,000 reads/s without harm, but on the other machine. **What held the memory is unknown.**
+  repeat, which reached 6,000 reads/s without harm, but on the other machine. Queued reads probably held the memory (below); that was not reproduced.
 - The window of 196 ms is unexplained.
 
 ## Other runs
@@ -56,12 +56,20 @@ The noisy machine had up to 12% steal time, and an fsync p99 of about 8 ms again
 | `refill`, overloaded host | 33.4 s. Failed with a worst window of 43 ms; the windows before the wipe had 15 to 33 |
 | `single-log-import`, 8 cores | p99 12.7 ms with one window of 114, 197 MB/s, 6.06 bytes written. cd4b575: 7.6 ms, 204 MB/s, 3.11 |
 
+## The cache grew when nothing needed it
+
+With 10 s of retention, `hollowmere-modelled` still took 1.4 GiB on a node, of which up to 1,000 MiB were WAL buffers against a limit of 384. A log's retention arrived up to a second
+after its first append, so each new import started a sort. Slow sorts and queued reads then held evicted buffers that no limit counted.
+
+A log now starts with its retention, a read takes its view only when its job starts, and held buffers count. In 30 s at 40% of the load, the peak RSS became 433 MiB.
+
 ## Small decisions
 
 | Question | Measurement | Decision |
 |---|---|---|
 | A flat memtable, indexed in the sort | `Add` takes 57 ns, about 20 of them the benchmark's own, against 126 | Kept, without prefetching |
 | A tail reads up to 8 logs at once | Its lag's p99 fell from 350 to 900 ms, to 52 and 90 | Kept |
+| Reads of one record skip the pacer's queue and the scan | Their p99 fell from 21 ms to 7 and 10; beside a flood from 68 to 62 and 31 | Kept |
 | `go:linkname` in `vfs` | Payments' p99 beside scattered readers on 3 cores: 9.2, 9.2 and 10.2 ms with it; 19.3, 18.4 and 20.4 without | Kept |
 
 ## Open

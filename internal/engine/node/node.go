@@ -151,6 +151,7 @@ func New(config Config) (*Node, error) {
 		n.receiveWindowBytes = uint64(min(config.ReplicationBytes*3/2, maxReceiveWindowBytes))
 	}
 	n.setObserver(config.Observer)
+	n.store.Logs.SetRetentionSource(n.getRetention)
 	if err := n.recoverState(); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,15 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
+func (n *Node) getRetention(logID uint64) (age time.Duration, sizeBytes uint64) {
+	record := n.metadata.GetTenantByLog(logID)
+	if record == nil {
+		return 0, 0
+	}
+	ageNs, sizeBytes := metadata.GetRetention(record)
+	return time.Duration(ageNs), sizeBytes
+}
+
 // publishRetention tells the log store which records are about to expire, so that it does not rewrite them.
 func (g *group) publishRetention() {
 	for _, logID := range g.state.ListLogIDs() {

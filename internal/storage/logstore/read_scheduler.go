@@ -128,30 +128,23 @@ func (r *readRequest) isSmall() bool {
 	return r.ranges == nil && !r.isScrub && (r.endOffset-r.offset <= minReadOperationCount || r.maxBytes <= maxSmallReadBytes)
 }
 
-func (r *readScheduler) startJob(request *readRequest, cost pacer.Cost, work, done func()) {
-	if request.isSmall() {
-		r.store.pacer.GoUrgently(r.priority, cost, work, done)
-	} else {
-		r.store.pacer.GoWithCost(r.priority, cost, work, done)
-	}
-}
-
 // planRead pays for its reads of the index afterwards, because most of them are cached.
 func (r *readScheduler) planRead(request *readRequest) {
 	s := r.store
 	files := fileCache{directory: s.directory}
-	if request.isScrub {
-		files.directory.pages = nil
-	} else {
-		request.view, request.scan = s.options.WAL.AcquireView(0), s.makeScanView()
-	}
 	var batches []batch
-	r.startJob(request, pacer.Cost{}, func() {
+	s.pacer.Submit(r.priority, pacer.Job{IsUrgent: request.isSmall(), Prepare: func() {
+		if request.isScrub {
+			files.directory.pages = nil
+		} else {
+			request.view, request.scan = s.options.WAL.AcquireView(0), s.makeScanView()
+		}
+	}, Work: func() {
 		defer files.closeFiles()
 		if batches = request.prepareData(&files); len(batches) == 0 && request.data != nil {
 			request.verifyData(s.directory)
 		}
-	}, func() {
+	}, Done: func() {
 		s.options.WAL.ReleaseView(&request.view)
 		s.pacer.Charge(r.priority, files.indexCost)
 		request.chargeFlow(files.indexCost)
@@ -161,7 +154,7 @@ func (r *readScheduler) planRead(request *readRequest) {
 			r.startPlannedRead(request)
 			r.activateReads()
 		}
-	})
+	}})
 }
 
 func (r *readScheduler) startPlannedRead(request *readRequest) {
@@ -208,15 +201,15 @@ func (r *readScheduler) readNextBatch(request *readRequest) {
 	walReader := s.options.WAL.NewReader()
 	var hasUnreadable bool
 	var err error
-	r.startJob(request, next.cost, func() {
+	s.pacer.Submit(r.priority, pacer.Job{Cost: next.cost, IsUrgent: request.isSmall(), Work: func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
 		hasUnreadable, err = readAroundBadSectors(walReader, &files, next.fragments, request.data)
-	}, func() {
+	}, Done: func() {
 		walReader.Release()
 		request.hasUnreadable = request.hasUnreadable || hasUnreadable
 		r.finishReadJob(request, err)
-	})
+	}})
 }
 
 func (r *readScheduler) finishReadJob(request *readRequest, err error) {

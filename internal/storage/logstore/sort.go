@@ -40,6 +40,16 @@ func (s *Store) initializeSorting() {
 	s.updateCacheRetention()
 }
 
+func (s *Store) initializeRetention(log *openLog) {
+	if s.getRetention != nil {
+		log.retentionAge, log.retentionBytes = s.getRetention(log.id)
+	}
+	if rules := s.makePolicy(); log.retentionAge == 0 || log.retentionAge > rules.getSortHorizon() {
+		s.sorting.isAllExpiring = false
+		s.updateCacheRetention()
+	}
+}
+
 // addToRun is called before sealed becomes the last table.
 func (s *Store) addToRun(sealed *table, hasLastingAppends bool) {
 	state := &s.sorting

@@ -227,3 +227,14 @@ func TestRunIsReadFromMemoryUntilItsSortEnds(t *testing.T) {
 	}
 	h.verifyLogs()
 }
+
+func TestNewLogsKeepTheCacheOnlyIfTheirAppendsLast(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{0: true, time.Hour: true, 10 * time.Second: false} {
+		h := newHarness(t, 1, 1<<20, 50, 0)
+		h.store.SetRetentionSource(func(uint64) (time.Duration, uint64) { return age, 0 })
+		h.writeSteadily(20, 1000)
+		if actual := h.countReads(".wal", func() { _, _ = h.readLog(0, 0, 1) }) == 0; actual != expected {
+			t.Errorf("with a retention of %v, first append is cached = %v, expected %v", age, actual, expected)
+		}
+	}
+}

@@ -72,6 +72,8 @@ type Store struct {
 	options   Options
 	isClosed  bool
 
+	getRetention func(logID uint64) (age time.Duration, bytes uint64) // May be nil.
+
 	counters counters
 	logsByID idmap.Map[openLog]
 	logs     []*openLog // Sorted by incarnation.
@@ -123,6 +125,7 @@ func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory stri
 	}
 	s.reads = readScheduler{store: s, priority: pacer.Read, maxReservedBytes: options.CacheBytes / 16}
 	s.copies = readScheduler{store: s, priority: pacer.CatchUp, maxReservedBytes: options.CacheBytes / 16}
+	s.sorting.isAllExpiring = manifest == nil // The retention of recovered logs is not known yet.
 	s.initializeSorting()
 	if err := fs.MakeDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create directory %q: %w", directory, err)
@@ -179,6 +182,7 @@ func (s *Store) getOrCreateLog(logID uint64) *openLog {
 	if log == nil {
 		s.counters.incarnation++
 		log = s.insertLog(logBounds{id: logID, incarnation: s.counters.incarnation})
+		s.initializeRetention(log)
 	}
 	return log
 }
@@ -243,6 +247,12 @@ func (s *Store) SetRetention(logID uint64, age time.Duration, bytes uint64) {
 	}
 	log := s.getOrCreateLog(logID)
 	log.retentionAge, log.retentionBytes = age, bytes
+}
+
+// SetRetentionSource makes each new log start with the retention that getRetention returns. Otherwise
+// its first appends would have the WAL's cache kept for a sort.
+func (s *Store) SetRetentionSource(getRetention func(logID uint64) (age time.Duration, bytes uint64)) {
+	s.getRetention = getRetention
 }
 
 // SetEviction is like SetRetention, but applies only to the appends below offset, and an age of 0 is no exception.

@@ -51,13 +51,18 @@ func GetSequentialCost(sizeBytes int) Cost {
 	return Cost{sizeBytes, (sizeBytes + OperationBytes - 1) / OperationBytes}
 }
 
-type job struct {
-	cost       Cost
-	work, done func()
+// Job is the argument of Submit.
+type Job struct {
+	Cost Cost
+	// IsUrgent starts a small job at once, ahead of the queued jobs, while such jobs take under half of the budgets.
+	IsUrgent bool
+	// Prepare, if set, runs on the loop when the job starts. It takes what the job must not hold while it is queued.
+	Prepare    func()
+	Work, Done func()
 }
 
 type class struct {
-	queue        []job
+	queue        []Job
 	runningCount int
 	virtualTime  time.Duration // The weighted budget time that its jobs have taken.
 	nextStart    time.Duration // Used only by Sort.
@@ -92,21 +97,20 @@ func (p *Pacer) Go(priority Priority, costBytes int, work, done func()) {
 
 // GoWithCost is Go for work whose I/O is not sequential.
 func (p *Pacer) GoWithCost(priority Priority, cost Cost, work, done func()) {
-	class := &p.classes[priority]
-	class.queue = append(class.queue, job{cost, work, done})
-	p.startJobs()
+	p.Submit(priority, Job{Cost: cost, Work: work, Done: done})
 }
 
-// GoUrgently is GoWithCost for a small job that a caller waits for. The job starts at once, ahead of the queued
-// jobs, while such jobs take less than half of the budgets.
-func (p *Pacer) GoUrgently(priority Priority, cost Cost, work, done func()) {
-	now := p.loop.Now()
-	if cost.Bytes > OperationBytes || p.nextUrgentStart > now+adjustInterval || p.classes[priority].runningCount >= 2*maxJobCount {
-		p.GoWithCost(priority, cost, work, done)
+// Submit is GoWithCost with the options of Job.
+func (p *Pacer) Submit(priority Priority, job Job) {
+	class, now := &p.classes[priority], p.loop.Now()
+	hasAllowance := p.nextUrgentStart <= now+adjustInterval && class.runningCount < 2*maxJobCount
+	if job.IsUrgent && job.Cost.Bytes <= OperationBytes && hasAllowance {
+		p.nextUrgentStart = max(p.nextUrgentStart, now) + 2*p.getCostTime(priority, job.Cost)
+		p.runJob(priority, job)
 		return
 	}
-	p.nextUrgentStart = max(p.nextUrgentStart, now) + 2*p.getCostTime(priority, cost)
-	p.runJob(priority, job{cost, work, done})
+	class.queue = append(class.queue, job)
+	p.startJobs()
 }
 
 // Charge counts I/O that a job has performed beyond its estimate. Later jobs wait for it.
@@ -167,22 +171,25 @@ func (p *Pacer) startJobs() {
 func (p *Pacer) startJob(priority Priority) {
 	class := &p.classes[priority]
 	next := class.queue[0]
-	class.queue[0] = job{}
+	class.queue[0] = Job{}
 	class.queue = class.queue[1:]
 	p.virtualTime = max(p.virtualTime, class.virtualTime)
 	p.runJob(priority, next)
 }
 
-func (p *Pacer) runJob(priority Priority, next job) {
+func (p *Pacer) runJob(priority Priority, next Job) {
 	class := &p.classes[priority]
 	class.runningCount++
-	p.Charge(priority, next.cost)
-	operationTime := p.getCostTime(priority, next.cost) / time.Duration(max(next.cost.OperationCount, 1))
+	p.Charge(priority, next.Cost)
+	operationTime := p.getCostTime(priority, next.Cost) / time.Duration(max(next.Cost.OperationCount, 1))
 	p.queuedTime += operationTime
-	p.loop.Go(next.work, func() {
+	if next.Prepare != nil {
+		next.Prepare()
+	}
+	p.loop.Go(next.Work, func() {
 		class.runningCount--
 		p.queuedTime -= operationTime
-		next.done()
+		next.Done()
 		p.startJobs()
 	})
 }

@@ -207,11 +207,11 @@ func TestUrgentJobsStartAtOnceWithoutStarvingOthers(t *testing.T) {
 		submitJob = func() {
 			delayedCount++
 			submitTime, cost := d.Now(), GetSequentialCost(4096)
-			d.pacer.GoUrgently(Read, cost, func() {
+			d.pacer.Submit(Read, Job{Cost: cost, IsUrgent: true, Work: func() {
 				if d.jobCost = cost; d.Now() == submitTime {
 					delayedCount--
 				}
-			}, func() {})
+			}, Done: func() {}})
 			d.After(interval, submitJob)
 		}
 		submitJob()

@@ -61,6 +61,7 @@ type cache struct {
 	pinnedPosition uint64
 	buffers        bufferList
 	sizeBytes      int
+	heldBytes      int // Of evicted buffers that readers and views still hold. They count toward limitBytes.
 
 	pool         []bufferMemory
 	unusedCount  int // Minimum of len(pool) since the last trim.
@@ -144,10 +145,11 @@ func (c *cache) evictBuffers(durablePosition uint64) {
 	count := 0
 	for ; c.sizeBytes > c.targetBytes && count < len(c.buffers)-1 && c.buffers[count].end <= durablePosition; count++ {
 		evicted := c.buffers[count]
-		if (c.isKept || evicted.end > c.pinnedPosition) && c.sizeBytes <= c.limitBytes {
+		if (c.isKept || evicted.end > c.pinnedPosition) && c.sizeBytes+c.heldBytes <= c.limitBytes {
 			break
 		}
 		c.sizeBytes -= len(evicted.data)
+		c.heldBytes += len(evicted.data)
 		evicted.isEvicted = true
 		c.recycleIfUnused(evicted)
 	}
@@ -159,6 +161,7 @@ func (c *cache) recycleIfUnused(b *buffer) {
 	if !b.isEvicted || b.pinCount > 0 {
 		return
 	}
+	c.heldBytes -= len(b.data)
 	if uint64(len(b.data)) == c.bufferBytes && c.usesHugePages() == (b.page != nil) {
 		c.pool = append(c.pool, b.bufferMemory)
 	}

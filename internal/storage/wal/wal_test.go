@@ -312,3 +312,24 @@ func TestReaderKeepsTheHugePagesOfEvictedBuffersMapped(t *testing.T) {
 		t.Fatal("the huge page is reachable after the reader's release")
 	}
 }
+
+func TestBuffersOfAViewCountTowardTheCacheLimit(t *testing.T) {
+	const limitBytes = 8 << 20
+	f := newFixture(t, 1, 2<<20)
+	f.SetCacheLimit(limitBytes)
+	f.KeepCache(true)
+	checkSizeAfterWrites := func(expected int) {
+		t.Helper()
+		for range 80 {
+			f.commitRecords(1, int(f.cache.bufferBytes*3/4))
+		}
+		if f.cache.sizeBytes != expected {
+			t.Fatalf("sizeBytes = %d with heldBytes = %d, expected %d", f.cache.sizeBytes, f.cache.heldBytes, expected)
+		}
+	}
+	checkSizeAfterWrites(limitBytes)
+	view := f.AcquireView(0)
+	checkSizeAfterWrites(f.cache.targetBytes)
+	f.ReleaseView(&view)
+	checkSizeAfterWrites(limitBytes)
+}
