@@ -50,6 +50,27 @@ The framed stream carries the same messages on the same port, and shares all cod
 Running an idle event loop on the goroutine that submits, on an 8-core machine, three runs each: a lone append took 0.52, 0.51 and 0.47 ms
 against 0.67, 0.65 and 0.46, and one of 8 MiB took 28, 19 and 22 ms against 67, 50 and 44. CPU per write under load did not change.
 
+## All steps together
+
+With the engine's changes, at 6daddfe, one run of 6 s each on the idle 32-core machine: 500 clients had a p50 and p99 of 8.1 and 20.5 ms, and 3,000 had 8.3 and 23.6 ms.
+
+`go run ./internal/tools/paths` on an 8-core machine, three alternating runs. Medians in ms:
+
+| Path | cd4b575 | With the inline loop |
+|---|---|---|
+| Append, 1 KB | 1.05, 0.65, 0.51 | 0.52, 0.51, 0.47 |
+| `Writer`, 50,000 of 1 KB | 488, 348, 289 | 297, 232, 248 |
+| Append, 8 MiB | 24, 23, 19 | 28, 19, 22 |
+| Read, 1 KB | 1.55, 0.75, 1.15 | 1.24, 1.14, 0.85 |
+| Read, 8 MiB | 24, 21, 21 | 22, 17, 18 |
+| Tail, 250,000 of 1 KB | 719, 689, 655 | 934, 932, 934 |
+| Tail, 1,310,720 of 32 bytes | 426, 437, 391 | 462, 423, 457 |
+| HTTP append, 8 MiB | 39, 56, 32 | 40, 34, 33 |
+| HTTP read, 8 MiB | 22, 20, 18 | 21, 12, 16 |
+
+The tail of 1 KB appends was held by [an estimate of the gate](tenant-gate.md#processor-time). With the corrected one it took 398 ms, on the 32-core machine.
+A `Writer` with 4,096 appends in flight instead of 1,024 was no faster. Short records remain the slowest path, at 95 MB/s, because each repeats its append's key and time.
+
 ## Reconnection
 
 On an overloaded host, 3,000 clients in one process twice fell to under 16,000/s and stayed there. A stall made them probe, search and repeat their TLS

@@ -70,6 +70,23 @@ garbage collector, which no account covers:
 | Forwarded reads of 16 MiB: p99 35 and 45 ms, with an idle leader | Probably the copy into the response, which cannot be preempted and so prolongs a pause | Large records are sent without a copy: 9.6 ms |
 | Streams of 1 KB appends | A collection of 40 ms every 0.7 s | Appends, their copies and results are reused: one every 2.3 s |
 
+## Results of 6daddfe
+
+One run of 5 s for each behavior, on a 32-core machine with nothing else running, with 2,000 connections and `--memory-limit 1GiB`. No call of the payer failed.
+
+| The neighbor | The payer's p99, ms | Peak RSS, MiB |
+|---|---|---|
+| Does nothing | 1.3 | 118 |
+| Reads 1 MiB pages | 14.1 | 504 |
+| Streams 1 KB appends | 10.1 (21.2 before the two changes above) | 586 |
+| Tails and appends | 7.5 (27.1 before) | 525 |
+| The 21 other behaviors | 1.8 to 7.0 | 263 to 661 |
+| One client with 50,000 appends of one key, limited to 100 KB/s | 2.1 | 120 |
+
+Beside other work on the same host, the streams and the tails gave 33 ms. `capped-tenant.yaml`, shortened to 10 s, gave 18.0 ms at dab427e and 30.5 ms here, with the generator
+3.0 and 13.6 ms late. With two cores for each node, `cpu-overload.yaml --scale 2` stored 68% of what `capacity.yaml` did, with the payers' p99 at 193 ms.
+The nodes then spent 15.9 µs per write instead of 11.3. The cause of that p99 was not found.
+
 ## The collector's settings
 
 `GOMEMLIMIT` alone does not replace the tuner. The default limit is the machine's memory, so `GOGC` decides. Three nodes at 120,000/s on one 8-core
