@@ -16,6 +16,8 @@ const (
 	maxLogActiveReadCount = 2
 	maxReadJobCount       = 8
 	maxSmallReadBytes     = 4096
+	// A reservation of up to smallReservationBytes does not wait for those of other reads.
+	smallReservationBytes = 64 << 10
 	// The reads that are queued or active divide roundOperationCount, within these limits for each. A new
 	// read therefore waits for a bounded amount of work, however scattered the appends of the others are.
 	roundOperationCount   = 1024
@@ -76,23 +78,26 @@ func (r *readScheduler) enqueueRead(request *readRequest) bool {
 		flow.virtualTime = max(flow.virtualTime, r.virtualTime)
 	}
 	flow.queuedCount++
-	request.reservedBytes = request.maxBytes
+	if request.reservedBytes = request.maxBytes; request.isSmall() {
+		request.reservedBytes = max(request.maxBytes, smallReservationBytes)
+	}
 	r.queued = append(r.queued, request)
 	r.activateReads()
 	return true
+}
+
+func (r *readScheduler) canReserve(sizeBytes int) bool {
+	return len(r.active) == 0 || sizeBytes <= smallReservationBytes || r.reservedBytes+sizeBytes <= r.maxReservedBytes
 }
 
 func (r *readScheduler) activateReads() {
 	s := r.store
 	for len(r.active) < maxActiveReadCount && !s.isClosed {
 		index := selectRead(r.queued, func(queued *readRequest) bool { return queued.flow.activeCount < maxLogActiveReadCount })
-		if index < 0 {
+		if index < 0 || !r.canReserve(r.queued[index].reservedBytes) {
 			return
 		}
 		request := r.queued[index]
-		if len(r.active) > 0 && r.reservedBytes+request.reservedBytes > r.maxReservedBytes {
-			return
-		}
 		share := roundOperationCount / (len(r.queued) + len(r.active))
 		r.queued = slices.Delete(r.queued, index, index+1)
 		request.flow.queuedCount--
@@ -183,8 +188,10 @@ func (r *readScheduler) startPlannedRead(request *readRequest) {
 }
 
 func (r *readScheduler) startReadJobs() {
-	for r.jobCount < maxReadJobCount && !r.store.isClosed {
-		index := selectRead(r.active, func(active *readRequest) bool { return len(active.batches) > 0 })
+	for !r.store.isClosed {
+		index := selectRead(r.active, func(active *readRequest) bool {
+			return len(active.batches) > 0 && (r.jobCount < maxReadJobCount || active.isSmall() && active.jobCount == 0)
+		})
 		if index < 0 {
 			return
 		}

@@ -238,3 +238,16 @@ func TestNewLogsKeepTheCacheOnlyIfTheirAppendsLast(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallReadDoesNotWaitForTheReservationOfALargeOne(t *testing.T) {
+	h := newHarness(t, 1, 1<<20, 50, 0)
+	h.writeSteadily(50, 1000)
+	h.crashAndRestart()
+	h.store.reads.maxReservedBytes = 128 << 10
+	for logID, maxBytes := range []int{h.store.reads.maxReservedBytes, 1} {
+		h.store.Read(uint64(logID), 0, math.MaxUint64, maxBytes, 1, func([]byte, error) {})
+	}
+	if actual := len(h.store.reads.active); actual != 2 {
+		t.Errorf("active read count = %d, expected 2", actual)
+	}
+}
