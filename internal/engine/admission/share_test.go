@@ -38,3 +38,13 @@ func TestShareFollowsItsDefinition(t *testing.T) {
 		}
 	}
 }
+
+func TestShareThatGrewUnderContentionIsKeptWhenTheFairRateFalls(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 100e3, PointCapacity: 64e6})
+	f.writeAtRate(tenant, 1e6, 1.5e6)
+	f.writeAtRate(tenant, 1e6, 0.5e6)
+	if actual := tenant.GetShareRate(f.now); actual != 1.5e6 {
+		t.Errorf("share = %.0f, expected 1500000", actual)
+	}
+}

@@ -19,11 +19,11 @@ type Tenant struct {
 	weight, guaranteedRate, limitRate, maxShareRate float64
 
 	// establishedRate counts the point appends that were within the share or did not wait, so it decays during a backlog.
-	establishedRate      Rate
-	activeSince          time.Duration // When establishedRate was last 0.
-	shareRate            float64       // As of the last refillBuckets.
-	uncontendedShareRate float64       // The last shareRate at which no tenant was backlogged.
-	shareBucket          Bucket
+	establishedRate Rate
+	activeSince     time.Duration // When establishedRate was last 0.
+	shareRate       float64       // As of the last refillBuckets.
+	keptShareRate   float64       // The highest shareRate since no tenant was backlogged.
+	shareBucket     Bucket
 
 	points    flow
 	isArrival bool          // It is in Scheduler.arrivals.
@@ -66,7 +66,7 @@ func (t *Tenant) GetShareRate(now time.Duration) float64 {
 		return t.guaranteedRate
 	}
 	fairRate := max(t.guaranteedRate, t.weight*t.group.scheduler.lowestFairRate)
-	return min(rate, max(fairRate, min(t.uncontendedShareRate, fairRateFactor*fairRate)))
+	return min(rate, max(fairRate, min(t.keptShareRate, fairRateFactor*fairRate)))
 }
 
 // EnqueuePoint queues a point append behind the tenant's earlier ones.
@@ -84,8 +84,8 @@ func (t *Tenant) refillBuckets() {
 		t.activeSince = now
 	}
 	t.shareRate = t.GetShareRate(now)
-	if t.group.scheduler.lowestFairRate == unlimitedRate {
-		t.uncontendedShareRate = t.shareRate
+	if t.group.scheduler.lowestFairRate == unlimitedRate || t.shareRate > t.keptShareRate {
+		t.keptShareRate = t.shareRate
 	}
 	if t.shareEntry.queue != nil { // The share of a waiting tenant goes to its promotions.
 		t.shareBucket.updatedAt = now
