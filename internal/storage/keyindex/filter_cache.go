@@ -144,7 +144,7 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 func (x *Index) runFilterStep(step *filterStep, done func()) {
 	var err error
 	startJob := func(work, done func()) { x.pacer.Go(pacer.Read, step.readBytes, work, done) }
-	if len(x.waitingLogs) > 0 {
+	if x.queuedCount > 0 {
 		startJob = x.loop.Go // Lookups saturate the disk, which slows the pacer, and only the filters end that.
 	}
 	startJob(func() { err = step.makeFilters() }, func() {

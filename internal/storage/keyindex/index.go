@@ -86,6 +86,8 @@ type logState struct {
 	probesVersion uint64
 	probes        []probe
 	loads         []loadRequest // Waiting for a job.
+	loadCount     int           // Running.
+	isWaiting     bool          // In waitingLogs.
 }
 
 // Index is the key index of one node. Its methods must be called on the loop, where it also calls

@@ -215,6 +215,19 @@ func TestLoadsAreFairBetweenLogs(t *testing.T) {
 	}
 }
 
+func TestOneLogLeavesLoadJobsForOthers(t *testing.T) {
+	f := newFixture(t, Options{})
+	for _, logID := range append(slices.Repeat([]uint64{1}, 1000), 2) {
+		f.Load(logID, makeTestKey(0), func(Value, bool, error) {})
+	}
+	if actual, expected := f.loadCount, maxLogConcurrentLoads+1; actual != expected {
+		t.Fatalf("loadCount = %d, expected %d", actual, expected)
+	}
+	if f.manual.RunUntilIdle(); f.queuedCount != 0 || f.loadCount != 0 {
+		t.Fatalf("queuedCount = %d and loadCount = %d, expected 0", f.queuedCount, f.loadCount)
+	}
+}
+
 func TestLateLoadsDoNotDelayANewOne(t *testing.T) {
 	f := newFixture(t, Options{})
 	busyCount, isLoaded := 0, false

@@ -14,6 +14,9 @@ var ErrBusy = errors.New("too many key lookups wait for the disk")
 // maxConcurrentLoads limits the jobs of Load. It allows 40,000 reads a second that take 1.5 ms each.
 const maxConcurrentLoads = 64
 
+// maxLogConcurrentLoads limits those of one log, and so the reads that one tenant puts ahead of a WAL write.
+const maxLogConcurrentLoads = maxConcurrentLoads / 4
+
 // probe is a copy of the fields of a section that a lookup needs. A log's probes are contiguous in
 // memory, and hold no pointer, so outdated ones do not keep a run alive.
 type probe struct {
@@ -46,8 +49,9 @@ type lookupState struct {
 
 	searchedLogs []*logState // Those whose runSearchCount is above 0.
 
-	waitingLogs []*logState // Logs with waiting loads, served round-robin.
+	waitingLogs []*logState // Logs that may start a load, served round-robin.
 	loadCount   int         // Running jobs.
+	queuedCount int         // Loads that have not started.
 	idleReaders []*runReader
 }
 
@@ -159,22 +163,29 @@ func (x *Index) Load(logID uint64, key Key, done func(value Value, found bool, e
 // disk would otherwise read only for callers that have timed out.
 func (x *Index) LoadBefore(startDeadline time.Duration, logID uint64, key Key, done func(Value, bool, error)) {
 	log := x.getLog(logID)
-	if len(log.loads) == 0 {
-		x.waitingLogs = append(x.waitingLogs, log)
-	}
 	x.failLateLoads(log) // This bounds the queue of a stalled disk.
 	log.loads = append(log.loads, loadRequest{logID, key, done, startDeadline})
+	x.queuedCount++
+	x.scheduleLog(log)
 	x.startLoads()
+}
+
+// scheduleLog adds log to waitingLogs if it may start a load.
+func (x *Index) scheduleLog(log *logState) {
+	if !log.isWaiting && len(log.loads) > 0 && log.loadCount < maxLogConcurrentLoads {
+		log.isWaiting, x.waitingLogs = true, append(x.waitingLogs, log)
+	}
 }
 
 func (x *Index) failLateLoads(log *logState) {
 	for len(log.loads) > 0 && log.loads[0].startDeadline <= x.loop.Now() {
-		done := log.takeLoad().done
+		done := x.takeLoad(log).done
 		x.loop.Post(func() { done(Value{}, false, ErrBusy) })
 	}
 }
 
-func (log *logState) takeLoad() loadRequest {
+func (x *Index) takeLoad(log *logState) loadRequest {
+	x.queuedCount--
 	request := log.loads[0]
 	log.loads[0], log.loads = loadRequest{}, log.loads[1:]
 	return request
@@ -183,25 +194,25 @@ func (log *logState) takeLoad() loadRequest {
 func (x *Index) startLoads() {
 	for x.loadCount < maxConcurrentLoads && len(x.waitingLogs) > 0 {
 		log := x.waitingLogs[0]
-		x.waitingLogs = x.waitingLogs[1:]
+		log.isWaiting, x.waitingLogs = false, x.waitingLogs[1:]
 		if x.failLateLoads(log); len(log.loads) == 0 {
 			continue
 		}
-		request := log.takeLoad()
-		if len(log.loads) > 0 {
-			x.waitingLogs = append(x.waitingLogs, log)
-		}
-		x.startLoad(request)
+		x.startLoad(log)
+		x.scheduleLog(log)
 	}
 }
 
-func (x *Index) startLoad(request loadRequest) {
+// startLoad starts the first load of owner, which may have been dropped.
+func (x *Index) startLoad(owner *logState) {
+	request := x.takeLoad(owner)
 	log := x.getLog(request.logID)
 	value, found := x.searchMemory(request.logID, log, request.key)
 	candidates := x.acquireCandidates(x.matchedProbes)
 	horizon, reader := log.horizon, x.takeReader()
 	var err error
 	x.loadCount++
+	owner.loadCount++
 	x.loop.Go(func() {
 		// Newest first, so that an older run wins a tie.
 		for index := len(candidates) - 1; index >= 0 && err == nil; index-- {
@@ -214,6 +225,8 @@ func (x *Index) startLoad(request loadRequest) {
 		}
 	}, func() {
 		x.loadCount--
+		owner.loadCount--
+		x.scheduleLog(owner)
 		x.idleReaders = append(x.idleReaders, reader)
 		x.releaseCandidates(candidates)
 		x.startLoads()
