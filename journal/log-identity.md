@@ -32,3 +32,9 @@ refuses: any NUL or lone CR, and known signatures for a better message.
 An import's progress is a chain of keys from its first, which expires first. A repeated import of a growing file then appended everything again. Refusing whenever
 the tenant has forgotten any key would refuse every new named import. A marker fence, written after the appends, outlives them. For a file, its modification time is also a
 `first_sent_time`.
+
+## Offsets without an epoch
+
+At first a `log_epoch` of 0 selected the current epoch, so after a recovery a saved offset silently named other records. It now counts as the first
+epoch. The cost is that a reader of the first release stops at the cut, also after a recovery that lost nothing, which the survivor cannot know.
+A reader that starts at a trimmed log's start learns that offset from a failure, so failures now carry the epoch too.

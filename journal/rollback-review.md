@@ -43,7 +43,6 @@ buffer, made each recycled operation unusable, and repeated each screened lookup
 ## Left
 
 - A copy of a one-node cluster that no other node reaches cannot be told from that cluster after a reboot.
-- A bare offset after a recovery names the new records. Refusing it would stop every reader of the first release at the cut.
 - A recovery drops a move's source log, even if the survivor holds more of it than of the target.
 - A second jump of all clocks, just as the correction of a first one takes effect, can refuse new keys as expired until the clocks settle (seed 1048016).
   So can two restarts of all nodes with clocks ahead, one before a key's write and one after its expiry (seed 1069711).

@@ -28,6 +28,7 @@ type appendFlags struct {
 	binary         bool
 	headers        []string
 	expectedOffset uint64
+	logEpoch       uint64
 	fenceToken     uint64
 }
 
@@ -63,6 +64,7 @@ atomic append of at most 16 MiB and 65,536 records.`,
 	flags.BoolVar(&options.binary, "binary", false, "store the whole input, unchanged, as one record")
 	flags.StringArrayVar(&options.headers, "header", nil, "NAME=VALUE header of the append; repeatable")
 	flags.Var((*decimalValue)(&options.expectedOffset), "expected-offset", "append only if the log ends at this offset")
+	addLogEpochFlag(command, &options.logEpoch)
 	flags.Var((*decimalValue)(&options.fenceToken), "fence-token", "token that 'fairlog resolve' returned for --key")
 	command.MarkFlagsMutuallyExclusive("import-id", "new-import")
 	command.MarkFlagsMutuallyExclusive("binary", "raw-lines")
@@ -71,6 +73,9 @@ atomic append of at most 16 MiB and 65,536 records.`,
 		command.MarkFlagsMutuallyExclusive("new-import", name)
 	}
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		if err := checkLogEpochFlag(command, "expected-offset"); err != nil {
+			return err
+		}
 		input := os.Stdin
 		if options.file != "-" {
 			file, err := os.Open(options.file)
@@ -100,7 +105,7 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 	}
 	request := client.AppendRequest{Tenant: tenant, Key: options.key, FenceToken: options.fenceToken, Headers: map[string]string{}}
 	if command.Flags().Changed("expected-offset") {
-		request.ExpectedOffset = &options.expectedOffset
+		request.ExpectedOffset, request.LogEpoch = &options.expectedOffset, options.logEpoch
 	}
 	for _, header := range options.headers {
 		name, value, found := strings.Cut(header, "=")

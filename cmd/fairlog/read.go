@@ -35,9 +35,9 @@ func newReadCommand() *cobra.Command {
   fairlog read images --offset 0 --limit 1 --binary > logo.png`,
 		Args: cobra.ExactArgs(1),
 	}
-	offset := new(uint64)
-	command.Flags().Var((*decimalValue)(offset), "offset", "first offset (default: the log's start offset)")
 	var position client.Position
+	command.Flags().Var((*decimalValue)(&position.Offset), "offset", "first offset (default: the log's start offset)")
+	addLogEpochFlag(command, &position.LogEpoch)
 	command.Flags().Func("position", "resume at this `position`, a nextPosition that --json printed",
 		func(text string) error { return position.UnmarshalText([]byte(text)) })
 	var since timeValue
@@ -45,9 +45,12 @@ func newReadCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("offset", "position", "since")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		if err := checkLogEpochFlag(command, "offset"); err != nil {
+			return err
+		}
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
 		ctx := command.Context()
-		request := client.ReadRequest{Tenant: arguments[0], Position: position, Offset: *offset}
+		request := client.ReadRequest{Tenant: arguments[0], Position: position}
 		if printer.limit > 0 && printer.limit < defaultPageBytes/expectedRecordBytes {
 			request.MaxBytes = int(printer.limit) * expectedRecordBytes
 		}
@@ -110,9 +113,9 @@ func readFirstPage(ctx context.Context, connection *client.Client, request clien
 	for {
 		page, err := connection.Read(ctx, request)
 		var trimmed *client.OffsetTrimmedError
-		if !errors.As(err, &trimmed) || trimmed.StartOffset <= request.Offset {
+		if !errors.As(err, &trimmed) || trimmed.StartOffset <= request.Position.Offset {
 			return page, err
 		}
-		request.Offset = trimmed.StartOffset
+		request.Position = client.Position{LogEpoch: trimmed.LogEpoch, Offset: trimmed.StartOffset}
 	}
 }

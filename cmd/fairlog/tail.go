@@ -21,14 +21,18 @@ func newTailCommand() *cobra.Command {
 		Example: "  fairlog tail payments refunds\n  fairlog tail payments --offset 100 --json",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	offset := new(uint64)
-	command.Flags().Var((*decimalValue)(offset), "offset", "first offset (default: the log's end offset)")
+	var start client.Position
+	command.Flags().Var((*decimalValue)(&start.Offset), "offset", "first offset (default: the log's end offset)")
+	addLogEpochFlag(command, &start.LogEpoch)
 	fromStart := command.Flags().Bool("from-start", false, "begin at the log's start offset")
 	positionTexts := command.Flags().StringSlice("position", nil,
 		"resume at a nextPosition that --json printed; one for each TENANT, in the same order")
 	command.MarkFlagsMutuallyExclusive("offset", "from-start", "position")
 	printer := addRecordPrinterFlags(command)
 	command.RunE = runWithClient(func(connection *client.Client, tenants []string) error {
+		if err := checkLogEpochFlag(command, "offset"); err != nil {
+			return err
+		}
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
 		ctx := command.Context()
 		if command.Flags().Changed("position") && len(*positionTexts) != len(tenants) {
@@ -36,7 +40,7 @@ func newTailCommand() *cobra.Command {
 		}
 		positions := make(map[string]client.Position, len(tenants))
 		for index, tenant := range tenants {
-			position := client.Position{Offset: *offset}
+			position := start
 			if len(*positionTexts) > 0 {
 				if err := position.UnmarshalText([]byte((*positionTexts)[index])); err != nil {
 					return newUsageError("--position: %w", err)

@@ -18,12 +18,17 @@ func newTrimCommand() *cobra.Command {
 		Example: "  fairlog trim payments 1000",
 		Args:    cobra.ExactArgs(2),
 	}
+	var logEpoch uint64
+	addLogEpochFlag(command, &logEpoch)
 	guard := addDeletionGuard(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		offset, err := strconv.ParseUint(arguments[1], 10, 64)
-		position := client.Position{Offset: offset}
+		position := client.Position{LogEpoch: logEpoch, Offset: offset}
 		if err != nil && position.UnmarshalText([]byte(arguments[1])) != nil {
 			return newUsageError("OFFSET is %q, expected an unsigned integer or a position", arguments[1])
+		}
+		if err != nil && command.Flags().Changed("log-epoch") {
+			return newUsageError("--log-epoch needs an OFFSET, but %q is a position", arguments[1])
 		}
 		if _, err := guard.confirmTrim(connection, arguments[0], position.Offset); err != nil {
 			return err

@@ -95,7 +95,8 @@ func (l *ledger) appendDecisions(ctx context.Context, transfers []transfer) erro
 		}
 		writer.AppendAsync(ctx, client.AppendRequest{
 			Key: requested.ID, Records: [][]byte{data},
-			TenantID: l.position.TenantID, ExpectedOffset: new(l.position.Offset + uint64(index)),
+			TenantID: l.position.TenantID, LogEpoch: l.position.LogEpoch,
+			ExpectedOffset: new(l.position.Offset + uint64(index)),
 		}, nil)
 	}
 	return writer.Close(ctx)

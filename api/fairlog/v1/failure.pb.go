@@ -120,7 +120,7 @@ const (
 	Reason_FAILED_PRECONDITION Reason = 24
 	Reason_INTERNAL            Reason = 25
 	// A recovery or a restore discarded records below the offset, which were read in log_epoch.
-	// The records below end_offset are still in the log.
+	// A log_epoch of 0 counts as the first. The records below end_offset are still in the log.
 	Reason_POSITION_DISCARDED Reason = 26
 )
 
@@ -222,12 +222,14 @@ type Failure struct {
 	// Set where a retry can help.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// Routing hints of NOT_LEADER; 0 if unknown. UNAVAILABLE has leader_node_id if its sender still leads the group.
-	GroupId       uint32 `protobuf:"varint,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	LeaderNodeId  uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	FirstOffset   uint64 `protobuf:"varint,7,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
-	RecordCount   uint32 `protobuf:"varint,8,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	StartOffset   uint64 `protobuf:"varint,9,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	EndOffset     uint64 `protobuf:"varint,10,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	GroupId      uint32 `protobuf:"varint,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	LeaderNodeId uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	FirstOffset  uint64 `protobuf:"varint,7,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	RecordCount  uint32 `protobuf:"varint,8,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	StartOffset  uint64 `protobuf:"varint,9,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset    uint64 `protobuf:"varint,10,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The log's current epoch, with start_offset or end_offset.
+	LogEpoch      uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,12 +334,19 @@ func (x *Failure) GetEndOffset() uint64 {
 	return 0
 }
 
+func (x *Failure) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
 var File_api_fairlog_v1_failure_proto protoreflect.FileDescriptor
 
 const file_api_fairlog_v1_failure_proto_rawDesc = "" +
 	"\n" +
 	"\x1capi/fairlog/v1/failure.proto\x12\n" +
-	"fairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\x83\x03\n" +
+	"fairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa0\x03\n" +
 	"\aFailure\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fairlog.v1.OutcomeR\aoutcome\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.fairlog.v1.ReasonR\x06reason\x12\x18\n" +
@@ -351,7 +360,8 @@ const file_api_fairlog_v1_failure_proto_rawDesc = "" +
 	"\fstart_offset\x18\t \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\n" +
-	" \x01(\x04R\tendOffset*?\n" +
+	" \x01(\x04R\tendOffset\x12\x1b\n" +
+	"\tlog_epoch\x18\v \x01(\x04R\blogEpoch*?\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

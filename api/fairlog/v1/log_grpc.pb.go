@@ -44,7 +44,7 @@ const (
 // A position is a tenant_id, a log_epoch and an offset. Read and Tail return the position after their
 // records: save and send all three fields. A request whose tenant_id is not that of the named tenant gets
 // TENANT_NOT_FOUND, and one whose log_epoch ended below its offset gets POSITION_DISCARDED. A tenant_id
-// or log_epoch of 0 selects the current one.
+// of 0 selects the current tenant. A log_epoch of 0 counts as the first epoch.
 type LogServiceClient interface {
 	// Append stores one append of any permitted size.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
@@ -182,7 +182,7 @@ func (c *logServiceClient) LookupKey(ctx context.Context, in *KeyRequest, opts .
 // A position is a tenant_id, a log_epoch and an offset. Read and Tail return the position after their
 // records: save and send all three fields. A request whose tenant_id is not that of the named tenant gets
 // TENANT_NOT_FOUND, and one whose log_epoch ended below its offset gets POSITION_DISCARDED. A tenant_id
-// or log_epoch of 0 selects the current one.
+// of 0 selects the current tenant. A log_epoch of 0 counts as the first epoch.
 type LogServiceServer interface {
 	// Append stores one append of any permitted size.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)

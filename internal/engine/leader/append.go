@@ -7,6 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
@@ -142,7 +143,7 @@ func (op *operation) checkConditions() bool {
 	op.queueTime = now - op.arrivedAt
 	if request.HasExpectedOffset && request.ExpectedOffset != t.endOffset {
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_MISMATCH, "expected_offset is %d, but the end offset is %d", request.ExpectedOffset, t.endOffset)
-		failure.EndOffset = t.endOffset
+		failure.EndOffset, failure.LogEpoch = t.endOffset, metadata.GetLogEpoch(t.record)
 		op.refuseConfirmed(failure)
 		return false
 	}

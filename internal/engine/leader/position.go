@@ -1,23 +1,28 @@
 package leader
 
 import (
+	"cmp"
+	"fmt"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 // checkPosition refuses an offset that follows records which were read in logEpoch and then discarded.
-// A logEpoch of 0 is the current one.
+// A logEpoch of 0 is unknown, so it counts as the first, which has the lowest end offset.
 func (t *tenant) checkPosition(logEpoch, offset uint64) *fairlogv1.Failure {
-	if logEpoch == 0 {
-		return nil
-	}
-	endOffset := metadata.GetEpochEndOffset(t.record, logEpoch)
+	endOffset := metadata.GetEpochEndOffset(t.record, cmp.Or(logEpoch, metadata.FirstLogEpoch))
 	if offset <= endOffset {
 		return nil
 	}
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_POSITION_DISCARDED,
 		"offset %d of log_epoch %d is not in the log: a recovery or a restore discarded the records from offset %d on",
 		offset, logEpoch, endOffset)
-	failure.EndOffset = endOffset
+	failure.EndOffset, failure.LogEpoch = endOffset, metadata.GetLogEpoch(t.record)
+	if logEpoch == 0 {
+		failure.Message = fmt.Sprintf("offset %d is ambiguous without a log_epoch: a recovery or a restore discarded "+
+			"any records from offset %d on. If the offset was obtained after that, send log_epoch %d (--log-epoch); "+
+			"otherwise resume at offset %[2]d", offset, endOffset, failure.LogEpoch)
+	}
 	return failure
 }

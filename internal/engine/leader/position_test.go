@@ -21,7 +21,8 @@ func TestOnlyPositionsPastTheEndOfTheirEpochAreRefused(t *testing.T) {
 	f.Commit()
 
 	for request, isDiscarded := range map[nodeapi.ReadRequest]bool{
-		{LogEpoch: oldEpoch, Offset: 1}: false, {LogEpoch: newEpoch, Offset: 2}: false, {Offset: 2}: false,
+		{LogEpoch: oldEpoch, Offset: 1}: false, {LogEpoch: newEpoch, Offset: 2}: false,
+		{Offset: 1}: false, {Offset: 2}: true, {Offset: 2, Tailing: true}: true,
 		{LogEpoch: oldEpoch, Offset: 2}: true, {LogEpoch: newEpoch + 1, Offset: 1, Tailing: true}: true,
 	} {
 		request.TenantID = cluster.Tenants[0].Id
@@ -41,5 +42,6 @@ func TestOnlyPositionsPastTheEndOfTheirEpochAreRefused(t *testing.T) {
 		})
 	}
 	expectOutcome(t, "POSITION_DISCARDED", appendAtEnd(oldEpoch))
+	expectOutcome(t, "POSITION_DISCARDED", appendAtEnd(0))
 	expectOutcome(t, "stored", appendAtEnd(newEpoch))
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"time"
@@ -65,12 +66,13 @@ func (t *tenant) checkStorageResult(err error) *fairlogv1.Failure {
 	}
 }
 
-func refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Failure {
+func (t *tenant) refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Failure {
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_OUT_OF_RANGE, "offset %d is above the end offset %d", offset, log.EndOffset)
 	if offset < log.Start.Offset {
 		failure = fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_TRIMMED, "offset %d is below the start offset %d", offset, log.Start.Offset)
 	}
 	failure.StartOffset, failure.EndOffset = log.Start.Offset, log.EndOffset
+	failure.LogEpoch = metadata.GetLogEpoch(t.record)
 	return failure
 }
 
@@ -103,6 +105,7 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 	result := nodeapi.ReadResult{StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetLogEpoch(t.record)}
 	if request.SinceTime != 0 {
 		request.Offset = max(request.Offset, log.Start.Offset)
+		request.LogEpoch = cmp.Or(request.LogEpoch, result.LogEpoch)
 		result.Offset = request.Offset
 	}
 	if failure := t.checkPosition(request.LogEpoch, request.Offset); failure != nil {
@@ -110,7 +113,7 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 		return
 	}
 	if request.Offset < log.Start.Offset || request.Offset > log.EndOffset {
-		done(result, refuseOffset(request.Offset, log))
+		done(result, t.refuseOffset(request.Offset, log))
 		return
 	}
 	if request.Offset == log.EndOffset {

@@ -23,7 +23,7 @@ func (s *Set) Trim(request nodeapi.TrimRequest, done func(startOffset uint64, fa
 			case failure != nil:
 				done(0, failure)
 			case offset > log.EndOffset:
-				done(0, refuseOffset(offset, log))
+				done(0, t.refuseOffset(offset, log))
 			case offset <= log.Start.Offset:
 				done(log.Start.Offset, nil)
 			default:

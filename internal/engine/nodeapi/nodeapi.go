@@ -93,7 +93,7 @@ type Append struct {
 
 	HasExpectedOffset bool
 	ExpectedOffset    uint64
-	LogEpoch          uint64 // Of ExpectedOffset; 0 for the current one.
+	LogEpoch          uint64 // Of ExpectedOffset; 0 counts as the first.
 	FenceToken        uint64
 	FirstSentTime     int64         // Unix nanoseconds; 0 if unknown.
 	Timeout           time.Duration // The append is not proposed later than this; 0 for the default.
@@ -157,7 +157,7 @@ type KeyQuery struct {
 // ReadRequest asks for the appends from the one that contains Offset.
 type ReadRequest struct {
 	TenantID  uint64
-	LogEpoch  uint64 // Of Offset; 0 for the current one.
+	LogEpoch  uint64 // Of Offset; 0 counts as the first.
 	Offset    uint64
 	SinceTime int64 // If not 0, it replaces Offset by the first append with at least this commit time.
 	MaxBytes  int   // Of stored appends. Only the first append can exceed it.
@@ -177,6 +177,6 @@ type ReadResult struct {
 // TrimRequest asks to drop the whole appends below Offset.
 type TrimRequest struct {
 	TenantID uint64
-	LogEpoch uint64 // Of Offset; 0 for the current one.
+	LogEpoch uint64 // Of Offset; 0 counts as the first.
 	Offset   uint64
 }

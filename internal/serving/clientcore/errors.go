@@ -93,12 +93,14 @@ type KeyConflictError struct {
 type OffsetMismatchError struct {
 	wrappedError
 	EndOffset uint64
+	LogEpoch  uint64 // Of EndOffset.
 }
 
 // OffsetTrimmedError means that a read began below StartOffset.
 type OffsetTrimmedError struct {
 	wrappedError
 	StartOffset uint64
+	LogEpoch    uint64 // Of StartOffset.
 }
 
 // PositionDiscardedError means that a recovery or a restore discarded records before a Position.
@@ -106,6 +108,7 @@ type OffsetTrimmedError struct {
 type PositionDiscardedError struct {
 	wrappedError
 	EndOffset uint64
+	LogEpoch  uint64 // The log's current epoch.
 }
 
 // NewError returns the typed error for failure.
@@ -120,11 +123,11 @@ func newError(failure *fairlogv1.Failure, cause error) error {
 	case reason == fairlogv1.Reason_THROTTLED && isRefusal:
 		return &ThrottledError{wrapped, failure.RetryAfter.AsDuration()}
 	case reason == fairlogv1.Reason_OFFSET_MISMATCH && isRefusal:
-		return &OffsetMismatchError{wrapped, failure.EndOffset}
+		return &OffsetMismatchError{wrapped, failure.EndOffset, failure.LogEpoch}
 	case reason == fairlogv1.Reason_OFFSET_TRIMMED:
-		return &OffsetTrimmedError{wrapped, failure.StartOffset}
+		return &OffsetTrimmedError{wrapped, failure.StartOffset, failure.LogEpoch}
 	case reason == fairlogv1.Reason_POSITION_DISCARDED:
-		return &PositionDiscardedError{wrapped, failure.EndOffset}
+		return &PositionDiscardedError{wrapped, failure.EndOffset, failure.LogEpoch}
 	}
 	return &Error{Failure: failure, cause: cause}
 }

@@ -28,7 +28,7 @@ type AppendRequest struct {
 	Bulk bool
 	// TenantID, if not 0, must be the ID of Tenant.
 	TenantID uint64
-	// LogEpoch, if not 0, is that of the Position from which ExpectedOffset was taken.
+	// LogEpoch is that of the Position or error from which ExpectedOffset was taken. 0 counts as the first epoch.
 	LogEpoch uint64
 	// Retry, if set, replaces the client's policy.
 	Retry *RetryPolicy
@@ -86,7 +86,8 @@ type ReadRequest struct {
 	Tenant string
 	// Position is the zero value, or the NextPosition of an earlier result.
 	Position Position
-	// Offset replaces Position for random access to the log that has the name now.
+	// Offset replaces Position for random access to the log that has the name now. It is refused above the offset
+	// from which a recovery or a restore discarded records.
 	Offset uint64
 	// Since replaces both by the first retained record that was committed at this time or later.
 	Since time.Time

@@ -27,7 +27,9 @@ func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyReques
 	probe.ExpectedOffset = new(uint64(math.MaxUint64))
 	_, err := m.client.Append(ctx, probe)
 	hasMarker := errors.Is(err, client.ErrKeyFenced)
-	if _, isMismatch := errors.AsType[*client.OffsetMismatchError](err); !isMismatch && !hasMarker {
+	_, isMismatch := errors.AsType[*client.OffsetMismatchError](err)
+	_, isDiscarded := errors.AsType[*client.PositionDiscardedError](err)
+	if isOffsetRefused := isMismatch || isDiscarded; !isOffsetRefused && !hasMarker {
 		return err
 	}
 	firstKey.FirstSentTime = m.options.EarliestStartTime

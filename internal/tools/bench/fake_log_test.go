@@ -101,12 +101,13 @@ func (f *fakeLog) Read(_ context.Context, request client.ReadRequest) (client.Re
 
 // Tail delivers one page of each tenant every 10 ms.
 func (f *fakeLog) Tail(ctx context.Context, request client.TailRequest, handle func(client.TailBatch) error) error {
-	for ; ctx.Err() == nil && len(request.Offsets) > 0; time.Sleep(10 * time.Millisecond) {
-		for name, offset := range request.Offsets {
+	for ; ctx.Err() == nil && len(request.Positions) > 0; time.Sleep(10 * time.Millisecond) {
+		for name, position := range request.Positions {
+			offset := position.Offset
 			page, err := f.Read(ctx, client.ReadRequest{Tenant: name, Offset: offset})
 			batch := client.TailBatch{Tenant: name, Records: page.Records, NextOffset: page.NextOffset, Err: err}
-			if request.Offsets[name] = page.NextOffset; err != nil {
-				delete(request.Offsets, name)
+			if request.Positions[name] = position.WithOffset(page.NextOffset); err != nil {
+				delete(request.Positions, name)
 			}
 			if f.editBatch != nil && len(batch.Records) > 0 {
 				f.editBatch(&batch)

@@ -81,7 +81,7 @@ func (g *generator) samplePayloads(ctx context.Context, c logClient) {
 			continue
 		}
 		offset := acknowledgedOffset - 1
-		page, err := c.Read(ctx, client.ReadRequest{Tenant: t.name, Offset: offset, MaxBytes: 1})
+		page, err := readCurrentEpoch(ctx, c, client.ReadRequest{Tenant: t.name, Offset: offset, MaxBytes: 1})
 		if err != nil {
 			continue
 		}

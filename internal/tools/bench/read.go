@@ -40,11 +40,21 @@ func (s *sender) startRead(ctx context.Context, o *operation) {
 	})
 }
 
+// readCurrentEpoch reads at request.Offset even after a recovery, whose losses the verification then reports.
+func readCurrentEpoch(ctx context.Context, c logClient, request client.ReadRequest) (client.ReadResult, error) {
+	page, err := c.Read(ctx, request)
+	if discarded, ok := errors.AsType[*client.PositionDiscardedError](err); ok {
+		request.Position, request.Offset = client.Position{LogEpoch: discarded.LogEpoch, Offset: request.Offset}, 0
+		return c.Read(ctx, request)
+	}
+	return page, err
+}
+
 // readRetainedPage reads from offset, or from the log's start if that is higher. It returns the offset that it read from.
 func (s *sender) readRetainedPage(ctx context.Context, m *member, offset uint64) (client.ReadResult, uint64, error) {
 	g := s.generator
 	for readCount := 1; ; readCount++ {
-		page, err := s.client.Read(ctx, client.ReadRequest{
+		page, err := readCurrentEpoch(ctx, s.client, client.ReadRequest{
 			Tenant: m.name, Offset: offset, MaxBytes: int(s.population.Read.MaxBytes), Retry: &s.retry,
 		})
 		if trimmed, ok := errors.AsType[*client.OffsetTrimmedError](err); ok && readCount < maxTrimmedReadCount {

@@ -49,7 +49,7 @@ func (v *verifier) readRange(ctx context.Context, appends []appendReference) err
 	var expected [][]byte
 	for len(appends) > 0 {
 		offset := appends[0].offset
-		page, err := v.client.Read(ctx, client.ReadRequest{Tenant: tenantName, Offset: offset, MaxBytes: readPageBytes})
+		page, err := readCurrentEpoch(ctx, v.client, client.ReadRequest{Tenant: tenantName, Offset: offset, MaxBytes: readPageBytes})
 		if trimmed, ok := errors.AsType[*client.OffsetTrimmedError](err); ok && trimmed.StartOffset > offset {
 			for now := v.clock.getElapsed(); len(appends) > 0 && appends[0].offset < trimmed.StartOffset; appends = appends[1:] {
 				v.checkTrimPermitted(appends[0], now)

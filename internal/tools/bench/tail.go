@@ -33,6 +33,7 @@ type tail struct {
 type tailCursor struct {
 	member     *member
 	observed   *observedRange
+	logEpoch   uint64
 	nextOffset atomic.Uint64 // A copy of observed.endOffset for measureCatchUp.
 }
 
@@ -71,9 +72,9 @@ func (t *tail) followTenants(ctx context.Context, window workload.Window) {
 	ctx, cancel := clock.withDeadline(ctx, window.To)
 	defer cancel()
 	for instant := window.From; clock.sleepUntil(ctx, instant); instant = clock.getElapsed() + defaultFailureDelay {
-		request := client.TailRequest{Offsets: map[string]uint64{}, MaxBytes: int(t.population.Read.MaxBytes)}
+		request := client.TailRequest{Positions: map[string]client.Position{}, MaxBytes: int(t.population.Read.MaxBytes)}
 		for name, cursor := range t.cursors {
-			request.Offsets[name] = cursor.observed.endOffset
+			request.Positions[name] = client.Position{LogEpoch: cursor.logEpoch, Offset: cursor.observed.endOffset}
 		}
 		// A batch with an error ends one tenant. The call ends a little later, so that one restart serves many tenants.
 		callContext, endCall := context.WithCancel(ctx)
@@ -106,6 +107,7 @@ func (t *tail) recordError(batch client.TailBatch) error {
 		return errWrongTail
 	case fairlogv1.Reason_OFFSET_TRIMMED:
 		cursor.observed = cursor.member.startObservedRange(failure.GetStartOffset())
+		cursor.logEpoch = failure.GetLogEpoch()
 		cursor.nextOffset.Store(failure.GetStartOffset())
 	}
 	now := min(g.clock.getElapsed(), g.workload.Duration-1)
@@ -122,6 +124,7 @@ func (t *tail) recordBatch(batch client.TailBatch, window workload.Window) error
 		g.failures.addf("tenant %s: a tail at offset %d is wrong: %v", batch.Tenant, cursor.observed.endOffset, err)
 		return errWrongTail
 	}
+	cursor.logEpoch = batch.NextPosition.LogEpoch
 	cursor.nextOffset.Store(batch.NextOffset)
 	t.population.countReadRecords(now, len(batch.Records))
 	for records := batch.Records; len(records) > 0; records = records[records[0].AppendRecordCount:] {

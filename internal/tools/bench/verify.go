@@ -223,7 +223,7 @@ func (l *tenantLog) findUncoveredOffset() uint64 {
 // checkBounds checks that the tenant's log has exactly the offsets of its stored appends, and learns its start.
 func (v *verifier) checkBounds(ctx context.Context, t *tenant) error {
 	log := &v.logs[t.index]
-	page, err := v.client.Read(ctx, client.ReadRequest{Tenant: t.name, Offset: log.endOffset, MaxBytes: 1})
+	page, err := readCurrentEpoch(ctx, v.client, client.ReadRequest{Tenant: t.name, Offset: log.endOffset, MaxBytes: 1})
 	switch failure := client.GetFailure(err); {
 	case failure.GetReason() == fairlogv1.Reason_OFFSET_OUT_OF_RANGE:
 		v.failures.addf("tenant %s: stored appends are lost: they end at offset %d, but the log ends at %d",
@@ -248,7 +248,7 @@ func (v *verifier) diagnoseOffset(ctx context.Context, t *tenant, offset uint64)
 	if v.diagnosedCount.Add(1) > maxDiagnosedCount {
 		return ""
 	}
-	page, err := v.client.Read(ctx, client.ReadRequest{Tenant: t.name, Offset: offset, MaxBytes: 1})
+	page, err := readCurrentEpoch(ctx, v.client, client.ReadRequest{Tenant: t.name, Offset: offset, MaxBytes: 1})
 	if err != nil || len(page.Records) == 0 {
 		return ""
 	}

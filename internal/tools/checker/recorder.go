@@ -54,14 +54,37 @@ func (r *recorder) sendRequest(ctx context.Context, via route, operation history
 	o.Route, o.NodeID, o.MayRetry, o.Start = via.name, via.nodeID, via.mayRetry, r.getElapsedTime()
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
+	// No fault loses records, so an offset is valid in every epoch. The history check verifies that.
+	for logEpoch := uint64(0); ; {
+		failure := client.GetFailure(r.callService(ctx, via, o, logEpoch))
+		isRefused := failure.GetReason() == fairlogv1.Reason_POSITION_DISCARDED && o.Outcome == history.Refused
+		if !isRefused || failure.LogEpoch == logEpoch {
+			break
+		}
+		logEpoch = failure.LogEpoch
+	}
+	r.addOperation(o)
+	return o
+}
+
+// callService sends the request of o with logEpoch, and sets o.Response.
+func (r *recorder) callService(ctx context.Context, via route, o *history.Operation, logEpoch uint64) error {
 	switch o.Kind {
 	case history.Append:
-		o.Response = describeAppend(via.service.Append(ctx, makeAppendRequest(o)))
+		request := makeAppendRequest(o)
+		request.LogEpoch = logEpoch
+		response, err := via.service.Append(ctx, request)
+		o.Response = describeAppend(response, err)
+		return err
 	case history.Read:
-		o.Response = describeRead(via.service.Read(ctx, &fairlogv1.ReadRequest{Tenant: o.Tenant, Offset: o.Offset, MaxBytes: o.MaxBytes}))
+		response, err := via.service.Read(ctx,
+			&fairlogv1.ReadRequest{Tenant: o.Tenant, LogEpoch: logEpoch, Offset: o.Offset, MaxBytes: o.MaxBytes})
+		o.Response = describeRead(response, err)
+		return err
 	case history.Trim:
-		response, err := via.service.Trim(ctx, &fairlogv1.TrimRequest{Tenant: o.Tenant, Offset: o.Offset})
+		response, err := via.service.Trim(ctx, &fairlogv1.TrimRequest{Tenant: o.Tenant, LogEpoch: logEpoch, Offset: o.Offset})
 		o.Response = describeResponse(history.Response{StartOffset: response.GetStartOffset()}, err)
+		return err
 	default:
 		request := &fairlogv1.KeyRequest{Tenant: o.Tenant, FirstSentTime: timestamppb.New(r.startTime)}
 		request.IdempotencyKey, request.BinaryIdempotencyKey = encodeKey(o.Key)
@@ -69,10 +92,10 @@ func (r *recorder) sendRequest(ctx context.Context, via route, operation history
 		if o.Kind == history.Resolve {
 			queryKey = via.service.ResolveKey
 		}
-		o.Response = describeKey(queryKey(ctx, request))
+		response, err := queryKey(ctx, request)
+		o.Response = describeKey(response, err)
+		return err
 	}
-	r.addOperation(o)
-	return o
 }
 
 func describeAppend(response *fairlogv1.AppendResponse, err error) history.Response {

@@ -69,7 +69,7 @@ type sdkService struct {
 func convertAppendRequest(request *fairlogv1.AppendRequest, policy *client.RetryPolicy) client.AppendRequest {
 	return client.AppendRequest{
 		Tenant: request.Tenant, Key: request.IdempotencyKey + string(request.BinaryIdempotencyKey),
-		Records: request.Records, Headers: request.Headers, ExpectedOffset: request.ExpectedOffset,
+		Records: request.Records, Headers: request.Headers, ExpectedOffset: request.ExpectedOffset, LogEpoch: request.LogEpoch,
 		AfterKey: request.AfterKey + string(request.BinaryAfterKey), FenceToken: request.FenceToken, Bulk: request.Bulk, Retry: policy,
 	}
 }
@@ -95,14 +95,16 @@ func (s sdkService) Append(ctx context.Context, request *fairlogv1.AppendRequest
 }
 
 func (s sdkService) Read(ctx context.Context, request *fairlogv1.ReadRequest, _ ...grpc.CallOption) (*fairlogv1.ReadResponse, error) {
-	result, err := s.sdk.Read(ctx, client.ReadRequest{Tenant: request.Tenant, Offset: request.Offset, MaxBytes: int(request.MaxBytes), Retry: s.policy})
+	position := client.Position{LogEpoch: request.LogEpoch, Offset: request.Offset}
+	result, err := s.sdk.Read(ctx, client.ReadRequest{Tenant: request.Tenant, Position: position, MaxBytes: int(request.MaxBytes), Retry: s.policy})
 	return &fairlogv1.ReadResponse{
 		Records: convertRecords(result.Records), NextOffset: result.NextOffset, StartOffset: result.StartOffset, EndOffset: result.EndOffset,
 	}, err
 }
 
 func (s sdkService) Trim(ctx context.Context, request *fairlogv1.TrimRequest, _ ...grpc.CallOption) (*fairlogv1.TrimResponse, error) {
-	startOffset, err := s.sdk.Trim(ctx, request.Tenant, request.Offset)
+	position := client.Position{LogEpoch: request.LogEpoch, Offset: request.Offset}
+	startOffset, err := s.sdk.TrimToPosition(ctx, request.Tenant, position)
 	return &fairlogv1.TrimResponse{StartOffset: startOffset}, err
 }
 

@@ -38,7 +38,8 @@ func (s httpService) Append(ctx context.Context, request *fairlogv1.AppendReques
 
 func (s httpService) Read(ctx context.Context, request *fairlogv1.ReadRequest, _ ...grpc.CallOption) (*fairlogv1.ReadResponse, error) {
 	response := new(fairlogv1.ReadResponse)
-	path := fmt.Sprintf("%s/records?offset=%d&maxBytes=%d", request.Tenant, request.Offset, request.MaxBytes)
+	path := fmt.Sprintf("%s/records?logEpoch=%d&offset=%d&maxBytes=%d",
+		request.Tenant, request.LogEpoch, request.Offset, request.MaxBytes)
 	return response, s.sendRequest(ctx, http.MethodGet, path, nil, response)
 }
 

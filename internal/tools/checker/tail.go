@@ -17,25 +17,28 @@ var errTailTrimmed = errors.New("the tail's offset was trimmed")
 // tailCursor records the batches of one consumer of all tenants.
 type tailCursor struct {
 	*session
-	route   string
-	nodeID  uint32
-	offsets map[string]uint64
+	route     string
+	nodeID    uint32
+	positions map[string]client.Position
 }
 
 func (s *session) newTailCursor(routeName string) *tailCursor {
-	cursor := &tailCursor{session: s, route: routeName, offsets: map[string]uint64{}}
+	cursor := &tailCursor{session: s, route: routeName, positions: map[string]client.Position{}}
 	for _, t := range s.tenants {
-		cursor.offsets[t.name] = 0
+		cursor.positions[t.name] = client.Position{}
 	}
 	return cursor
 }
 
 // recordBatch returns errTailTrimmed, or the error of a batch that ends its tenant's tail.
-func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, nextOffset uint64, err error) error {
-	operation := &history.Operation{Kind: history.Tail, Tenant: tenant, Route: c.route, NodeID: c.nodeID, Offset: c.offsets[tenant], Start: c.getElapsedTime()}
-	operation.Response = describeRead(&fairlogv1.ReadResponse{Records: records, NextOffset: nextOffset}, err)
+func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, next client.Position, err error) error {
+	operation := &history.Operation{Kind: history.Tail, Tenant: tenant, Route: c.route, NodeID: c.nodeID, Offset: c.positions[tenant].Offset, Start: c.getElapsedTime()}
+	operation.Response = describeRead(&fairlogv1.ReadResponse{Records: records, NextOffset: next.Offset}, err)
 	c.addOperation(operation)
-	c.offsets[tenant] = max(operation.Offset, operation.NextOffset, operation.StartOffset)
+	c.positions[tenant] = client.Position{
+		LogEpoch: max(c.positions[tenant].LogEpoch, next.LogEpoch, client.GetFailure(err).GetLogEpoch()),
+		Offset:   max(operation.Offset, operation.NextOffset, operation.StartOffset),
+	}
 	if operation.Reason == "OFFSET_TRIMMED" {
 		return errTailTrimmed
 	}
@@ -46,10 +49,10 @@ func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, nex
 func (s *session) followWithSDK(ctx context.Context, sdk *client.Client) {
 	cursor := s.newTailCursor("sdk")
 	for sleepFor(ctx, pollInterval) {
-		err := sdk.Tail(ctx, client.TailRequest{Offsets: cursor.offsets}, func(batch client.TailBatch) error {
-			err := cursor.recordBatch(batch.Tenant, convertRecords(batch.Records), batch.NextOffset, batch.Err)
+		err := sdk.Tail(ctx, client.TailRequest{Positions: cursor.positions}, func(batch client.TailBatch) error {
+			err := cursor.recordBatch(batch.Tenant, convertRecords(batch.Records), batch.NextPosition, batch.Err)
 			for _, t := range s.tenants {
-				t.tailOffset.Store(cursor.offsets[t.name])
+				t.tailOffset.Store(cursor.positions[t.name].Offset)
 			}
 			return err
 		})
@@ -78,8 +81,9 @@ func (c *tailCursor) receiveStream(ctx context.Context, sdk *client.Client) erro
 		return err
 	}
 	request := &fairlogv1.TailRequest{MaxBytes: 64 << 10}
-	for tenant, offset := range c.offsets {
-		request.Positions = append(request.Positions, &fairlogv1.TailPosition{Tenant: tenant, Offset: offset})
+	for tenant, position := range c.positions {
+		request.Positions = append(request.Positions,
+			&fairlogv1.TailPosition{Tenant: tenant, LogEpoch: position.LogEpoch, Offset: position.Offset})
 	}
 	stream, err := fairlogv1.NewLogServiceClient(connection).Tail(ctx, request)
 	for err == nil {
@@ -88,7 +92,8 @@ func (c *tailCursor) receiveStream(ctx context.Context, sdk *client.Client) erro
 			if response.Failure != nil {
 				err = client.NewError(response.Failure)
 			}
-			err = c.recordBatch(response.Tenant, response.Records, response.NextOffset, err)
+			next := client.Position{LogEpoch: response.LogEpoch, Offset: response.NextOffset}
+			err = c.recordBatch(response.Tenant, response.Records, next, err)
 		}
 	}
 	return err

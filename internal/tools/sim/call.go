@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
@@ -84,11 +86,17 @@ func (s *simulation) sendKeyQuery(r route, t *tenant, k *key, resolve bool, done
 	}, func(failure *fairlogv1.Failure) { done(answer, failure) })
 }
 
+// getLogEpoch returns the epoch of the offsets that clients take from the model.
+func (p *process) getLogEpoch(t *tenant) uint64 {
+	return metadata.GetLogEpoch(p.metadata.GetTenant(t.id))
+}
+
 func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	request.TenantID = t.id
 	var answer nodeapi.ReadResult
 	s.callEngine(r, call{name: "read"}, func(p *process, finish func(*fairlogv1.Failure)) {
 		floor, isGone := t.getBounds(), t.isGone
+		request.LogEpoch = cmp.Or(request.LogEpoch, p.getLogEpoch(t))
 		p.engine.Read(request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 			if answer = result; isGone && failure == nil {
 				s.fail(checkRead, "node %d served the log of the deleted tenant %d", p.machine.id, t.id)
@@ -103,7 +111,8 @@ func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, d
 func (s *simulation) sendTrim(r route, t *tenant, offset uint64, done func(*fairlogv1.Failure)) {
 	t.requestedStart = max(t.requestedStart, offset)
 	s.callEngine(r, call{name: "trim"}, func(p *process, finish func(*fairlogv1.Failure)) {
-		p.engine.Trim(nodeapi.TrimRequest{TenantID: t.id, Offset: offset}, func(startOffset uint64, failure *fairlogv1.Failure) {
+		request := nodeapi.TrimRequest{TenantID: t.id, LogEpoch: p.getLogEpoch(t), Offset: offset}
+		p.engine.Trim(request, func(startOffset uint64, failure *fairlogv1.Failure) {
 			s.checkTrimResult(t, offset, startOffset, failure)
 			finish(failure)
 		})

@@ -95,6 +95,7 @@ func (s *simulation) sendAttempt(r route, w *write, options attemptOptions, done
 	}
 	s.callEngine(r, c, func(p *process, finish func(*fairlogv1.Failure)) {
 		floor := w.tenant.getBounds()
+		request.LogEpoch = p.getLogEpoch(w.tenant)
 		request.Sink = &sender{process: p, attempt: a, options: options, complete: func(result nodeapi.AppendResult) {
 			if s.trace != nil {
 				s.writeTrace("node %d: tenant %d, %s, attempt %d: %+v", p.machine.id, w.tenant.id, w.key.name, a.id, result)

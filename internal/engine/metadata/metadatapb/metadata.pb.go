@@ -868,6 +868,7 @@ type Command struct {
 	//	*Command_UpdateNode
 	//	*Command_RecoverGroups
 	//	*Command_FinishRecovery
+	//	*Command_AdoptLogs
 	//	*Command_StartArchive
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
@@ -1081,6 +1082,15 @@ func (x *Command) GetFinishRecovery() *FinishRecovery {
 	return nil
 }
 
+func (x *Command) GetAdoptLogs() *AdoptLogs {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdoptLogs); ok {
+			return x.AdoptLogs
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartArchive() *StartArchive {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_StartArchive); ok {
@@ -1227,6 +1237,10 @@ type Command_FinishRecovery struct {
 	FinishRecovery *FinishRecovery `protobuf:"bytes,24,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
 }
 
+type Command_AdoptLogs struct {
+	AdoptLogs *AdoptLogs `protobuf:"bytes,25,opt,name=adopt_logs,json=adoptLogs,proto3,oneof"`
+}
+
 type Command_StartArchive struct {
 	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
 }
@@ -1290,6 +1304,8 @@ func (*Command_UpdateNode) isCommand_Operation() {}
 func (*Command_RecoverGroups) isCommand_Operation() {}
 
 func (*Command_FinishRecovery) isCommand_Operation() {}
+
+func (*Command_AdoptLogs) isCommand_Operation() {}
 
 func (*Command_StartArchive) isCommand_Operation() {}
 
@@ -1787,6 +1803,52 @@ func (x *RecoverGroups) GetGroups() []*RecoverGroups_LostGroup {
 	return nil
 }
 
+// AdoptLogs replaces the logs of tenants by others that a move has left on the survivor of a recovery.
+// It skips each one unless both groups are still being recovered.
+type AdoptLogs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Adoptions     []*AdoptLogs_Adoption  `protobuf:"bytes,1,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptLogs) Reset() {
+	*x = AdoptLogs{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptLogs) ProtoMessage() {}
+
+func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
+func (*AdoptLogs) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
+	if x != nil {
+		return x.Adoptions
+	}
+	return nil
+}
+
 // FinishRecovery starts a new epoch for each tenant of the group, if replica_id is still that of its Recovery.
 type FinishRecovery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1801,7 +1863,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1875,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1888,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -1868,7 +1930,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1942,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1955,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -1929,7 +1991,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2003,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2016,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -2020,7 +2082,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2094,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2107,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -2089,7 +2151,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2163,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2176,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -2142,7 +2204,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2216,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2229,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -2198,7 +2260,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2272,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2285,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -2259,7 +2321,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2333,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2346,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -2313,7 +2375,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2387,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2435,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2447,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2489,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2501,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,6 +2538,66 @@ func (x *RecoverGroups_LostGroup) GetMemberReplicas() []uint64 {
 	return nil
 }
 
+type AdoptLogs_Adoption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CurrentLogId  uint64                 `protobuf:"varint,1,opt,name=current_log_id,json=currentLogId,proto3" json:"current_log_id,omitempty"`
+	GroupId       uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	LogId         uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptLogs_Adoption) Reset() {
+	*x = AdoptLogs_Adoption{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptLogs_Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptLogs_Adoption) ProtoMessage() {}
+
+func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
+func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
+	if x != nil {
+		return x.CurrentLogId
+	}
+	return 0
+}
+
+func (x *AdoptLogs_Adoption) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *AdoptLogs_Adoption) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type Erasures_Deletion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
@@ -2491,7 +2613,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2625,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2638,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -2644,7 +2766,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"=\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\x89\x0e\n" +
+	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\xc7\x0e\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -2669,7 +2791,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vupdate_node\x18\x16 \x01(\v2\x1d.fairlog.v1.UpdateNodeRequestH\x00R\n" +
 	"updateNode\x12H\n" +
 	"\x0erecover_groups\x18\x17 \x01(\v2\x1f.fairlog.metadata.RecoverGroupsH\x00R\rrecoverGroups\x12K\n" +
-	"\x0ffinish_recovery\x18\x18 \x01(\v2 .fairlog.metadata.FinishRecoveryH\x00R\x0efinishRecovery\x12E\n" +
+	"\x0ffinish_recovery\x18\x18 \x01(\v2 .fairlog.metadata.FinishRecoveryH\x00R\x0efinishRecovery\x12<\n" +
+	"\n" +
+	"adopt_logs\x18\x19 \x01(\v2\x1b.fairlog.metadata.AdoptLogsH\x00R\tadoptLogs\x12E\n" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
@@ -2724,7 +2848,13 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tLostGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12*\n" +
 	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12'\n" +
-	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\"\x84\x01\n" +
+	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\"\xb3\x01\n" +
+	"\tAdoptLogs\x12B\n" +
+	"\tadoptions\x18\x01 \x03(\v2$.fairlog.metadata.AdoptLogs.AdoptionR\tadoptions\x1ab\n" +
+	"\bAdoption\x12$\n" +
+	"\x0ecurrent_log_id\x18\x01 \x01(\x04R\fcurrentLogId\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x84\x01\n" +
 	"\x0eFinishRecovery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -2791,7 +2921,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -2811,79 +2941,83 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*SettleGroup)(nil),             // 15: fairlog.metadata.SettleGroup
 	(*RaiseFormatVersion)(nil),      // 16: fairlog.metadata.RaiseFormatVersion
 	(*RecoverGroups)(nil),           // 17: fairlog.metadata.RecoverGroups
-	(*FinishRecovery)(nil),          // 18: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 19: fairlog.metadata.StartArchive
-	(*Origin)(nil),                  // 20: fairlog.metadata.Origin
-	(*IDReservation)(nil),           // 21: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 22: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 23: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 24: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 25: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 26: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 27: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 28: fairlog.metadata.RecoverGroups.LostGroup
-	(*Erasures_Deletion)(nil),       // 29: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 30: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 31: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 32: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 33: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 34: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 35: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 36: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 37: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 38: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 39: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 40: fairlog.v1.CancelMoveRequest
+	(*AdoptLogs)(nil),               // 18: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 19: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 20: fairlog.metadata.StartArchive
+	(*Origin)(nil),                  // 21: fairlog.metadata.Origin
+	(*IDReservation)(nil),           // 22: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 23: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 24: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 25: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 26: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 27: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 28: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 29: fairlog.metadata.RecoverGroups.LostGroup
+	(*AdoptLogs_Adoption)(nil),      // 30: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 31: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 32: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 33: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 34: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 35: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 36: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 37: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 38: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 39: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 40: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 41: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 42: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	5,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	7,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	21, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	24, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	22, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	25, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
 	0,  // 6: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
 	4,  // 7: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
 	8,  // 8: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	20, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	21, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
 	6,  // 10: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	30, // 11: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	31, // 12: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	32, // 13: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	33, // 14: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	32, // 11: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	33, // 12: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	34, // 13: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	35, // 14: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
 	10, // 15: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	34, // 16: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	35, // 17: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	35, // 18: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	36, // 16: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	37, // 17: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	37, // 18: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
 	14, // 19: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
 	15, // 20: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	36, // 21: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	37, // 22: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	38, // 21: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	39, // 22: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
 	13, // 23: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
 	16, // 24: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	38, // 25: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	39, // 26: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	40, // 25: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	41, // 26: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
 	17, // 27: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	18, // 28: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	19, // 29: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	22, // 30: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	23, // 31: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	25, // 32: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	40, // 33: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	11, // 34: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	12, // 35: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	26, // 36: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	27, // 37: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	28, // 38: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	5,  // 39: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	29, // 40: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	29, // 41: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	25, // 42: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	19, // 28: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	18, // 29: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	20, // 30: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	23, // 31: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	24, // 32: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	26, // 33: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	42, // 34: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	11, // 35: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	12, // 36: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	27, // 37: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	28, // 38: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	29, // 39: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	30, // 40: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	5,  // 41: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	31, // 42: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	31, // 43: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	26, // 44: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -2910,6 +3044,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_UpdateNode)(nil),
 		(*Command_RecoverGroups)(nil),
 		(*Command_FinishRecovery)(nil),
+		(*Command_AdoptLogs)(nil),
 		(*Command_StartArchive)(nil),
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
@@ -2929,7 +3064,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
