@@ -15,6 +15,9 @@ import (
 	"github.com/hollowmere/fairlog/client"
 )
 
+// minPlausibleRetentionBytes is the lowest --retention-bytes that is not taken for a size without its unit.
+const minPlausibleRetentionBytes = 1_000_000
+
 // deletionGuard makes a command state how many records it deletes, and obtain a confirmation.
 type deletionGuard struct {
 	command     *cobra.Command
@@ -25,7 +28,7 @@ func addDeletionGuard(command *cobra.Command) deletionGuard {
 	return deletionGuard{command, command.Flags().BoolP("yes", "y", false, "delete records without asking")}
 }
 
-// confirmDeletion returns nil if limits selects no record, or if the deletion is confirmed.
+// confirmDeletion returns nil if limits is plausible and selects no record, or if the deletion is confirmed.
 func (g deletionGuard) confirmDeletion(connection *client.Client, limits *fairlogv1.CheckDeletionRequest) error {
 	deletion, err := connection.Cluster().CheckDeletion(g.command.Context(), limits)
 	var effect string
@@ -33,11 +36,24 @@ func (g deletionGuard) confirmDeletion(connection *client.Client, limits *fairlo
 	case err != nil:
 		effect = fmt.Sprintf("the records of tenant %s that this permanently deletes could not be counted (%v)", limits.Name, err)
 	case deletion.DeletedRecordCount == 0:
-		return nil
+		return g.confirmRetentionBytes(limits.Name, limits.RetentionBytes)
 	default:
 		effect = fmt.Sprintf("this permanently deletes %d of the %s of tenant %s (%s)", deletion.DeletedRecordCount,
 			formatCount(deletion.EndOffset-deletion.StartOffset, "record"), limits.Name, humanize.Bytes(deletion.DeletedBytes))
 	}
+	return g.confirmEffect(effect, limits.Name)
+}
+
+// confirmRetentionBytes returns nil if limitBytes is plausible or confirmed.
+func (g deletionGuard) confirmRetentionBytes(name string, limitBytes uint64) error {
+	if limitBytes == 0 || limitBytes >= minPlausibleRetentionBytes {
+		return nil
+	}
+	return g.confirmEffect(fmt.Sprintf("tenant %s will keep at most %s, and permanently delete every other record",
+		name, formatCount(limitBytes, "byte")), name)
+}
+
+func (g deletionGuard) confirmEffect(effect, name string) error {
 	switch {
 	case *g.isConfirmed:
 		fmt.Fprintln(g.command.ErrOrStderr(), effect)
@@ -45,7 +61,7 @@ func (g deletionGuard) confirmDeletion(connection *client.Client, limits *fairlo
 	case !term.IsTerminal(int(os.Stdin.Fd())):
 		return fmt.Errorf("%s; nothing was changed: repeat the command with --yes to confirm", effect)
 	default:
-		return g.promptForName(effect, limits.Name)
+		return g.promptForName(effect, name)
 	}
 }
 

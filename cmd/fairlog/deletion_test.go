@@ -54,3 +54,18 @@ func TestDeletionNeedsConfirmationAndNoHold(t *testing.T) {
 	runner.checkCommand("tenant delete free", "", 0, "deleted tenant free")
 	runner.checkCommand("tenant delete free", "", exitFailure, "TENANT_NOT_FOUND")
 }
+
+func TestImplausibleRetentionBytesNeedsConfirmation(t *testing.T) {
+	runner := newCommandRunner(t)
+	startDevCluster(runner, "--groups 1")
+	runner.checkCommand("tenant create empty --retention-bytes 1MB", "", 0, "")
+	commandLines := []string{"tenant create new --retention-bytes 50", "tenant update empty --retention-bytes 50"}
+	for _, commandLine := range commandLines {
+		runner.checkCommand(commandLine, "", exitFailure, "will keep at most 50 bytes")
+	}
+	runner.checkCommand("tenant get new", "", exitFailure, "TENANT_NOT_FOUND")
+	runner.checkCommand("tenant get empty", "", 0, "1.0 MB")
+	for _, commandLine := range commandLines {
+		runner.checkCommand(commandLine+" --yes", "", 0, "50 B")
+	}
+}

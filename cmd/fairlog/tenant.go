@@ -88,9 +88,13 @@ func newTenantCreateCommand() *cobra.Command {
 	}
 	settings := addTenantSettingFlags(command)
 	groupID := command.Flags().Uint32("group", 0, "group of the tenant (default: the one with the least weight)")
+	guard := addDeletionGuard(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
 		given, err := settings.buildUpdateRequest(command, arguments[0])
 		if err != nil {
+			return err
+		}
+		if err := guard.confirmRetentionBytes(given.Name, given.GetRetentionBytes()); err != nil {
 			return err
 		}
 		tenant, err := connection.Cluster().CreateTenant(command.Context(), &fairlogv1.CreateTenantRequest{
