@@ -52,7 +52,7 @@ func TestPaymentsStayFastWhenFloodsStartTogether(t *testing.T) {
 		c, payments := startPayments(smallDisk)
 		floods := c.addPopulation(flood)
 		c.runFor(3 * time.Second)
-		payments.expectLatency(t, maxP99)
+		payments.expectLatency(t, latencyTarget*2/3)
 		floods.expectGoodput(t, 0.85*smallDisk.bandwidth-payments.getGoodput())
 	})
 }

@@ -63,3 +63,32 @@ func TestOneLateRoundTripCutsLessThanALastingDelay(t *testing.T) {
 		t.Errorf("the first and third late round trip kept %.2f and %.2f of the window, expected 0.87 and 0.25", first, third)
 	}
 }
+
+func TestDelayJustAboveTheLimitFirstHoldsTheOtherBandsAndThenRaisesItLittle(t *testing.T) {
+	s := NewScheduler(Fair, 20*ms)
+	runInShareRounds(s, 10, func(int) time.Duration { return ms })
+	delay := s.inShare.getDelayLimit(s.timing) + ms/4
+	getDelay := func(int) time.Duration { return delay }
+	runInShareRounds(s, standingRoundCount-1, getDelay)
+	sizeBytes := s.inShare.sizeBytes
+	if runInShareRounds(s, 1, getDelay); !s.inShare.cut.isActive || s.inShare.sizeBytes != sizeBytes {
+		t.Errorf("cut = %+v with a window of %.0f, expected an active cut and %.0f", s.inShare.cut, s.inShare.sizeBytes, sizeBytes)
+	}
+	runInShareRounds(s, 6, getDelay)
+	if actual, expected := s.inShare.getDelayLimit(s.timing), delay+3*ms/4; actual != expected {
+		t.Errorf("delay limit = %v, expected %v", actual, expected)
+	}
+}
+
+func TestProbeOfAMinorityReplicaPausesTheGroup(t *testing.T) {
+	g := NewScheduler(Fair, 20*ms).AddGroup(nil, 0)
+	for range 3 {
+		g.members = append(g.members, Member{Window: NewWindow(), IsVoter: true})
+	}
+	distant := g.members[2].Window
+	distant.bands[Bulk].outstandingBytes = minWindowBytes
+	hadRoom := g.hasSpareRoom(Bulk)
+	if distant.probeEnd = ms; !hadRoom || g.hasSpareRoom(Bulk) {
+		t.Errorf("room before and during the probe = %t and %t, expected true and false", hadRoom, g.hasSpareRoom(Bulk))
+	}
+}
