@@ -107,11 +107,9 @@ const (
 
 // bandWindow is the delay controller of one band.
 type bandWindow struct {
-	sizeBytes          float64
-	nanosecondsPerByte float64
-	pacedUntil         time.Duration
-	outstandingBytes   int // Derived from log positions at each Scheduler.StartRound.
-	peakBytes          int // The highest outstandingBytes of this round trip.
+	sizeBytes        float64
+	outstandingBytes int // Derived from log positions at each Scheduler.StartRound.
+	peakBytes        int // The highest outstandingBytes of this round trip.
 }
 
 func (b *bandWindow) addOutstanding(cost int) {
