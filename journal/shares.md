@@ -64,7 +64,9 @@ halving its load has not lowered the delay.
 
 - That the payers' spikes beside 200 slow floods came from false baselines. Five rules were tried on that guess, and none helped. A log of each late payment showed
   steady payers behind floods in the promotion queue.
-- That a stall needs an allowance of its own, a second bucket over all tenants. Twice the window was enough.
+- That twice the window is enough for stalls. On twelve virtual machines whose commit delay moved between 8 and 30 ms, one run at 300,000/s refused payments throughout.
+  With such a delay and a stall each second, the model's mean p99 was 60 to 98 against 50 to 55 without admission, with refusals in 3 of 4 seeds.
+  A floor of twice the usual rate times the age of the oldest uncommitted entry gave 50 to 56 and none. A factor of 1.25 gave 54 to 79.
 
 ## Known costs
 

@@ -37,7 +37,7 @@ func (s *Scheduler) StartRound(now time.Duration) {
 func (s *Scheduler) refreshWindows() {
 	period := s.getTime(probePeriod)
 	probeStart := s.now - (s.now+s.probeClockOffset)%period
-	s.inShare.outstandingBytes = 0
+	s.inShare.outstandingBytes, s.commitLag = 0, 0
 	s.inShare.startProbe(probeStart, period)
 	for _, g := range s.groups {
 		g.isBlocked = g.source.IsBlocked()

@@ -70,6 +70,7 @@ func (g *Group) RecordAdmission(item *Item) {
 	g.cumulative[item.band] += item.Cost
 	if item.band == InShare {
 		g.scheduler.inShare.addOutstanding(item.Cost)
+		g.scheduler.inShareRate.Add(g.scheduler.now, item.Cost)
 		return
 	}
 	for index := range g.members {
@@ -131,6 +132,7 @@ func (g *Group) getAgeAfter(now time.Duration, position int) time.Duration {
 func (g *Group) countOutstanding(now time.Duration) {
 	s, committed := g.scheduler, g.committedCount-1
 	if g.isStalled = g.getAgeAfter(now, committed) > s.getTime(stallTime)+s.inShare.baseline; !g.isStalled {
+		s.commitLag = max(s.commitLag, g.getAgeAfter(now, committed))
 		s.inShare.addOutstanding(g.cumulative[InShare] - g.ledger[committed].cumulative[InShare])
 	}
 	g.hasLateMember = false
@@ -167,10 +169,10 @@ func (g *Group) canServe(kind queueKind) bool {
 	}
 }
 
-// hasInShareRoom reports whether the group commits, and less than factor times the in-share window is outstanding.
-func (g *Group) hasInShareRoom(factor float64) bool {
+// hasInShareRoom reports whether the group commits, and less than maxBytes of in-share appends are outstanding.
+func (g *Group) hasInShareRoom(maxBytes float64) bool {
 	s := g.scheduler
-	return !g.isBlocked && !g.isStalled && float64(s.inShare.outstandingBytes) < factor*s.inShare.sizeBytes
+	return !g.isBlocked && !g.isStalled && float64(s.inShare.outstandingBytes) < maxBytes
 }
 
 // hasSpareRoom reports whether band has room on a majority. It also waits for the probe of every healthy replica, and

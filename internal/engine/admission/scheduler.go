@@ -76,6 +76,8 @@ type Scheduler struct {
 
 	localPath        *PathDelay // To this node's own disk.
 	inShare          inShareWindow
+	inShareRate      Rate
+	commitLag        time.Duration // The age of the oldest uncommitted entry of the groups that are not stalled.
 	fairRate         fairRateMeter
 	neighborFairRate float64
 	lowestFairRate   float64 // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
@@ -157,6 +159,12 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 		average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
 	}
 	s.lowestFairRate = min(cmp.Or(s.GetFairRate(), unlimitedRate), cmp.Or(neighborFairRate, unlimitedRate))
+}
+
+// getUsualLoadBytes returns what twice the usual in-share rate has outstanding at the present delay.
+// Up to that, a stall or a rise of the delay makes no established tenant wait.
+func (s *Scheduler) getUsualLoadBytes() float64 {
+	return s.inShareRate.Get(s.now) * steadyWindowFactor * s.commitLag.Seconds()
 }
 
 func (s *Scheduler) hasWaitingPoints() bool {

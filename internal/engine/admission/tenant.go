@@ -128,7 +128,13 @@ func (t *Tenant) canUseInShareBand() bool {
 	if t.IsBacklogged() || g.scheduler.inShare.newTenantBytes >= idleWindowBytes && t.isNew() {
 		return false
 	}
-	return g.hasInShareRoom(1) || t.isSteady() && g.hasInShareRoom(steadyWindowFactor)
+	windowBytes := g.scheduler.inShare.sizeBytes
+	if g.hasInShareRoom(windowBytes) || t.isSteady() && g.hasInShareRoom(steadyWindowFactor*windowBytes) {
+		return true
+	}
+	// A delay that the probes have seen too can be the queue of floods that have grown slowly.
+	mayCauseDelay := t.isBusy() && g.scheduler.commitLag < 2*g.scheduler.inShare.baseline
+	return !t.isNew() && !mayCauseDelay && g.hasInShareRoom(g.scheduler.getUsualLoadBytes())
 }
 
 // isNew reports whether the tenant has just begun to write. The first bursts of floods that start together add up to
@@ -143,8 +149,13 @@ func (t *Tenant) isNew() bool {
 func (t *Tenant) isSteady() bool {
 	s := t.group.scheduler
 	isBursting := t.getLeadBytes() > t.shareRate*s.getSeconds(steadyBurstTime)
-	fillsWindow := s.now-t.waitedAt < s.getTime(burstTime) && t.getRatePerWeight() > busyRateFactor*s.fairRate.average
+	fillsWindow := s.now-t.waitedAt < s.getTime(burstTime) && t.isBusy()
 	return !t.isNew() && !isBursting && !fillsWindow
+}
+
+// isBusy reports whether the tenant writes at about the fair rate or more. Without a backlog, that is the highest rate.
+func (t *Tenant) isBusy() bool {
+	return t.getRatePerWeight() > busyRateFactor*t.group.scheduler.fairRate.average
 }
 
 func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -157,4 +158,35 @@ func TestBusyProcessorsKeepTheirGoodput(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The mean delay moves between 5 and 50 ms several times a second, and commits stall once a second,
+// as on virtual machines behind a busy tunnel.
+func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
+	t.Parallel()
+	run := func(policy admission.Policy) (meanP99 time.Duration) {
+		c := newCluster(policy, hardware{flushLatency: time.Millisecond, bandwidth: 1e9, jitter: time.Millisecond, stealFraction: 0.1})
+		payments := c.addPopulation(load{tenantCount: 700, weight: 4, rate: 20_000, cost: 5000})
+		random := rand.New(rand.NewPCG(*seed, 3))
+		const warmupCount, periodCount = 8, 32
+		for period := range warmupCount + periodCount {
+			linkDelay := time.Duration(min(random.ExpFloat64(), 4) * float64(3*time.Millisecond))
+			c.changeHardware(func(m *hardware) { m.linkDelay = linkDelay })
+			if period%4 == 0 {
+				for _, n := range c.nodes[:2] {
+					n.disk.bucketsFullAt = c.now + 100*time.Millisecond
+}
+}
+			if c.runFor(time.Second / 4); period >= warmupCount {
+				payments.expectLatency(t, admission.MaxQueueTime)
+				meanP99 += payments.getWorstP99() / periodCount
+			}
+		}
+		return meanP99
+	}
+	reference, actual := run(admission.None), run(admission.Fair)
+	t.Logf("mean p99 = %v, and %v without admission", actual, reference)
+	if actual > reference*11/10 {
+		t.Errorf("mean p99 = %v, expected at most 1.1 times %v", actual, reference)
+	}
 }
