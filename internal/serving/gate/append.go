@@ -56,6 +56,14 @@ func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration)
 	return request.Refusal
 }
 
+// EstimateEngineWork returns the work of admitted appends, as far as it is known before their results.
+func EstimateEngineWork(requests []*Append) (work time.Duration) {
+	for _, request := range requests {
+		work += EngineWork + time.Duration(request.chargedBytes)*ByteWork
+	}
+	return work
+}
+
 // Finish releases the reservation of an append that has ended with failure, which may be nil.
 func (r *Append) Finish(failure *fairlogv1.Failure, now time.Duration) {
 	if r.Refusal != nil {

@@ -87,7 +87,7 @@ func New(options Options) *Gate {
 func (g *Gate) newAccount(tenantID uint64) *Account {
 	account := &Account{gate: g, tenantID: tenantID}
 	account.weight.Store(minWeight)
-	account.meter.firstWaiter = make(chan struct{}, 1)
+	account.meter.firstWaiter, account.meter.firstDecoder = make(chan struct{}, 1), make(chan struct{}, 1)
 	for resource := range account.holders {
 		account.holders[resource] = fairpool.Holder{Pool: g.pools[resource].Pool, IsShared: tenantID == 0}
 	}

@@ -142,6 +142,17 @@ func TestWorkOfAllCallersOfATenantIsLimitedTogether(t *testing.T) {
 	g.GetAccount(0).AwaitWork(nil, time.Millisecond)
 }
 
+func TestDecodingWaitsForTheDebtButNotBehindSockets(t *testing.T) {
+	g, _, _ := newTestGate()
+	account := g.GetAccount(1)
+	account.meter.firstWaiter <- struct{}{} // As by a socket that waits.
+	account.ChargeWork(2 * workBurstTime)
+	account.AwaitDecoding(nil, 0)
+	if actual, limit := account.meter.getDelay(), workBurstTime/4; actual > limit {
+		t.Errorf("delay after AwaitDecoding = %v, expected at most %v", actual, limit)
+	}
+}
+
 func (e *recordingEngine) PrepareAppend(*nodeapi.Append) {}
 
 func TestManyDelayedTenantsShrinkOnlyThePartsOfTheirEquals(t *testing.T) {

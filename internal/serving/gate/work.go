@@ -14,6 +14,7 @@ const (
 	MessageWork    = 10 * time.Microsecond // A message of a stream.
 	FrameWork      = 5 * time.Microsecond  // A frame of HTTP/2.
 	AppendWork     = time.Microsecond      // An append on a stream.
+	EngineWork     = 5 * time.Microsecond  // One that is passed to the engine, which also copies and sends its bytes.
 	ReadAppendWork = 2 * time.Microsecond  // An append that storage finds, reads and verifies.
 	HeaderWork     = time.Microsecond      // A header of an append, which is decoded into a map and sorted.
 	FieldWork      = 100 * time.Nanosecond // A field of an append, such as a record.
@@ -21,9 +22,11 @@ const (
 	ByteWork       = 2 * time.Nanosecond
 
 	// Admission charges only for what it stores. UnstoredWork is the price of an append that the engine refuses or finds
-	// to be a duplicate, perhaps after a disk read. RefusalWork is that of one which does not reach the engine.
-	UnstoredWork = 25 * time.Microsecond
-	RefusalWork  = 2 * time.Microsecond
+	// to be a duplicate, perhaps after a disk read. RefusalWork is that of one which does not reach the engine,
+	// and RefusalByteWork that of each byte of its message.
+	UnstoredWork    = 25 * time.Microsecond
+	RefusalByteWork = 10 * time.Nanosecond
+	RefusalWork     = 2 * time.Microsecond
 )
 
 // workBurstTime is how far a tenant's work may run ahead of its rate.
@@ -40,6 +43,7 @@ type workMeter struct {
 	waiterCount   atomic.Int32
 	delayedWeight atomic.Int64  // The account's part of Gate.delayedWeight.
 	firstWaiter   chan struct{} // A FIFO lock. Only its holder watches paidTime.
+	firstDecoder  chan struct{} // The same for AwaitDecoding.
 }
 
 // ChargeWork adds work to the tenant's debt. The shared account has no limit.
@@ -69,6 +73,24 @@ func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {
 		a.ChargeWork(work)
 		return
 	}
+	a.chargeInTurn(m.firstWaiter, 0, canceled, work)
+}
+
+// AwaitDecoding is AwaitWork for data that a socket has delivered already. A read of 32 KiB can have a thousand appends,
+// so without a wait, all of a tenant's streams would submit theirs at once. It tolerates a larger debt than AwaitWork,
+// which therefore reads no socket while a stream waits here.
+func (a *Account) AwaitDecoding(canceled <-chan struct{}, work time.Duration) {
+	const maxDelay = workBurstTime / 4
+	if m := &a.meter; a.IsShared() || len(m.firstDecoder) == 0 && m.getDelay() <= maxDelay {
+		a.ChargeWork(work)
+	} else {
+		a.chargeInTurn(m.firstDecoder, maxDelay, canceled, work)
+	}
+}
+
+// chargeInTurn takes lock, waits until the tenant's delay is at most maxDelay, and charges work.
+func (a *Account) chargeInTurn(lock chan struct{}, maxDelay time.Duration, canceled <-chan struct{}, work time.Duration) {
+	m := &a.meter
 	if m.waiterCount.Add(1) == 1 {
 		a.gate.delayedCount.Add(1)
 		a.setDelayedWeight(int64(a.weight.Load()))
@@ -80,14 +102,14 @@ func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {
 		}
 	}()
 	select {
-	case m.firstWaiter <- struct{}{}:
-		defer func() { <-m.firstWaiter }()
+	case lock <- struct{}{}:
+		defer func() { <-lock }()
 	case <-canceled:
 		return
 	}
-	for delay := m.getDelay(); delay > 0; delay = m.getDelay() {
+	for delay := m.getDelay(); delay > maxDelay; delay = m.getDelay() {
 		select {
-		case <-time.After(delay):
+		case <-time.After(delay - maxDelay):
 		case <-canceled:
 			return
 		}

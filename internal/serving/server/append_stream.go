@@ -175,8 +175,10 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 	}
 }
 
-func estimateUnstoredWork(completed []*streamAppend, refusals []streamRefusal) time.Duration {
-	work := time.Duration(len(refusals)) * gate.RefusalWork
+func estimateUnstoredWork(completed []*streamAppend, refusals []streamRefusal) (work time.Duration) {
+	for _, refusal := range refusals {
+		work += gate.RefusalWork + time.Duration(len(refusal.failure.GetMessage()))*gate.RefusalByteWork
+	}
 	for _, finished := range completed {
 		if finished.result.Failure != nil || finished.result.Duplicate {
 			work += gate.UnstoredWork

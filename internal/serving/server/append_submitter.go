@@ -89,6 +89,7 @@ func (s *appendSubmitter) finishSubmission(batch *submission) {
 		batch.message.referenceCount.Add(batch.referenceCount)
 	}
 	if len(s.admitted) > 0 {
+		s.stream.caller.account.ChargeWork(gate.EstimateEngineWork(s.admitted))
 		s.server.gate.SubmitAppends(s.admitted...)
 	}
 	s.stream.addRefusals(s.refusals)

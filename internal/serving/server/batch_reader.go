@@ -155,7 +155,11 @@ func (r *batchReader) submitFields(data []byte, message *pinnedMessage) (rest []
 		for index := range r.appends {
 			work += gate.AppendWork + r.appends[index].estimateWork()
 		}
-		r.account.ChargeWork(work)
+		if r.stream.caller.connection.payer.Load() == r.account {
+			r.account.AwaitDecoding(r.ctx.Done(), work)
+		} else { // The connection would be read meanwhile.
+			r.account.ChargeWork(work)
+		}
 		r.submitter.submitAppends(r.appends, message)
 		clear(r.appends)
 	}
