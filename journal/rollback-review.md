@@ -35,6 +35,12 @@ ended with two healed disks that called each other old.
 
 The rule guards votes and acknowledgments. The worst finding was outside them, in a call that assumed that a replica ID names one history.
 
+## A recovery after a move
+
+A survivor that had the newest metadata, but had missed a move's entries, dropped the source log and continued the tenant empty. It now names its longest
+complete log of each tenant in the metadata before any group drops a log. Choosing when the recovery is planned was rejected: the unapplied entries can
+still extend one log or drop the other. A log that predates the tenant's current epoch is never chosen, because it can hold discarded records.
+
 ## Not broken
 
 The steady path held on paper: each of its commits is one that the Raft library repeats, and a mismatch panics. A build that overwrote each released
@@ -43,7 +49,6 @@ buffer, made each recycled operation unusable, and repeated each screened lookup
 ## Left
 
 - A copy of a one-node cluster that no other node reaches cannot be told from that cluster after a reboot.
-- A recovery drops a move's source log, even if the survivor holds more of it than of the target.
 - A second jump of all clocks, just as the correction of a first one takes effect, can refuse new keys as expired until the clocks settle (seed 1048016).
   So can two restarts of all nodes with clocks ahead, one before a key's write and one after its expiry (seed 1069711).
 

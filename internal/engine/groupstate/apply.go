@@ -83,6 +83,9 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			s.appliedLogs.Delete(subject)
 			s.Logs[subject] = &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())}
 		case commandDropLog:
+			if log := s.Logs[subject]; s.KeepsLogs && log != nil && log.Phase != Importing {
+				break
+			}
 			s.appliedLogs.Delete(subject)
 			delete(s.Logs, subject)
 			indexes.DropLog(subject)

@@ -156,7 +156,8 @@ func (s *State) finishRestore(request *metadatapb.FinishRestore) *fairlogv1.Fail
 		updated := proto.CloneOf(tenant)
 		updated.LimitRate = cmp.Or(tenant.LimitRate, tenant.Origin.LimitRate)
 		updated.Origin.Restoring, updated.Origin.LimitRate, updated.Origin.LogEpoch = false, 0, s.allocateID()
-		updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: updated.Origin.LogEpoch, StartOffset: request.EndOffset})
+		updated.Epochs = append(updated.Epochs,
+			&metadatapb.LogEpoch{Id: updated.Origin.LogEpoch, StartOffset: request.EndOffset, LogId: updated.LogId})
 		s.replaceTenant(tenant, updated)
 	}
 	return nil

@@ -104,6 +104,16 @@ func (s *State) buildRecoveringGroup(previous *metadatapb.Group, nodeID uint32, 
 	return group
 }
 
+func (s *State) adoptLogs(request *metadatapb.AdoptLogs) {
+	isRecovering := func(groupID uint32) bool { return int(groupID) < len(s.groups) && s.groups[groupID].Recovery != nil }
+	for _, adoption := range request.Adoptions {
+		tenant := s.tenantsByLog[adoption.CurrentLogId]
+		if tenant != nil && isRecovering(tenant.GroupId) && isRecovering(adoption.GroupId) {
+			s.endMove(tenant, adoption.GroupId, adoption.LogId)
+		}
+	}
+}
+
 func validateFinishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Failure {
 	logCount := len(request.GetLogIds())
 	return cmp.Or(validateNonzero("replica_id", request.GetReplicaId()),
@@ -123,7 +133,8 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	epochID := s.allocateID()
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)
-		updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId]})
+		updated.Epochs = append(updated.Epochs,
+			&metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId})
 		s.replaceTenant(tenant, updated)
 	}
 	groups := slices.Clone(s.groups)

@@ -162,6 +162,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return s.updateNode(operation.UpdateNode)
 	case *metadatapb.Command_RecoverGroups:
 		return s.recoverGroups(operation.RecoverGroups, version)
+	case *metadatapb.Command_AdoptLogs:
+		s.adoptLogs(operation.AdoptLogs)
+		return nil
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)
 	case *metadatapb.Command_StartArchive, *metadatapb.Command_StartRestore, *metadatapb.Command_FinishRestore,

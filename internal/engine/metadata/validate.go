@@ -87,6 +87,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateUpdateNode(operation.UpdateNode)
 	case *metadatapb.Command_RecoverGroups:
 		return validateRecoverGroups(operation.RecoverGroups)
+	case *metadatapb.Command_AdoptLogs:
+		return validateRange("adoption count", len(operation.AdoptLogs.GetAdoptions()), 1, MaxTenantCount)
 	case *metadatapb.Command_FinishRecovery:
 		return validateFinishRecovery(operation.FinishRecovery)
 	case *metadatapb.Command_StartArchive:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
@@ -60,7 +61,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		g = n.addGroup(record.Id)
 		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{})
 	case g.replica.GetID() == replicaID:
-		g.finishRecovery()
+		g.awaitAdoptions(g.finishRecovery)
 	default:
 		n.logger.Warn("rebuilding a group from its last replica", "group", g.id, "last_index", g.replica.GetLastIndex())
 		if g.leadership != nil {
@@ -70,9 +71,11 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		n.clearance.RemoveReplica(g.id)
 		g.replica.Dissolve()
 		if g.copies.AbandonSnapshot(); !g.hasSnapshotData() {
+			g.state.KeepsLogs = true
 			g.replica.ApplyWholeLog()
+			g.state.KeepsLogs = false
 		}
-		n.store.RequestCheckpoint(func() { g.salvageLogs(replicaID, metadataVersion) })
+		n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
 	}
 	g.recoveredReplicaID = replicaID
 }
@@ -83,6 +86,34 @@ func (g *group) hasSnapshotData() bool {
 	return len(g.copies.ListCopiedLogs()) > 0 || slices.ContainsFunc(g.state.ListLogIDs(), func(logID uint64) bool {
 		return g.node.store.Logs.GetEndOffset(logID) > g.state.Logs[logID].EndOffset
 	})
+}
+
+// adoptLogs calls done once the metadata names the best log that this node has of each tenant that it rebuilds.
+func (n *Node) adoptLogs(done func()) {
+	survivor := recovery.Survivor{Metadata: n.metadata, States: map[uint32]*groupstate.State{}, Logs: n.store.Logs}
+	for _, g := range n.groups {
+		if isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(g.id)) {
+			survivor.States[g.id] = g.state
+		}
+	}
+	request := &metadatapb.AdoptLogs{Adoptions: survivor.ListAdoptions()}
+	if len(request.Adoptions) == 0 {
+		done()
+		return
+	}
+	command := &metadatapb.Command{Operation: &metadatapb.Command_AdoptLogs{AdoptLogs: request}}
+	n.ProposeMetadata(command, func(*fairlogv1.Failure) {
+		n.loop.After(recoveryRetryDelay, func() { n.adoptLogs(done) })
+	})
+}
+
+// awaitAdoptions calls done once the group's tenants are final. The metadata group cannot wait for its own command.
+func (g *group) awaitAdoptions(done func()) {
+	if g.id == metadata.GroupID {
+		done()
+	} else {
+		g.node.adoptLogs(done)
+	}
 }
 
 func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
@@ -110,7 +141,7 @@ func (g *group) becomeSoleVoter(replicaID, metadataVersion uint64, last replica.
 	n.membership.requiredVersion = max(n.membership.requiredVersion, metadataVersion)
 	n.store.RequestCheckpoint(func() {
 		n.clearance.AddReplica(g.id, g.replica)
-		g.finishRecovery()
+		g.awaitAdoptions(g.finishRecovery)
 	})
 }
 

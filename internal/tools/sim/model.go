@@ -26,6 +26,7 @@ type model struct {
 	raft        raftHistory
 	// applyingGroupID is the group of the last entry that any replica has applied.
 	applyingGroupID uint32
+	deferredAppends []deferredAppend
 	// hasSoleVoters is set after a recovery, whose groups commit on one disk until they are refilled.
 	hasSoleVoters bool
 }
@@ -115,7 +116,8 @@ func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
 func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	t := s.model.tenantsByID[tenantID]
 	if s.model.hasSoleVoters && s.metadata.GetTenant(t.id).GetGroupId() != s.model.applyingGroupID {
-		return // A recovery also applies lost entries of a log that the tenant has left, and then drops that log.
+		s.deferAppend(t, envelope)
+		return
 	}
 	if index := t.findAppendIndex(envelope.FirstOffset); index < len(t.appends) {
 		if !t.appends[index].isEqual(&s.model, &envelope) {

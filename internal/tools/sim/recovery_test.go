@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -59,7 +62,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 	for _, group := range command.Groups {
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
-			t := s.model.tenantsByID[record.Id]
+			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
 			keptCount := t.findAppendIndex(m.process.store.Logs.GetEndOffset(record.LogId))
 			for _, lost := range slices.Backward(t.appends[keptCount:]) {
 				w := lost.attempt.write
@@ -73,6 +76,22 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 			s.discardUncopiedKeys(m.process, t, record)
 		}
 	}
+}
+
+// findLongestLog returns record with the group and ID of the longest log that p has of it in the groups of command.
+// An unfinished copy counts only if it is the current log, and longer than every other.
+func (p *process) findLongestLog(record *metadatapb.Tenant, command *metadatapb.RecoverGroups) *metadatapb.Tenant {
+	longest, logs := record.CloneVT(), p.store.Logs
+	for _, group := range command.Groups {
+		state := cmp.Or(p.engine.GetGroupState(group.Id), &groupstate.State{})
+		for _, logID := range state.ListLogIDs() {
+			isCandidate := state.Logs[logID].TenantID == record.Id && state.Logs[logID].Phase != groupstate.Importing
+			if isCandidate && logs.GetEndOffset(logID) >= logs.GetEndOffset(longest.LogId) {
+				longest.GroupId, longest.LogId = group.Id, logID
+			}
+		}
+	}
+	return longest
 }
 
 // discardUncopiedKeys removes the keys of trimmed appends that an unfinished move or snapshot had not brought to p.
@@ -151,6 +170,41 @@ func TestRecoveryKeepsEntriesThatTheSurvivorHasNotApplied(t *testing.T) {
 		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
 		s.assertTrue(actual == acknowledgedOffset, "the first epoch ends at offset %d, expected %d", actual, acknowledgedOffset)
 	})
+}
+
+func TestRecoveryKeepsTheSourceOfAMoveThatTheSurvivorMissed(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 2
+	for _, crashDelay := range []time.Duration{0, 20 * time.Millisecond, 210 * time.Millisecond, 2 * time.Second} {
+		t.Run(crashDelay.String(), func(t *testing.T) {
+			runScriptWith(t, sizes, func(s *script) {
+				keptOffset, kept := s.tenant.endOffset, s.tenant.appends[0].attempt.write
+				s.c.setIsolated(true)
+				s.waitFor("the end of the move", func() bool {
+					s.moveTenant(s.tenant, scriptGroupID+1)
+					s.advance(time.Second)
+					return s.metadata.GetTenant(s.tenant.id).GroupId != scriptGroupID
+				})
+				s.appendRecords(2)
+				s.a.stopForGood()
+				s.dropMessages(s.b, raftpb.MsgPreVote) // Without a leader, C fetches the metadata but no entry.
+				s.advance(3 * time.Second)
+				s.c.setIsolated(false)
+				s.waitFor("the metadata at node C", func() bool { return s.c.process.metadata.GetTenant(s.tenant.id).GroupId != scriptGroupID })
+				s.b.stopForGood()
+				s.advance(2 * time.Second)
+				s.recoverLostGroups()
+				s.advance(crashDelay)
+				s.c.process.crash(false)
+				s.advance(3 * time.Second)
+				s.recoverLostGroups()
+				s.appendRecords(1)
+				s.store(kept)
+				actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+				s.assertTrue(actual == keptOffset, "the first epoch ends at offset %d, expected %d", actual, keptOffset)
+			})
+		})
+	}
 }
 
 func TestDeadNodesCanBeRemovedAfterRecovery(t *testing.T) {

@@ -795,9 +795,11 @@ func (x *Tombstone) GetGroupId() uint32 {
 
 // LogEpoch begins when a log may have lost its last records. Offsets from start_offset on can be assigned again.
 type LogEpoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	StartOffset   uint64                 `protobuf:"varint,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartOffset uint64                 `protobuf:"varint,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	// The log in which the epoch began.
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *LogEpoch) GetId() uint64 {
 func (x *LogEpoch) GetStartOffset() uint64 {
 	if x != nil {
 		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *LogEpoch) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -2763,10 +2772,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tTombstone\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"=\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"T\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\"\xc7\x0e\n" +
+	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\xc7\x0e\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +

@@ -245,6 +245,7 @@ func (m *LogEpoch) CloneVT() *LogEpoch {
 	r := new(LogEpoch)
 	r.Id = m.Id
 	r.StartOffset = m.StartOffset
+	r.LogId = m.LogId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1819,6 +1820,11 @@ func (m *LogEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogId))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.StartOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartOffset))
@@ -4091,6 +4097,9 @@ func (m *LogEpoch) SizeVT() (n int) {
 	}
 	if m.StartOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartOffset))
+	}
+	if m.LogId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6952,6 +6961,25 @@ func (m *LogEpoch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13222,6 +13250,25 @@ func (m *LogEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,61 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// Survivor is what one node has of the groups that it rebuilds.
+type Survivor struct {
+	Metadata *metadata.State
+	States   map[uint32]*groupstate.State // By group ID.
+	Logs     *logstore.Store
+}
+
+// ListAdoptions returns the tenants of which a move has left a better log on the survivor than the current one.
+func (s *Survivor) ListAdoptions() (adoptions []*metadatapb.AdoptLogs_Adoption) {
+	byTenantID := map[uint64]*metadatapb.AdoptLogs_Adoption{}
+	for _, groupID := range slices.Sorted(maps.Keys(s.States)) {
+		for _, logID := range s.States[groupID].ListLogIDs() {
+			tenant := s.Metadata.GetTenant(s.States[groupID].Logs[logID].TenantID)
+			isRebuilt := tenant != nil && s.States[tenant.GroupId] != nil && !metadata.IsRestoring(tenant)
+			if !isRebuilt || !isInCurrentEpoch(tenant, logID) || !s.isComplete(groupID, logID) {
+				continue
+			}
+			best, isListed := byTenantID[tenant.Id]
+			if !isListed {
+				best = &metadatapb.AdoptLogs_Adoption{CurrentLogId: tenant.LogId, GroupId: tenant.GroupId, LogId: tenant.LogId}
+			}
+			endOffset, bestOffset := s.Logs.GetEndOffset(logID), s.Logs.GetEndOffset(best.LogId)
+			if endOffset < bestOffset || endOffset == bestOffset && s.isComplete(best.GroupId, best.LogId) {
+				continue
+			}
+			best.GroupId, best.LogId = groupID, logID
+			if !isListed {
+				byTenantID[tenant.Id], adoptions = best, append(adoptions, best)
+			}
+		}
+	}
+	return adoptions
+}
+
+// isComplete reports whether the survivor has a log's records and keys up to its end offset.
+func (s *Survivor) isComplete(groupID uint32, logID uint64) bool {
+	log := s.States[groupID].Logs[logID]
+	return log != nil && log.Phase != groupstate.Importing && s.Logs.GetEndOffset(logID) >= log.EndOffset
+}
+
+// isInCurrentEpoch reports whether a log of tenant cannot have records that an earlier recovery discarded.
+// Logs and epochs get their IDs from the same counter.
+func isInCurrentEpoch(tenant *metadatapb.Tenant, logID uint64) bool {
+	if len(tenant.Epochs) == 0 {
+		return true
+	}
+	epoch := tenant.Epochs[len(tenant.Epochs)-1]
+	return logID == epoch.LogId || logID > epoch.Id
+}

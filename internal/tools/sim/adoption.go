@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// deferredAppend is an append that a recovery has applied to another log than the tenant's current one.
+type deferredAppend struct {
+	tenantID uint64
+	groupID  uint32
+	envelope record.Append
+}
+
+func (s *simulation) deferAppend(t *tenant, envelope record.Append) {
+	if groupID := s.model.applyingGroupID; s.metadata.GetGroup(groupID).GetRecovery() != nil {
+		envelope.Key, envelope.Headers, envelope.Body = slices.Clone(envelope.Key), slices.Clone(envelope.Headers), nil
+		s.model.deferredAppends = append(s.model.deferredAppends, deferredAppend{t.id, groupID, envelope})
+	}
+}
+
+// observeAdoptedAppends adds the deferred appends of adopted logs to the model, and forgets those of dropped logs.
+func (s *simulation) observeAdoptedAppends() {
+	deferred := s.model.deferredAppends
+	s.model.deferredAppends = nil
+	for _, a := range deferred {
+		switch {
+		case s.metadata.GetTenant(a.tenantID).GetGroupId() == a.groupID:
+			s.model.applyingGroupID = a.groupID
+			s.ObserveAppend(a.tenantID, a.envelope)
+		case s.metadata.GetGroup(a.groupID).GetRecovery() != nil:
+			s.model.deferredAppends = append(s.model.deferredAppends, a)
+		}
+	}
+}
