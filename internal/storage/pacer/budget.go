@@ -94,6 +94,9 @@ func (b *budgets) getCostTime(priority Priority, cost Cost) time.Duration {
 	}
 	if priority == Read || priority == CatchUp { // A lagging reader or replica must outrun the writes.
 		byteRate = max(byteRate, b.writeRate)
+		if !b.bytes.limit.isConfirmed {
+			byteRate = max(byteRate, b.bytes.rate)
+		}
 	}
 	return max(divideByRate(cost.Bytes, byteRate), divideByRate(cost.OperationCount, operationRate))
 }

@@ -27,6 +27,7 @@ type stallLimit struct {
 	referenceShare float64 // The stalled share of the second before the limit last began or ended.
 	retryTime      time.Duration
 	wasStalled     bool // In the last second.
+	isConfirmed    bool // By stalls in two consecutive seconds.
 
 	periodStart, stalledTime time.Duration
 	stallCount, usage        int
@@ -61,6 +62,7 @@ func (l *stallLimit) raiseRate(usedRate float64) {
 
 func (l *stallLimit) lowerRate(now time.Duration, usedRate, stalledShare, minRate float64) {
 	margin, isPersistent := math.Sqrt(rateDecrease), l.wasStalled
+	l.isConfirmed = isPersistent || l.isConfirmed && l.rate != 0
 	if l.wasStalled = true; isPersistent {
 		l.provenRate = min(l.provenRate*margin, usedRate)
 	}

@@ -103,3 +103,17 @@ func TestLimitReturnsAtOnceIfStallsGrowWithoutIt(t *testing.T) {
 		t.Fatal("rate = 0 (unlimited) after the stalls grew fivefold, expected a limit")
 	}
 }
+
+func TestOneSecondOfStallsDoesNotLimitReads(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 70e6)
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	for start := 3300 * time.Millisecond; start < 3600*time.Millisecond; start += 100 * time.Millisecond {
+		d.After(start, func() { d.addedDelay = 15 * time.Millisecond })
+		d.After(start+5*time.Millisecond, func() { d.addedDelay = 0 })
+	}
+	d.Advance(5 * time.Second)
+	d.keepBusy(Read, GetSequentialCost(stepBytes))
+	if rates, _ := d.measure(); rates[Read].Bytes < 300e6 {
+		t.Fatalf("reads = %+v/s, expected at least 300 MB", rates[Read])
+	}
+}

@@ -61,7 +61,7 @@ type cache struct {
 	pinnedPosition uint64
 	buffers        bufferList
 	sizeBytes      int
-	heldBytes      int // Of evicted buffers that readers and views still hold. They count toward limitBytes.
+	heldBytes      int // Of evicted buffers that readers and views still hold.
 
 	pool         []bufferMemory
 	unusedCount  int // Minimum of len(pool) since the last trim.
@@ -140,12 +140,18 @@ func (c *cache) allocateMemory() (allocated []bufferMemory) {
 	return allocated
 }
 
+// isWithinLimit ignores heldBytes up to a quarter of the limit. Evicting a held buffer frees nothing, so a
+// brief view of the whole cache would otherwise empty it.
+func (c *cache) isWithinLimit() bool {
+	return c.sizeBytes+max(c.heldBytes-c.limitBytes/4, 0) <= c.limitBytes
+}
+
 // evictBuffers drops the oldest synced buffers until the cache is within its target.
 func (c *cache) evictBuffers(durablePosition uint64) {
 	count := 0
 	for ; c.sizeBytes > c.targetBytes && count < len(c.buffers)-1 && c.buffers[count].end <= durablePosition; count++ {
 		evicted := c.buffers[count]
-		if (c.isKept || evicted.end > c.pinnedPosition) && c.sizeBytes+c.heldBytes <= c.limitBytes {
+		if (c.isKept || evicted.end > c.pinnedPosition) && c.isWithinLimit() {
 			break
 		}
 		c.sizeBytes -= len(evicted.data)

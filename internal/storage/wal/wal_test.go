@@ -329,7 +329,10 @@ func TestBuffersOfAViewCountTowardTheCacheLimit(t *testing.T) {
 	}
 	checkSizeAfterWrites(limitBytes)
 	view := f.AcquireView(0)
-	checkSizeAfterWrites(f.cache.targetBytes)
+	if f.commitRecords(2, int(f.cache.bufferBytes*3/4)); f.cache.sizeBytes != limitBytes {
+		t.Fatalf("sizeBytes during a brief view = %d, expected %d", f.cache.sizeBytes, limitBytes)
+	}
+	checkSizeAfterWrites(limitBytes / 4)
 	f.ReleaseView(&view)
 	checkSizeAfterWrites(limitBytes)
 }
