@@ -65,8 +65,7 @@ func (p *policy) getExpiryHorizon(t *table) time.Duration {
 // isExpiring reports whether retention will trim all of a section within horizon.
 func (p *policy) isExpiring(log *logState, live *section, horizon time.Duration) bool {
 	age := time.Duration(p.now - live.end.PreviousCommitTime)
-	isEvicted := log.evictionOffset > 0 && live.end.Offset <= log.evictionOffset && log.evictionAge-age <= horizon
-	if isEvicted || log.retentionAge > 0 && log.retentionAge-age <= horizon {
+	if log.retentionAge > 0 && log.retentionAge-age <= horizon {
 		return true
 	}
 	// Extrapolate the rate at which the log has grown since the append before the section, or else since its last.
@@ -77,6 +76,15 @@ func (p *policy) isExpiring(log *logState, live *section, horizon time.Duration)
 	elapsed := max(time.Duration(p.now-earlier.PreviousCommitTime), time.Millisecond)
 	futureBytes := float64(log.end.Byte-earlier.Byte) * horizon.Seconds() / elapsed.Seconds()
 	return log.retentionBytes > 0 && float64(log.end.Byte-live.end.Byte)+futureBytes >= float64(log.retentionBytes)
+}
+
+// estimateEvictedBytes returns the size of a section's appends from offset on that are archived, and leave within horizon.
+func (p *policy) estimateEvictedBytes(log *logState, live *section, offset uint64, horizon time.Duration) uint64 {
+	if log.evictionOffset <= offset || log.evictionAge-time.Duration(p.now-live.end.PreviousCommitTime) > horizon {
+		return 0
+	}
+	liveBytes := live.estimateBytesFrom(offset)
+	return liveBytes - min(live.estimateBytesFrom(log.evictionOffset), liveBytes)
 }
 
 // tableUsage is what is left of one table. Its sizes count stored appends.
@@ -128,6 +136,8 @@ func newPlanner(rules policy, tables []*table, logs []logState) *planner {
 			usage.liveBytes += liveBytes
 			if p.isExpiring(log, live, p.getExpiryHorizon(measured)) {
 				usage.expiringBytes += liveBytes
+			} else {
+				usage.expiringBytes += p.estimateEvictedBytes(log, live, offset, p.getExpiryHorizon(measured))
 			}
 		})
 		p.usages[index] = usage
