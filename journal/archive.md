@@ -53,5 +53,9 @@ every record anyway to rebuild the keys, and two clusters would own one object.
   copying them out needed space. Low space now gives every log a segment. The test for that found a second deadlock: the export of keys waited for a checkpoint, which waited for space.
 - **That a failed read is `UNAVAILABLE`.** Clients take that as a lost leader, and would reroute the whole group's appends.
 - **That compaction needs no hint.** Logs are evicted at different times, so files became half empty and were rewritten seconds before they would have died:
-  up to 9.2 bytes written per payload byte instead of 6.6, and a p99 of 11.2 to 12.4 ms instead of 6.8 to 7.1.
+  up to 9.2 bytes written per payload byte instead of 6.6, and a p99 of 11.2 to 12.4 ms instead of 6.8 to 7.1, with a local age of 10 s. Marking whole archived sections as expiring (b3a789f)
+  changed nothing, probably because a merged table's sections reach beyond the archived offset. Counting their archived bytes lowers the writes of `TestCompactionWaitsForEviction`
+  from 14.4 to 12.6 MB, and from 12.0 to 11.9 at the default age. Its effect on the p99 has not been measured.
+- **That uploads should wait for sorts.** After an outage on a congested disk, the backlog's reads compete with sorting, and an unsorted run costs an upload one disk operation per append.
+  Pausing uploads while two sorts were running made the catch-up slower, in one run each: 1.07 GB were pending after 80 s, against 0.53. This is open.
 - **That `file://` is shared.** With a directory of its own on each node, one node's disk would have held the only copy. Eviction now waits until every replica's node has seen the archive.
