@@ -50,8 +50,12 @@ func (s *Scheduler) refreshWindows() {
 			member.Window.startProbe(probeStart, period)
 		}
 	}
+	s.isCatchingUp = [bandCount]bool{}
 	for _, g := range s.groups {
 		g.countOutstanding(s.now)
+		for band := OverShare; band < bandCount; band++ {
+			s.isCatchingUp[band] = s.isCatchingUp[band] || g.isCatchingUp(band)
+		}
 	}
 }
 

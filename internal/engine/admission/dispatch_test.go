@@ -90,7 +90,8 @@ func TestReplicaThatIsBehindLimitsTheWorkBeyondTheShares(t *testing.T) {
 	type condition struct{ isBulk, isSlow bool }
 	for test, isLimited := range map[condition]bool{{false, false}: true, {true, false}: true, {true, true}: true, {false, true}: false} {
 		f := newFixture()
-		f.members[2].State, f.members[2].Window.Slow = admission.Behind, test.isSlow
+		behind := &f.addGroup().members[2]
+		behind.State, behind.Window.Slow = admission.Behind, test.isSlow
 		tenant := f.credits.AddTenant(admission.Share{})
 		for range 10_000 {
 			if item := (&admission.Item{Cost: 64 << 10, Owner: f.manualGroup}); test.isBulk {

@@ -178,7 +178,7 @@ func (g *Group) hasInShareRoom(maxBytes float64) bool {
 // hasSpareRoom reports whether band has room on a majority. It also waits for the probe of every healthy replica, and
 // is not far ahead of any, since another group's majority may depend on that disk.
 func (g *Group) hasSpareRoom(band Band) bool {
-	s, isCatchingUp, margin := g.scheduler, g.isCatchingUp(band), 0
+	s, isCatchingUp, margin := g.scheduler, g.scheduler.isCatchingUp[band], 0
 	for _, member := range g.members {
 		switch window := member.Window; {
 		case member.State == Current && !window.Slow && window.isPausedByProbe(s.now, band):

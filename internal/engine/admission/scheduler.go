@@ -61,6 +61,8 @@ type Scheduler struct {
 	// have room, they are served in this order and never enter a tenantQueue.
 	arrivals     []*Tenant
 	arrivalIndex int
+	// isCatchingUp covers all groups, since those that have caught up would take the capacity that the others leave.
+	isCatchingUp [bandCount]bool
 	// candidates has the groups that may have an item to dequeue in this round.
 	candidates [queueKindCount][]*Group
 

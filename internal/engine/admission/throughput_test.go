@@ -175,8 +175,8 @@ func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
 			if period%4 == 0 {
 				for _, n := range c.nodes[:2] {
 					n.disk.bucketsFullAt = c.now + 100*time.Millisecond
-}
-}
+				}
+			}
 			if c.runFor(time.Second / 4); period >= warmupCount {
 				payments.expectLatency(t, admission.MaxQueueTime)
 				meanP99 += payments.getWorstP99() / periodCount
