@@ -45,6 +45,20 @@ halving its load has not lowered the delay.
 | One late round trip cuts at most an eighth | Goodput with 20% steal time, 3 seeds | 64 to 78 MB/s | 73 to 87 |
 | An unused window falls by 5% per round trip, not to its use | The same | 69 to 77 MB/s | 74 to 85 |
 
+## On real processes
+
+One shortened run each on a quiet 32-core host, at cd539d7. Latencies are the payments' p99.
+
+| Workload | Over-share allowance of 3 ms (kept) | 4 ms |
+|---|---|---|
+| `overload.yaml` | 12.6; surge 134,000/s | 14.2; 136,000/s |
+| `floods-together.yaml` | 12.1, worst second just under 20; 86,000/s | 13.8, worst second 15.9; 91,000/s |
+| `flood-growing.yaml` with a ramp of 3 s | 14.1, worst second 18.2; 95 MB/s | |
+| `three-nodes.yaml` at 300,000/s | 230,000/s stored in the host's first run. Then all of it, at 16.8 | |
+| `three-nodes.yaml` | 333,000/s, and 400,000/s without admission | |
+| `cpu-overload.yaml` on two cores, whose capacity is 480,000/s | At 360,000/s: 94, all stored. At 750,000/s: 44, with 289,000/s stored | |
+| `hollowmere-modelled.yaml` | 44, with 262 MB/s of imports. Without admission 92 and 450 | |
+
 ## What failed
 
 - **An in-share window for each disk.** A disk that commits did not wait for never saw its cut help, so it accepted the delay. The majority then moved to it, and the next disk did the same.
@@ -57,6 +71,9 @@ halving its load has not lowered the delay.
 - **Raising the elastic baselines when a cut is undone.** It helped in one seed of three.
 - **Headroom.** A busy host's pauses counted as stalls. It reached 0.4 within 12 s, and the floods of `floods-together.yaml` fell to 20,000/s. A zone that had been slow kept it for 40 s.
 - **Room on every healthy replica.** One node with scheduling delays of 10 to 34 ms held a leader at 15 MB/s while its commits took 3 ms. Now a minority replica only has a bound on its lag.
+- **A catch-up limit for each group.** In `flood-leader-change.yaml` the groups that had caught up took the disks, and the others had not caught up after 18 s.
+  One limit for the node lowered the p99 from 38 to 21 ms, and the floods' refusals from 65,000 to none.
+- **One bulk delay limit for every window size.** A second leader's importer got a 78th of the first one's rate in the model. Now they are within a factor of two.
 - **One over-share allowance.** Three nodes offered 360,000/s stored 189,000 with 4 ms, and all of it with `--admission none`, yet a lone flood on modelled disks needed 2.5 to 3 ms for a p99 under 20.
   Applying the short allowance to the leader's own disk and the long one to the others gave that flood 23 ms instead of 17. The allowance now depends on the disk's part of the delay.
 
@@ -71,6 +88,6 @@ halving its load has not lowered the delay.
 ## Known costs
 
 - A new leader knows no established rates, since followers no longer measure them. During contention, a tenant above its fair rate loses the excess at a leader change.
-- A step of the commit delay from 3 to 30 ms, under 100 MB/s of payments, backlogs the busiest payers for up to a second, and refuses some in 2 of 6 seeds.
+- A step of the commit delay from 3 to 30 ms, under 100 MB/s of payments, backlogs the busiest payers for up to a second, and refuses some in 1 of 3 seeds.
 - With 20% and 50% steal time and processors as the bottleneck, the model keeps about 60%, and in some seeds only 35%, of the goodput that it has without admission.
 - An in-share append costs about 70 ns and a backlogged one 170 ns, on a busy host, without allocation (`go test -bench Admission ./internal/engine/admission`).
