@@ -29,6 +29,12 @@ One node on a real capped disk, with the payments' p99 in ms. Steal time reached
 
 A limit is dropped when it does not reduce the stalls. In the run of 28.5 ms, host noise probably caused that, for 40 s.
 
+## The byte limit slowed catch-up
+
+On a quiet host, f5cb062 twice failed to catch up in `tail-catch-up-iops` (p99 13.0 and 8.6 ms). One noisy second had set a limit of about 200 MB/s on a disk of 500.
+Counting held buffers had also let a brief view empty the WAL's cache, which skipped sorts. Since a2c2fa7 reads obey the limit only after stalls in two consecutive seconds.
+On a loaded host it then caught up once in 6.9 s (p99 35.6), and **once not at all** (24.6). The capped disk was not measured again.
+
 ## Open
 
 Noise can also lower the limit too far. Two of the last four runs wrote only 77 MB/s of the 105 that the disk allowed, and growth takes half a minute to undo that.

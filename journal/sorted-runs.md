@@ -54,6 +54,8 @@ The noisy machine had up to 12% steal time, and an fsync p99 of about 8 ms again
 |---|---|
 | `cold-read` | 16.0 reads for 1,000 records, and 1.5 bytes for each byte. With a 1 GiB limit, 36.1 and 1.6 |
 | `refill`, overloaded host | 33.4 s. Failed with a worst window of 43 ms; the windows before the wipe had 15 to 33 |
+| `three-nodes-retained`, overloaded host | Failed: 69,000 to 323,000/s in four runs. Beside the run of 259,000/s, `three-nodes` stored 183,000 |
+| `fresh-disk` at half its load, overloaded host | Failed with a p99 of 45.3 ms. It was not compared with cd4b575 |
 | `single-log-import`, 8 cores | p99 12.7 ms with one window of 114, 197 MB/s, 6.06 bytes written. cd4b575: 7.6 ms, 204 MB/s, 3.11 |
 
 ## The cache grew when nothing needed it
