@@ -41,6 +41,10 @@ A survivor that had the newest metadata, but had missed a move's entries, droppe
 complete log of each tenant in the metadata before any group drops a log. Choosing when the recovery is planned was rejected: the unapplied entries can
 still extend one log or drop the other. A log that predates the tenant's current epoch is never chosen, because it can hold discarded records.
 
+A survivor of an unfinished copy also lacks the keys of trimmed appends. The simulator was first changed to accept that, which was wrong: such an append
+lies below the cut, so its readers are not told of a loss, yet its key resolved `NOT_STORED` and its retry was stored again. The epoch now records the time
+of the recovery, and earlier unknown keys count as expired. Raising the key horizon instead would delete the surviving keys, and refuse new ones for an hour.
+
 ## Not broken
 
 The steady path held on paper: each of its commits is one that the Raft library repeats, and a mismatch panics. A build that overwrote each released

@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 const (
@@ -56,6 +57,9 @@ func (t *tenant) estimateWriteTime(commitTime int64) int64 {
 // That depends on the true time at which the last forgotten key was written. There are three estimates of it, from
 // the clocks at the write, at the expiry and now. Their median is right if the clocks were wrong at only one.
 func (t *tenant) isKeyExpired(firstSentTime int64) bool {
+	if t.mayHaveLostKey(firstSentTime) {
+		return true
+	}
 	log, sentTime := t.getApplied(), firstSentTime-int64(clockSkewMargin)
 	if firstSentTime == 0 || log.KeyHorizon == 0 {
 		return false
@@ -65,4 +69,10 @@ func (t *tenant) isKeyExpired(firstSentTime int64) bool {
 		return isExpiredByCommitTime
 	}
 	return sentTime < t.estimateWriteTime(log.KeyHorizon)
+}
+
+// mayHaveLostKey reports whether a recovery can have kept an append of firstSentTime without its key.
+func (t *tenant) mayHaveLostKey(firstSentTime int64) bool {
+	return firstSentTime != 0 && len(t.record.Epochs) > 0 &&
+		firstSentTime < metadata.GetLostKeyTime(t.record, t.set.clock.UnixNano())
 }

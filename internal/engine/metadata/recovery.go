@@ -133,8 +133,11 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	epochID := s.allocateID()
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)
-		updated.Epochs = append(updated.Epochs,
-			&metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId})
+		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId}
+		if slices.Contains(request.IncompleteLogIds, tenant.LogId) {
+			epoch.LostKeyTime = request.LostKeyTime
+		}
+		updated.Epochs = append(updated.Epochs, epoch)
 		s.replaceTenant(tenant, updated)
 	}
 	groups := slices.Clone(s.groups)

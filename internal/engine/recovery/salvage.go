@@ -40,6 +40,11 @@ type Salvage struct {
 	Tenants []*metadatapb.Tenant
 	// CopiedLogIDs are the logs that uninstalled snapshots have added data to.
 	CopiedLogIDs []uint64
+
+	// CompleteLogIDs is set by Run to the logs that have the key of every append below their end offset.
+	CompleteLogIDs []uint64
+	// results replaces State.Logs only at the end, so that a repeated Salvage finds the same CompleteLogIDs.
+	results map[uint64]*groupstate.Log
 }
 
 // Run needs a checkpoint of all keys. It calls done on the event loop.
@@ -60,12 +65,13 @@ func (s *Salvage) Run(done func(error)) {
 			s.Indexes.DropLog(logID)
 		}
 	}
-	s.State.Logs = logs
+	s.State.Logs, s.results = logs, map[uint64]*groupstate.Log{}
 	s.salvageLogs(s.State.ListLogIDs(), done)
 }
 
 func (s *Salvage) salvageLogs(logIDs []uint64, done func(error)) {
 	if len(logIDs) == 0 {
+		s.State.Logs = s.results
 		done(nil)
 		return
 	}
@@ -104,6 +110,8 @@ func (l *logSalvage) adoptStart() {
 		}
 		if start.Offset > l.log.EndOffset {
 			l.log.EndOffset, l.log.EndByte = start.Offset, start.Byte
+		} else if l.log.Phase != groupstate.Importing {
+			l.CompleteLogIDs = append(l.CompleteLogIDs, l.id)
 		}
 		l.adoptRecords()
 	})
@@ -155,7 +163,7 @@ func (l *logSalvage) fenceLaterKeys(cursor []byte) {
 		default:
 			l.log.Phase = groupstate.Active
 			l.log.RecordFence(l.log.LastTime)
-			l.State.Logs[l.id] = &l.log
+			l.results[l.id] = &l.log
 			l.done(nil)
 		}
 	})

@@ -127,8 +127,7 @@ func (r *replicaScan) scanKeys(appends []*storedAppend) {
 				return
 			}
 			expected := stored.getKeyValue()
-			isLost := t.hasLostAppends && k.stored != stored
-			if actual != expected && !isLost && !s.mayBeExpired(t, k) {
+			if actual != expected && !s.mayBeExpired(t, k) {
 				s.fail(checkReplicas, "node %d has found=%v and %+v for key %s of tenant %d, expected %+v", r.process.machine.id, found, actual, k.name, t.id, expected)
 			}
 			finishKey()

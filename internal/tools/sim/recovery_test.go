@@ -19,7 +19,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
-	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
 var recoverySeedCount = flag.Uint64("recovery-seeds", 24, "number of seeds of TestRecoveryUnderLoad")
@@ -73,7 +72,6 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 			for _, k := range t.keys {
 				k.fenceToken = 0
 			}
-			s.discardUncopiedKeys(m.process, t, record)
 		}
 	}
 }
@@ -92,32 +90,6 @@ func (p *process) findLongestLog(record *metadatapb.Tenant, command *metadatapb.
 		}
 	}
 	return longest
-}
-
-// discardUncopiedKeys removes the keys of trimmed appends that an unfinished move or snapshot had not brought to p.
-func (s *simulation) discardUncopiedKeys(p *process, t *tenant, record *metadatapb.Tenant) {
-	var appliedOffset uint64
-	if state := p.engine.GetGroupState(record.GroupId); state != nil {
-		if log := state.Logs[record.LogId]; log != nil && log.Phase != groupstate.Importing {
-			appliedOffset = log.EndOffset
-		}
-	}
-	startOffset, pendingCount := p.store.Logs.GetStartOffset(record.LogId), 0
-	for _, stored := range t.appends {
-		if stored.FirstOffset < appliedOffset || stored.FirstOffset >= startOffset {
-			continue
-		}
-		w := stored.attempt.write
-		pendingCount++
-		p.store.Keys.Load(record.LogId, keyindex.NewHasher(hashSecret).MakeKey(t.id, w.key.name), func(_ keyindex.Value, found bool, _ error) {
-			if pendingCount--; !found {
-				w.key.stored, w.key.isResolving, w.isAbandoned = nil, true, true
-			}
-		})
-	}
-	for pendingCount > 0 {
-		s.advance(time.Millisecond)
-	}
 }
 
 // stopForGood stops m, whose directory the recovery gives up. If it returns, it replays entries that the model has discarded.
@@ -242,6 +214,29 @@ func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecoveryRefusesTheRetryOfATrimmedAppendWhoseKeyWasNotCopied(t *testing.T) {
+	runScript(t, func(s *script) {
+		trimmed := s.tenant.appends[0].attempt.write
+		s.c.eraseDisk()
+		s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
+		for range 4 {
+			s.store(s.newWrite(s.tenant, 12, 60000))
+		}
+		s.c.restartNode()
+		logID := s.metadata.GetTenant(s.tenant.id).LogId
+		s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 3 })
+		for _, m := range []*machine{s.a, s.b} {
+			m.eraseDisk()
+			m.restartNode()
+		}
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.advance(time.Second)
+		s.appendRecords(1)
+		s.submitTo(s.waitForLeader(), trimmed).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+	})
 }
 
 // A snapshot's keys come from the source's newest checkpoint, so they can be ahead of its records.
