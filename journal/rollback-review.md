@@ -55,5 +55,7 @@ buffer, made each recycled operation unusable, and repeated each screened lookup
 - A copy of a one-node cluster that no other node reaches cannot be told from that cluster after a reboot.
 - A second jump of all clocks, just as the correction of a first one takes effect, can refuse new keys as expired until the clocks settle (seed 1048016).
   So can two restarts of all nodes with clocks ahead, one before a key's write and one after its expiry (seed 1069711).
+  At the refusal, the cluster's time is still 8 years and 55 hours ahead, and at least two of the horizon's three dates are wrong. The leader then sees
+  exactly what it would for a forgotten key under right clocks, so accepting the key would store duplicates.
 
 At 43dbe59, with every fix, seeds 1098001 to 1118000 pass, with 60,578 rollbacks. `fairlog check` with all faults passes 150 s on 3 nodes and on 6.
