@@ -19,12 +19,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-// releasedFixture is a data directory in format version 1, which every release must open. Never
-// replace it. It was made with:
-//
-//	go test ./internal/engine/node -run TestNewDirectoryOpens -fixture-output testdata/version-1
-const releasedFixture = "testdata/version-1"
-
 var fixtureOutput = flag.String("fixture-output", "", "new directory in which TestNewDirectoryOpens keeps its data")
 
 // The fixture is written in three stages, each of which ends up in other files.
@@ -162,7 +156,12 @@ func verifyAppend(h *harness, a testAppend, offset, startOffset uint64) {
 	}
 }
 
-func TestVersion1DirectoryOpens(t *testing.T) { verifyFixture(t, releasedFixture) }
+// Every release must open the data directory of each format version. Never replace one. Each was made with:
+//
+//	go test ./internal/engine/node -run TestNewDirectoryOpens -fixture-output testdata/version-N
+func TestVersion1DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-1") }
+
+func TestVersion2DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-2") }
 
 func TestNewDirectoryOpens(t *testing.T) {
 	directory := *fixtureOutput
