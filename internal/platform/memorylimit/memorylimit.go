@@ -3,7 +3,6 @@ package memorylimit
 
 import (
 	"fmt"
-	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -67,10 +66,4 @@ func FindAvailableBytes() (int, error) {
 		return 0, fmt.Errorf("find the available memory: %w", err)
 	}
 	return int(availableBytes), nil
-}
-
-// LimitRuntime makes the garbage collector keep the process under TotalBytes. An eighth is left for
-// what the runtime does not count, and for allocations during a collection. A lower GOMEMLIMIT stays.
-func (p Plan) LimitRuntime() {
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(p.TotalBytes/8*7)))
 }

@@ -5,6 +5,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 )
 
 const hugePageBytes = 2 << 20
@@ -24,6 +26,12 @@ func AllocateHugePage() *HugePage {
 	}
 	page := &HugePage{Data: sliceAligned(mapping, hugePageBytes, hugePageBytes)}
 	populateHugePage(page.Data)
-	runtime.AddCleanup(page, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	memorylimit.AddMappedBytes(hugePageBytes)
+	runtime.AddCleanup(page, unmapHugePage, mapping)
 	return page
+}
+
+func unmapHugePage(mapping []byte) {
+	_ = unix.Munmap(mapping)
+	memorylimit.AddMappedBytes(-hugePageBytes)
 }
