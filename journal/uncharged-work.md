@@ -28,6 +28,8 @@ The payer's append p99 in ms, beside 32 connections unless stated.
 | `archive-search` | Searches and unused read-ahead decoded blocks for free | Each download waits for the tenant's processor time | 17, 5.2 cores | 2, 1.7 cores |
 | `disk-read-1k`, on a disk | The payer's small reads queued in the pacer | Small reads start ahead of large transfers | Reads 2,599 | Reads 4 to 6 |
 | `stream-old-keys`, on a disk | One log had all 64 concurrent lookups | 16 for one log | 88 (19 alone) | 17, 26, 37 (5, 10, 5 alone) |
+| `http2-abandoned`, 2,000 connections | A connection that the table had replaced kept its buffers and its turn for processor time, without a bound | Its wait ends | 320, 342; RSS up to 1,023 MiB | 33, 129; 482 MiB |
+| `sdk-one-key`, 2,000 clients | The same: their sockets exceed the table | The same | 53, 237, 299; 761 MiB | 11, 19; 364 MiB |
 
 ## Streams of small appends
 
@@ -52,16 +54,17 @@ One case became worse, for a reason that was not found. By the estimates, a tena
 
 ## What remains
 
-In the last run of 68 behaviors at both connection counts, no call of the payer failed and the largest RSS was 760 MiB. These had a p99 of 20 ms or more in one of its
+In a run of 68 behaviors at both connection counts, before the last change of the first table, no call of the payer failed and the largest RSS was 760 MiB. These had a p99 of 20 ms or more in one of its
 five kinds of call (alone: 4 to 12). The figures are the append's p99 and the worst.
 
 | Connections | Behaviors |
 |---|---|
 | 32 | `stream-60k` 53/54, `forwarded-append-1m` 18/37, `stream-unread` 21/33, `stream-1k` 19/29, `upload` 18/28, `append-1m` 20/28, `read-padded` 14/26 |
-| 2,000 | `sdk-one-key` 299/357, `stream-pipeline` 32/48, `stream-empty` 26/45, `stream-unread` 24/41, `read-1m` 28/38, `stream-headers` 29/38, `disk-search` 19/35, `upload` 11/32, `read-forwarded` 9/31, `stream-old-keys` 20/31, `http-elements` 18/30, `http-read-16m` 3/30, `stream-60k` 21/29, `http-query` 21/29, `read-canceled` 8/26, `append-and-resolve` 18/23, `stream-1k` 19/23, `append` 9/22, `read-padded` 8/21, `http-append` 16/20, `tails-unread` 14/20 |
+| 2,000 | After that change: `http2-abandoned` 129/152, `sdk-one-key` 19/38. Before it: `stream-pipeline` 32/48, `stream-empty` 26/45, `stream-unread` 24/41, `read-1m` 28/38, `stream-headers` 29/38, `disk-search` 19/35, `upload` 11/32, `read-forwarded` 9/31, `stream-old-keys` 20/31, `http-elements` 18/30, `http-read-16m` 3/30, `stream-60k` 21/29, `http-query` 21/29, `read-canceled` 8/26, `append-and-resolve` 18/23, `stream-1k` 19/23, `append` 9/22, `read-padded` 8/21, `http-append` 16/20, `tails-unread` 14/20 |
 
 - In an earlier run, floods of stored bytes left the machine under 10% idle: three nodes each gave the tenant a quarter of the same 8 cores, and replication is not charged. Traces
   showed garbage collection assists of 5 to 60 ms, which no account covers.
+- A handshake precedes its token, so nothing paces a tenant that abandons connections. Pacing `accept` would delay the new connections of every tenant, and was not built.
 - Forwarded reads of all tenants share one connection to the leader.
 - By the code, not measured: searches by time or offset share one FIFO queue; one slowly received response can hold three quarters of `response_bytes` for about a
   minute, which delays other tenants' responses above 16 MiB; and an upload of 32 KiB each 5 s pins the WAL for 40 minutes.

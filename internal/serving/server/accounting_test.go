@@ -99,6 +99,19 @@ func TestFramesThatReachNoHandlerAreCharged(t *testing.T) {
 	f.waitUntil("every frame is charged", func() bool { return account.GetTotalWork() >= frameCount*gate.FrameWork })
 }
 
+func TestReplacedConnectionStopsWaitingForProcessorTime(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.MaxConnections = 40 })
+	c := f.dialWithoutWindow()
+	f.getLeaderAccount("alpha").ChargeWork(24 * time.Hour)
+	c.startCall(fairlogv1.ClusterService_GetRoutes_FullMethodName, true)
+	f.waitUntil("the call waits", func() bool { return f.leader.gate.GetDelayedCount() == 1 })
+	for range 40 + minSpareSockets {
+		silent := must(net.Dial("tcp", f.leader.httpAddress))
+		defer func() { _ = silent.Close() }()
+	}
+	f.waitUntil("the call has stopped waiting", func() bool { return f.leader.gate.GetDelayedCount() == 0 })
+}
+
 func TestFrameCountDoesNotDependOnReadSizes(t *testing.T) {
 	encoded, payloadSizes := bytes.NewBufferString(http2.ClientPreface), []int{0, 1, 300, 0, 70000, 9}
 	for _, sizeBytes := range payloadSizes {

@@ -25,7 +25,7 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if failure != nil {
 		s.counters.authenticationFailures.Inc()
 		if !header.isMultiplexed || header.source.payer.Load() != s.gate.GetAccount(0) {
-			s.gate.GetAnonymousAccount().AwaitWork(s.stopping.Done(), gate.CallWork)
+			s.gate.GetAnonymousAccount().AwaitWork(s.selectWaitEnd(header.source), gate.CallWork)
 		}
 		return nil, failure
 	}
@@ -53,6 +53,7 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 // the account is in debt. One that multiplexes the tokens of several tenants is never stopped.
 func (s *Server) payForCall(c *caller, isMultiplexed bool) {
 	work, previousPayer := gate.CallWork, c.connection.payer.Load()
+	waitEnd := s.selectWaitEnd(c.connection)
 	if previousPayer == nil {
 		work += handshakeWork
 	} else if isMultiplexed && previousPayer != c.account {
@@ -61,7 +62,16 @@ func (s *Server) payForCall(c *caller, isMultiplexed bool) {
 		return
 	}
 	c.connection.payer.Store(c.account)
-	c.account.AwaitWork(s.stopping.Done(), work)
+	c.account.AwaitWork(waitEnd, work)
+}
+
+// selectWaitEnd returns what ends a call's wait for processor time. A connection that the table replaces
+// must stop waiting, or its buffers would outlive the limit on connections.
+func (s *Server) selectWaitEnd(source *connection) <-chan struct{} {
+	if source.isKept.Load() {
+		return s.stopping.Done()
+	}
+	return source.closed
 }
 
 // chargeTenant moves a call from the shared account to that of its tenant. If the call's connection

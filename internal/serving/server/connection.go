@@ -98,6 +98,7 @@ type connection struct {
 	table                *connectionTable
 	closed               chan struct{}
 	unauthenticatedBytes atomic.Int64
+	isKept               atomic.Bool // The table will not replace it.
 	// payer is charged for each read, and delays it while it is in debt. It is nil before a valid token.
 	payer atomic.Pointer[gate.Account]
 
@@ -152,12 +153,16 @@ func (c *connection) moveToList(target *list.List) {
 func (c *connection) reserveFor(account *gate.Account) *fairlogv1.Failure {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
+	if c.isRemoved {
+		return newUnavailable("the connection is closed")
+	}
 	if c.list == nil {
 		return nil
 	}
 	failure := account.TryAcquire(gate.Connections, 1)
 	if failure == nil {
 		c.owner = account
+		c.isKept.Store(true)
 		c.moveToList(nil)
 	}
 	return failure
@@ -176,5 +181,6 @@ func (c *connection) markRefused() {
 func (c *connection) markPeer() {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
+	c.isKept.Store(true)
 	c.moveToList(nil)
 }

@@ -101,7 +101,7 @@ func (s *Server) newHTTPServer() *http.Server {
 
 func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		source := request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection
+		source := getHTTPConnection(request)
 		ctx, failure := s.admitCall(request.Context(), callHeader{
 			authorization: request.Header.Get("Authorization"),
 			source:        source,
@@ -137,6 +137,10 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 	}
 }
 
+func getHTTPConnection(request *http.Request) *connection {
+	return request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection
+}
+
 // estimateHeaderWork returns the work of parsing the path, the query and the headers of request.
 func estimateHeaderWork(request *http.Request) time.Duration {
 	work := time.Duration(len(request.RequestURI)) * gate.TextByteWork * 2
@@ -149,7 +153,8 @@ func estimateHeaderWork(request *http.Request) time.Duration {
 // meterAnonymously limits the processor time of a route that needs no token.
 func (s *Server) meterAnonymously(handler http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		s.gate.GetAnonymousAccount().AwaitWork(s.stopping.Done(), gate.CallWork+estimateHeaderWork(request))
+		waitEnd := s.selectWaitEnd(getHTTPConnection(request))
+		s.gate.GetAnonymousAccount().AwaitWork(waitEnd, gate.CallWork+estimateHeaderWork(request))
 		handler(writer, request)
 	}
 }

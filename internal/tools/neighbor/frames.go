@@ -22,6 +22,7 @@ func init() {
 		"framed-empty":      repeatFramed(framed.Message),
 		"http2-settings":    repeatHTTP2(func(framer *http2.Framer) error { return framer.WriteSettings() }),
 		"http2-small-data":  repeatHTTP2(func(framer *http2.Framer) error { return framer.WriteData(1, false, payload[:1]) }),
+		"http2-abandoned":   abandonConnection,
 		"http2-zero-window": uploadWithoutWindow,
 	})
 }
@@ -92,6 +93,15 @@ func uploadWithoutWindow(ctx context.Context, _ *connection) {
 				err = framer.WriteData(streamID, false, payload[:16<<10])
 			}
 			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
+// abandonConnection closes a connection while its first call may still wait for processor time.
+func abandonConnection(ctx context.Context, _ *connection) {
+	withSocket(ctx, http2.ClientPreface, func(socket net.Conn) {
+		if framer := http2.NewFramer(socket, nil); framer.WriteSettings() == nil && openHTTP2Stream(framer, 1, "Read") == nil {
+			time.Sleep(250 * time.Millisecond)
 		}
 	})
 }
