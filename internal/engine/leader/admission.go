@@ -88,8 +88,8 @@ func (op *operation) checkLimits() *fairlogv1.Failure {
 	var refusal admission.Refusal
 	if op.upload != nil {
 		refusal = t.share.AcceptUpload(t.set.loop.Now(), &op.upload.slot)
-	} else if queuedBytes := t.pendingBytes - op.item.Cost; t.share.MayRefusePoint(queuedBytes) {
-		refusal = t.share.CheckPoint(t.set.loop.Now(), queuedBytes, t.set.queuedBytes)
+	} else if t.share.MayRefusePoint(t.acceptedBytes) {
+		refusal = t.share.CheckPoint(t.set.loop.Now(), t.acceptedBytes, t.set.queuedBytes)
 	}
 	if refusal.IsRefused() {
 		return t.refuseAsThrottled(refusal.RetryAfter, refusal.Message)

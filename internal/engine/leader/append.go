@@ -110,7 +110,7 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 			op.refuse(failure)
 			return
 		}
-		op.stage = stageWaiting
+		op.markAccepted()
 		op.checkPredecessor()
 	}
 }

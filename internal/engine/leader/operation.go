@@ -52,10 +52,11 @@ type operation struct {
 	upload  *upload // Set for a bulk append.
 	item    admission.Item
 
-	key       keyindex.Key
-	stage     stage
-	holdsLock bool
-	answered  bool
+	key        keyindex.Key
+	stage      stage
+	isAccepted bool // Counted in its tenant's acceptedBytes.
+	holdsLock  bool
+	answered   bool
 
 	arrivedAt, deadline time.Duration
 	queueTime           time.Duration // From arrivedAt to the proposal.
@@ -115,6 +116,12 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 	op.lockKey()
 }
 
+// markAccepted records that the append has passed checkLimits.
+func (op *operation) markAccepted() {
+	op.stage, op.isAccepted = stageWaiting, true
+	op.tenant.acceptedBytes += op.getPendingBytes()
+}
+
 // leavePending moves op, which is not yet proposed, to next.
 func (op *operation) leavePending(next stage) {
 	if t := op.tenant; t != nil {
@@ -122,7 +129,10 @@ func (op *operation) leavePending(next stage) {
 		t.pendingBytes -= op.getPendingBytes()
 		t.set.queuedBytes -= op.getPendingBytes()
 	}
-	op.stage = next
+	if op.isAccepted {
+		op.tenant.acceptedBytes -= op.getPendingBytes()
+	}
+	op.stage, op.isAccepted = next, false
 	op.item.Cancel()
 	if op.upload != nil {
 		op.releaseUpload()

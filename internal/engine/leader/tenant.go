@@ -35,6 +35,9 @@ type tenant struct {
 	clock     logClock
 
 	pendingBytes int // The cost of the operations that are not yet proposed.
+	// acceptedBytes is the part of pendingBytes that has passed checkLimits. Only that part is ahead of the next
+	// append: those that wait for a key or its lookup would otherwise refuse each other.
+	acceptedBytes int
 
 	fenceLimit admission.Bucket
 	queryCount int       // Unanswered reads, lookups and trims.
