@@ -59,6 +59,19 @@ One shortened run each on a quiet 32-core host, at cd539d7. Latencies are the pa
 | `cpu-overload.yaml` on two cores, whose capacity is 480,000/s | At 360,000/s: 94, all stored. At 750,000/s: 44, with 289,000/s stored | |
 | `hollowmere-modelled.yaml` | 44, with 262 MB/s of imports. Without admission 92 and 450 | |
 
+One further run each at 6903b85. Only `failover.yaml` and `reservation.yaml` had their full length.
+
+| Workload | p99 | Steal time | Notes |
+|---|---|---|---|
+| `overload.yaml` | 13.2 | 0.1% | Surge 136,000/s |
+| `reservation.yaml` | 10.9 | 0% | 99% of the reservation |
+| `failover.yaml` | 17.0 | 0.5% | Recovery ratio 1.03 |
+| `imports.yaml` | 9.0 | 0.6% | 174 MB/s |
+| `floods-together.yaml` | 18.4 | 1% | Worst second 35.6. The seconds before the floods had 13 to 25 |
+| `hollowmere-modelled.yaml` | 35 | 23% | 274 MB/s. cd4b575, at 29%, refused 184,000 payments and imported nothing |
+| `fresh-disk.yaml` | 412 | 0.3% | 7 to 12 in every second but the last. The cause was not traced |
+| `flood.yaml` | 272 | 4.6% | 15 to 23 for 18 s, then up to 426. At cd539d7 it had 864 and refusals. The cause was not traced |
+
 ## What failed
 
 - **An in-share window for each disk.** A disk that commits did not wait for never saw its cut help, so it accepted the delay. The majority then moved to it, and the next disk did the same.
