@@ -147,7 +147,10 @@ func (g *Group) countOutstanding(now time.Duration) {
 			member.State = Unreachable
 			continue
 		}
-		g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime) && !member.Window.Slow
+		// A replica that the commits wait for is not late, because its window already limits the bands.
+		lagBehindCommits := g.getAgeAfter(now, durable) - g.getAgeAfter(now, committed)
+		isLate := min(lag, lagBehindCommits) > s.getTime(maxLagTime) && !member.Window.Slow
+		g.hasLateMember = g.hasLateMember || isLate
 		for band := OverShare; band < bandCount; band++ {
 			member.Window.bands[band].addOutstanding(g.cumulative[band] - g.ledger[durable].cumulative[band])
 		}

@@ -190,3 +190,25 @@ func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
 		t.Errorf("mean p99 = %v, expected at most 1.1 times %v", actual, reference)
 	}
 }
+
+// An election backlogs the busiest payers, so the over-share band must carry them while the third replica catches up.
+func TestBacklogDrainsOverALongPathDuringCatchUp(t *testing.T) {
+	runCases(t, map[string][]time.Duration{
+		"constant delay": {15 * time.Millisecond},
+		"varying delay":  {10 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond},
+	}, func(t *testing.T, linkDelays []time.Duration) {
+		c, _ := startPayments(smallDisk)
+		c.nodes[2].state = admission.Behind
+		backlog := c.addPopulation(load{tenantCount: 20, concurrency: 64, cost: 8000, isOneGroup: true})
+		storedBytes := 0
+		for period := range 30 {
+			c.nodes[1].linkDelay = linkDelays[period%len(linkDelays)]
+			c.runFor(200 * time.Millisecond)
+			storedBytes += backlog.measured.storedBytes
+		}
+		t.Logf("stored %d MB", storedBytes/1e6)
+		if expected := int(120e6); storedBytes < expected {
+			t.Errorf("stored %d bytes in 6 s, expected at least %d", storedBytes, expected)
+		}
+	})
+}

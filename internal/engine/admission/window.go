@@ -75,9 +75,19 @@ func (w *Window) hasRoom(s *Scheduler, band Band, isCatchingUp bool) bool {
 	if s.now < w.probeEnd || s.inShare.cut.isActive {
 		sizeBytes = minWindowBytes
 	} else if isCatchingUp {
-		sizeBytes = min(sizeBytes, catchUpWindowBytes)
+		sizeBytes = min(sizeBytes, s.getCatchUpLimit(band))
 	}
 	return float64(window.outstandingBytes) < sizeBytes && !window.isPacing(s.now)
+}
+
+// getCatchUpLimit returns the largest window of band while a replica catches up. That of the over-share band grows with
+// the commit delay outside the local disk: an election backlogs the busiest payers, and a long path must not starve them.
+func (s *Scheduler) getCatchUpLimit(band Band) float64 {
+	if band == Bulk {
+		return catchUpWindowBytes
+	}
+	remoteDelay := s.inShare.GetStandingDelay() - s.localPath.GetStandingDelay()
+	return catchUpWindowBytes * max(1, float64(remoteDelay)/float64(s.getTime(minBaseline)))
 }
 
 // pacedWindow spreads a window over its round trip. A disk that gets a whole window at once idles during its sync.
