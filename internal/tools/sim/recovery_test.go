@@ -224,6 +224,9 @@ func TestRecoveryRefusesTheRetryOfATrimmedAppendWhoseKeyWasNotCopied(t *testing.
 		for range 4 {
 			s.store(s.newWrite(s.tenant, 12, 60000))
 		}
+		for _, source := range []*machine{s.a, s.b} { // The keys must follow the records by more than waitFor's interval.
+			s.getLink(s.c.id, source.id).extraDelay = 5 * time.Millisecond
+		}
 		s.c.restartNode()
 		logID := s.metadata.GetTenant(s.tenant.id).LogId
 		s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 3 })
@@ -232,6 +235,7 @@ func TestRecoveryRefusesTheRetryOfATrimmedAppendWhoseKeyWasNotCopied(t *testing.
 			m.restartNode()
 		}
 		s.advance(2 * time.Second)
+		s.assertTrue(s.c.getDiskReport().KeyCount == 0, "node C has copied keys, expected none")
 		s.recoverLostGroups()
 		s.advance(time.Second)
 		s.appendRecords(1)
