@@ -402,3 +402,62 @@ and token rotation. On c36940f it finds 48,583 violations of issue order. One al
 
 None of 64 tenants was trimmed by a removed limit, and all 128 with a limit were. At fc9ed1f, 22 of 160 pipelined Writers on a recreated tenant failed midway, in order; 9142559 changes two lines of the SDK, and 0 of 60 fail.
 One test's input gained a final newline for the new import rule. A review found no weakened test. Latency, memory bounds and the loss of unsynced writes were not checked on real processes.
+
+## After the rewrite of the request path and the storage layout
+
+The framed stream, the tenant gate, admission, the steady Raft path, pooled buffers, sorted runs and the archive were checked by someone who wrote none of them.
+The recorder is not in the repository, and shares no code with `fairlog check`. It uses the SDK, HTTP and the command line, against TLS nodes on tmpfs, on a shared 32-core host.
+
+It sends point, bulk, pipelined, conditional, racing and repeated appends, with short timeouts and cancellations, and zeroes each payload once its call has ended.
+Its 23 faults kill, pause, partition, reboot, roll back, wipe, slow and fill nodes, skew clocks and fail the bucket, while tenants and leaderships move.
+
+| Guarantee | Check |
+|---|---|
+| 1 | Each acknowledged append is at its offset with its checksum: with each zone as the leader, and in a cluster restored from the archive |
+| 2 | Whole appends tile the offsets, commit times never decrease, and conditions hold |
+| 3 | No append precedes one that was observed before it was sent. A Writer's appends keep their order, and none follows a missing one |
+| 4 | A key has one position and at most one original acknowledgment. A conflict has other records |
+| 5 | Every page and tail batch equals the final log. No read or lookup lacks what any client had seen before it began |
+| 6 | Each stored append has a call that was not refused. A throttled HTTP append has a retry hint |
+| 7 | Every unknown outcome resolves. After `NOT_STORED`, only a call with the fence token stores the key |
+| 8 | Eight quiet tenants get no failure beside three tenants with floods, imports and unread tails, on 100 MB/s disks of which one slows and then stalls |
+| 9 | Credits, queues and pools return to zero, and RSS stays within `--memory-limit` |
+
+It detects each of 14 alterations of a history. An SDK that treats sent appends as unsent **went undetected** under kills and pauses, because the retries succeeded.
+With a new fault, an outage of all nodes during slow fsyncs that outlasts the calls, it caused 13 violations. A server that reuses a request's buffer early failed the final read.
+
+| Commit | Run | Operations | Acknowledged appends | Faults; moves | Result |
+|---|---|---|---|---|---|
+| a1ee83c, 016528d | Recorder: 3 nodes, 6 nodes, and 3 with the race detector | 868,985 | 540,164 | 52; 101 | Only a checker bug: it took the nodes' forwarding streams for leaked calls |
+| d01b954 | Recorder: no archive; frequent moves | 1,578,321 | 975,519 | 73; 457 | Passed |
+| d01b954 to e31897f | Recorder: four runs at 256 MiB | 643,809 | 376,168 | 20; 45 | Finding 1 in three; passed with the fix |
+| e31897f | Seeds 1,900,001 to 1,907,000 | | | | Finding 2 |
+| f97855f | Recorder: 6 nodes | 781,057 | 449,504 | 40; 251 | Passed |
+| 0a0e337 | Recorder: 3 nodes, 4 minutes | 877,568 | 484,711 | 42; 207 | Passed |
+| 0a0e337 | Recorder: cd4b575 writes and is killed, then this commit opens its directories | 206,516 | 131,170 | 12; 18 | Passed |
+| 0a0e337 | `fairlog check`, TLS, 2 minutes, seed 2001 | 619,960 | 79,297 | 365 events | Passed |
+| 0a0e337 | `scripts/test-upgrade` | | 37,393 | 6 restarts | Passed. The old checker cannot decode 4,164 HTTP responses, for their new fields |
+| 0a0e337 | Seeds 1,907,001 to 1,912,000 | | | | Passed |
+| 0a0e337 | Seeds 2,000,001 to 2,010,000 | | | 378,528 | Finding 3 |
+
+No run lost, duplicated or reordered an append, or gave a stale answer. The recorder does not drop unsynced writes.
+
+None of the quiet tenants' 74,280 appends failed, in seven runs. The worst tenant's p99 was 14.1 to 19.9 ms in six of them. **It was 33.1 ms in the 4-minute run,** which had just
+refilled a wiped node; the same commit gave 18.2 ms on a new cluster. Background work and the host's load were not told apart. That refill took 27 s, with three snapshots of one group.
+
+1. **A node exceeded `--memory-limit 256MiB`,** with an RSS of 290 to 321 MiB. The WAL's buffers are mapped outside the Go heap, so the collector let the heap take their part too.
+   They now lower the runtime's limit (e31897f). The same load then reached 256 MiB, of which 229 were anonymous.
+2. **A tenant with a `limit_rate` stored nothing while its clients retried** (seed 1900154). Appends that still waited for a key lookup counted as the queue ahead of one that had
+   finished its own, so each refused the others. Only accepted appends count now (f97855f). The fix changes the seed's course, so it was also switched on in the middle of the livelock, which it ended.
+3. **Open: a restored disk can accuse nodes that were restored earlier** (seed 2003488). Nodes 3 and 1 are rolled back in turn, and each catches up. Node 2 then returns to a copy that has marks
+   from the histories that they abandoned, and all three restart. Each counts as an old disk, so their groups wait for the operator. The older mark of an old witness is not recognized as already handled.
+
+| Changed test | Verdict | Evidence and action |
+|---|---|---|
+| A stream's limit, the busy loop, the read penalty and the budget's canceled wait became tests of the tenant pools | **Weaker** | They lost the bound on pinned messages, the release after a canceled stream, the bound with a blocked loop, the charge for ignoring a hint, and the hint of a canceled wait. `stream_memory_test.go` restores them |
+| The budget's order, and connections without a token | As strict | The same cases, in `fairpool` and `isolation_test.go` |
+| Unread tails and waiting imports | As strict, by reading | The same bounds, read from the pools |
+| The SDK's in-flight table | Rightly removed | The table is now a map |
+| `TestTrimFreesSegmentsUnlessPinned` permits 15 segments, not 14 | As strict | The new trim reserve is exactly one segment |
+| `matchRead` accepts any nonempty prefix | Weaker alone | Pages may now be short. With pages of one append, `TestLoneReadIsNotShortened` fails |
+| A flipped bit in a data file may give `ErrDamaged` | As strict | Sorted appends are repaired like those in the WAL. Wrong or missing data still fails |
