@@ -47,6 +47,9 @@ At a3da805, with admission: 3 nodes pass at 300,000/s (p50 5.0, p99 11.6 ms) and
 On a shortened `hollowmere-modelled.yaml`, a round timeout of 2 ms gave p50 8.8, p99 14.8 ms and 53.7 µs at 1.5% steal time. With 1 ms and a memory limit of 1 GiB it was 8.8, 16.3 ms and 59.1 µs at 7.4%.
 The first release had 9.7, 17.5 ms and 56.7 µs at up to 20%. The first run on that machine, with 1 ms at up to 21%, refused a sixth of its appends: `pwrite` to tmpfs pages that the host had never backed took 40% of the CPU time.
 
+Full-length runs of 0a0e337 on another host were worse: 273,000/s of 600,000 on 3 nodes, 858,000/s of 1,000,000 on 12, and 3.9 and 10.3 ms at 300,000/s with 7.4% steal time.
+`hollowmere-modelled.yaml` missed two limits by under 1 ms. On separate machines, one pair of runs also showed 10% less CPU with the 2 ms timeout, so that value deserves three alternating runs.
+
 ## Why the steady path
 
 A round has one entry for each of 64 groups, and the library took about 12 µs for each on each replica, mostly in allocations. A round therefore cost 0.75 ms of every loop before any append,
