@@ -9,7 +9,7 @@ import "time"
 func (t *Tenant) schedulePoints() {
 	g, s := t.group, t.group.scheduler
 	switch {
-	case t.points.isEmpty():
+	case t.points.IsEmpty():
 		t.unscheduleEmptyFlows()
 	case t.isOverLimit():
 		t.pointEntry.leaveQueue()
@@ -27,7 +27,7 @@ func (t *Tenant) schedulePoints() {
 
 // schedulePromotion makes the oldest append due once the share has covered it, counted from startTime.
 func (t *Tenant) schedulePromotion(startTime float64) {
-	t.group.schedule(promotionQueue, &t.shareEntry, startTime+float64(t.points.first.Cost)/t.shareRate)
+	t.group.schedule(promotionQueue, &t.shareEntry, startTime+float64(t.points.GetFirst().Cost)/t.shareRate)
 }
 
 func (t *Tenant) dequeuePromotion() *Item {
@@ -41,7 +41,7 @@ func (t *Tenant) dequeuePromotion() *Item {
 // dequeueWaitingPoint is dequeuePoint for a tenant in both queues. The lead that it gains in each is bounded.
 func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	s := t.group.scheduler
-	if item := t.points.first; item.Deadline != 0 && s.now >= item.Deadline {
+	if item := t.points.GetFirst(); item.Deadline != 0 && s.now >= item.Deadline {
 		item.Cancel() // If it took the tenant's turn, a queue at its time limit would store nothing.
 		return item
 	}
@@ -61,14 +61,14 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 }
 
 func (t *Tenant) unscheduleEmptyFlows() {
-	if t.points.isEmpty() {
+	if t.points.IsEmpty() {
 		t.shareEntry.leaveQueue()
 		t.pointEntry.leaveQueue()
 	}
-	if t.chunks.isEmpty() {
+	if t.chunks.IsEmpty() {
 		t.chunkEntry.leaveQueue()
 	}
-	if t.uploads.isEmpty() {
+	if t.uploads.IsEmpty() {
 		t.uploadEntry.leaveQueue()
 	}
 }

@@ -125,7 +125,7 @@ func (s *Scheduler) FindPacingDeadline() (deadline time.Duration) {
 func (s *Scheduler) dequeueArrival() *Item {
 	for len(s.arrivals) > 0 {
 		t := s.arrivals[s.arrivalIndex]
-		if t.points.isEmpty() { // Its appends have been canceled.
+		if t.points.IsEmpty() { // Its appends have been canceled.
 			s.popArrival()
 			continue
 		}
@@ -134,7 +134,7 @@ func (s *Scheduler) dequeueArrival() *Item {
 			continue
 		}
 		item := t.dequeuePoint(InShare)
-		if t.points.isEmpty() {
+		if t.points.IsEmpty() {
 			s.popArrival()
 		}
 		return item

@@ -40,7 +40,7 @@ func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, nodeBytes int) Refus
 		return Refusal{}
 	}
 	// The rate of a new backlog is unknown, because the windows are still growing.
-	hasWaited := t.IsBacklogged() && now-t.points.first.ArrivedAt > MaxQueueTime-maxExpectedWait
+	hasWaited := t.IsBacklogged() && now-t.points.GetFirst().ArrivedAt > MaxQueueTime-maxExpectedWait
 	isTooSlow := hasWaited && t.estimateDrainTime(now, tenantBytes) > maxExpectedWait
 	if isTooSlow || tenantBytes > (maxNodeQueueBytes-nodeBytes)/8 {
 		return Refusal{"the tenant is over its share, and its queue is full", t.EstimateRetryDelay(now, tenantBytes)}

@@ -3,6 +3,8 @@ package admission
 import (
 	"container/heap"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 )
 
 // Item is a unit of work that waits for admission. It is queued at most once.
@@ -12,11 +14,11 @@ type Item struct {
 	Deadline  time.Duration // From this time on, if it is not 0, the caller refuses the point append.
 	Owner     any           // For the caller's use.
 
-	flow           *flow // Nil unless the item is queued.
-	previous, next *Item
-	band           Band
-	isOverShare    bool
-	isOverLimit    bool
+	flow        *flow // Nil unless the item is queued.
+	link        fifo.Link[Item]
+	band        Band
+	isOverShare bool
+	isOverLimit bool
 }
 
 // IsOverShare reports whether a dequeued point append was beyond its tenant's share, or queued behind one that was.
@@ -35,51 +37,24 @@ func (i *Item) Cancel() {
 
 // flow is a FIFO queue of one tenant's items of one kind.
 type flow struct {
-	first, last *Item
-	queuedBytes int
-	totalBytes  *int // A sum of queuedBytes over several flows, or nil.
-	tenant      *Tenant
+	fifo.List[Item]
+	tenant *Tenant
 
 	limitedUntil time.Duration // The end of the last wait for the tenant's limit_rate.
 }
 
-func (f *flow) addBytes(cost int) {
-	f.queuedBytes += cost
-	if f.totalBytes != nil {
-		*f.totalBytes += cost
-	}
-}
-
-func (f *flow) isEmpty() bool { return f.first == nil }
-
 func (f *flow) push(item *Item) {
-	item.flow, item.previous = f, f.last
-	if f.last == nil {
-		f.first = item
-	} else {
-		f.last.next = item
-	}
-	f.last = item
-	f.addBytes(item.Cost)
+	item.flow = f
+	f.PushElement(item, &item.link, item.Cost)
 }
 
 func (f *flow) remove(item *Item) {
-	if item.previous == nil {
-		f.first = item.next
-	} else {
-		item.previous.next = item.next
-	}
-	if item.next == nil {
-		f.last = item.previous
-	} else {
-		item.next.previous = item.previous
-	}
-	item.flow, item.previous, item.next = nil, nil, nil
-	f.addBytes(-item.Cost)
+	item.flow = nil
+	f.RemoveElement(&item.link, item.Cost)
 }
 
 func (f *flow) pop() *Item {
-	item := f.first
+	item := f.GetFirst()
 	f.remove(item)
 	item.isOverLimit = max(item.ArrivedAt, 0) < f.limitedUntil
 	return item

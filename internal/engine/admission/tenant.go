@@ -42,7 +42,7 @@ func (g *Group) AddTenant(share Share) *Tenant {
 	t := &Tenant{group: g}
 	t.points.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
 	t.shareEntry.tenant, t.pointEntry.tenant, t.chunkEntry.tenant, t.uploadEntry.tenant = t, t, t, t
-	t.chunks.totalBytes = &g.queuedChunkBytes
+	t.chunks.TotalBytes = &g.queuedChunkBytes
 	t.SetShare(share)
 	return t
 }
@@ -71,7 +71,7 @@ func (t *Tenant) GetShareRate(now time.Duration) float64 {
 
 // EnqueuePoint queues a point append behind the tenant's earlier ones.
 func (t *Tenant) EnqueuePoint(item *Item) {
-	if s := t.group.scheduler; t.points.isEmpty() && !t.isArrival {
+	if s := t.group.scheduler; t.points.IsEmpty() && !t.isArrival {
 		s.arrivals, t.isArrival = append(s.arrivals, t), true
 	}
 	t.points.push(item)
@@ -103,12 +103,12 @@ func (t *Tenant) getBurstBytes(rate float64) float64 {
 
 // getLeadBytes returns how far the tenant is ahead of its share, without its last queued append, which may go into debt.
 func (t *Tenant) getLeadBytes() float64 {
-	return t.shareBucket.spent + float64(t.points.queuedBytes-t.points.last.Cost)
+	return t.shareBucket.spent + float64(t.points.SizeBytes-t.points.GetLast().Cost)
 }
 
 // IsBacklogged reports whether the tenant's queued point appends exceed its share or its limit_rate.
 func (t *Tenant) IsBacklogged() bool {
-	return !t.points.isEmpty() && (t.getLeadBytes() >= t.getBurstBytes(t.shareRate) || t.isOverLimit())
+	return !t.points.IsEmpty() && (t.getLeadBytes() >= t.getBurstBytes(t.shareRate) || t.isOverLimit())
 }
 
 func (t *Tenant) isOverLimit() bool {

@@ -60,7 +60,7 @@ func (u *Upload) Enqueue() {
 func (t *Tenant) scheduleUploads() {
 	g := t.group
 	switch tag := max(t.uploadEntry.tag, g.scheduler.uploadTime); {
-	case t.uploads.isEmpty() || t.startedUploadCount >= maxStartedTenantUploads:
+	case t.uploads.IsEmpty() || t.startedUploadCount >= maxStartedTenantUploads:
 		t.uploadEntry.leaveQueue()
 	case t.startedUploadCount == 0:
 		g.schedule(firstUploadQueue, &t.uploadEntry, tag)
@@ -79,10 +79,10 @@ func (s *Scheduler) StartUpload() *Upload {
 		return nil
 	}
 	reservations := &s.uploads.reservations
-	for !reservations.isEmpty() && s.now-reservations.first.ArrivedAt >= s.getTime(stallTime) {
+	for !reservations.IsEmpty() && s.now-reservations.GetFirst().ArrivedAt >= s.getTime(stallTime) {
 		reservations.pop()
 	}
-	if reservations.queuedBytes+s.countQueuedChunkBytes() >= maxQueuedBytes {
+	if reservations.SizeBytes+s.countQueuedChunkBytes() >= maxQueuedBytes {
 		return nil
 	}
 	upload := t.uploads.pop().Owner.(*Upload)
@@ -118,7 +118,7 @@ func (u *Upload) EnqueueChunk(item *Item) {
 	if reservations := u.reservation.flow; reservations != nil {
 		arrivedBytes := min(item.Cost, u.reservation.Cost)
 		u.reservation.Cost -= arrivedBytes
-		reservations.queuedBytes -= arrivedBytes
+		reservations.SizeBytes -= arrivedBytes
 	}
 	u.tenant.EnqueueChunk(item)
 }
@@ -147,7 +147,7 @@ func (u *Upload) Release(unusedCost int) {
 // EnqueueChunk queues bulk work behind the tenant's earlier bulk work.
 func (t *Tenant) EnqueueChunk(item *Item) {
 	g := t.group
-	if t.chunks.isEmpty() {
+	if t.chunks.IsEmpty() {
 		g.schedule(chunkQueue, &t.chunkEntry, max(t.chunkEntry.tag, g.scheduler.chunkTime))
 	}
 	t.chunks.push(item)

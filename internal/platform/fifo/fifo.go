@@ -1,4 +1,4 @@
-// Package fifo uses slices as queues.
+// Package fifo has queues that do not allocate for each element: slices and intrusive lists.
 package fifo
 
 import "slices"

@@ -10,6 +10,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 )
 
 // never is a time that is not reached. Adding a timeout to it does not overflow.
@@ -67,17 +68,17 @@ type call struct {
 	result         AppendResult
 	err            error
 
-	state          callState
-	activeIndex    int
-	list           *callList
-	previous, next *call
-	tenant         *tenant
-	tenantID       uint64 // Fixed at the first send, so that a retry cannot reach a new tenant of the same name.
-	node           *node  // Of the last send.
-	stream         *appendStream
-	requestID      uint64
-	cancelRun      context.CancelFunc
-	isAbandoned    bool // cancelRun was called because the node is silent.
+	state       callState
+	activeIndex int
+	list        *callList
+	link        fifo.Link[call]
+	tenant      *tenant
+	tenantID    uint64 // Fixed at the first send, so that a retry cannot reach a new tenant of the same name.
+	node        *node  // Of the last send.
+	stream      *appendStream
+	requestID   uint64
+	cancelRun   context.CancelFunc
+	isAbandoned bool // cancelRun was called because the node is silent.
 
 	dispatchTime    time.Duration
 	redirectTime    time.Duration // Of the first redirect.
@@ -123,56 +124,29 @@ func (c *call) hasAttemptsLeft() bool {
 }
 
 // callList is an intrusive FIFO list. A call is in at most one.
-type callList struct {
-	first, last *call
-	costBytes   int
-	sharedBytes *int // If set, a sum of costBytes over several lists.
-}
+type callList struct{ fifo.List[call] }
 
 func (l *callList) pushCall(c *call) {
-	c.list, c.previous, c.next = l, l.last, nil
-	if l.last == nil {
-		l.first = c
-	} else {
-		l.last.next = c
-	}
-	l.last = c
-	l.addCost(c.costBytes)
+	c.list = l
+	l.PushElement(c, &c.link, c.costBytes)
 }
 
 func (l *callList) removeCall(c *call) {
-	if c.previous == nil {
-		l.first = c.next
-	} else {
-		c.previous.next = c.next
-	}
-	if c.next == nil {
-		l.last = c.previous
-	} else {
-		c.next.previous = c.previous
-	}
-	c.list, c.previous, c.next = nil, nil, nil
-	l.addCost(-c.costBytes)
-}
-
-func (l *callList) addCost(costBytes int) {
-	l.costBytes += costBytes
-	if l.sharedBytes != nil {
-		*l.sharedBytes += costBytes
-	}
+	c.list = nil
+	l.RemoveElement(&c.link, c.costBytes)
 }
 
 // drainCalls empties the list and visits its calls in order. visit may add calls to the list, which
 // are not visited, and may finish other calls.
 func (l *callList) drainCalls(visit func(*call)) {
 	var drained callList
-	for l.first != nil {
-		first := l.first
+	for !l.IsEmpty() {
+		first := l.GetFirst()
 		l.removeCall(first)
 		drained.pushCall(first)
 	}
-	for drained.first != nil {
-		first := drained.first
+	for !drained.IsEmpty() {
+		first := drained.GetFirst()
 		first.detach()
 		visit(first)
 	}

@@ -133,21 +133,21 @@ func (c *Client) lockAt(now time.Duration) {
 // unlockAndDeliver releases the mutex, and then runs the callbacks of the calls that finished under it.
 func (c *Client) unlockAndDeliver() {
 	c.fillWindows()
-	next, stream := c.finishedCalls.first, c.streamToWake
+	next, stream := c.finishedCalls.GetFirst(), c.streamToWake
 	c.finishedCalls, c.streamToWake = callList{}, nil
 	c.mutex.Unlock()
 	if stream != nil {
 		stream.wakeSender()
 	}
 	// A callback that appends must not wait for the space of a call that is delivered after it.
-	for finished := next; finished != nil; finished = finished.next {
+	for finished := next; finished != nil; finished = finished.link.GetNext() {
 		if finished.writer == nil {
 			finished.releaseBuffer()
 		}
 	}
 	for next != nil {
 		finished := next
-		next = finished.next
+		next = finished.link.GetNext()
 		if finished.writer != nil {
 			finished.writer.deliverResults()
 		} else {

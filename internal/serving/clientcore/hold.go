@@ -46,7 +46,7 @@ func (c *Client) startHold(call *call, failure *fairlogv1.Failure) {
 	if *slot == nil {
 		*slot = &hold{timer: time.AfterFunc(delay, func() { c.releaseHold(slot) })}
 		if call.class == classPoint {
-			(*slot).calls.sharedBytes = &c.heldBytes
+			(*slot).calls.TotalBytes = &c.heldBytes
 		}
 	}
 	if hold := *slot; c.now+delay > hold.endTime {
@@ -79,7 +79,7 @@ func (c *Client) holdCall(call *call, hold *hold) {
 // for call to join them. A Writer has only its first append in a list, and its refusal would end the Writer.
 func (c *Client) mustRefuseWaiting(call *call, list *callList) bool {
 	bufferBytes := c.config.MaxBufferedBytes
-	isFull := list.costBytes >= bufferBytes/tenantHoldDivisor || c.heldBytes >= bufferBytes/totalHoldDivisor
+	isFull := list.SizeBytes >= bufferBytes/tenantHoldDivisor || c.heldBytes >= bufferBytes/totalHoldDivisor
 	return isFull && call.class == classPoint && call.writer == nil
 }
 

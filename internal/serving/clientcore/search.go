@@ -58,7 +58,7 @@ func (c *Client) searchLeader(group *group, mustWait bool) {
 			c.sleep(delay)
 			c.lock()
 		}
-		if group.waitingCalls.first == nil {
+		if group.waitingCalls.IsEmpty() {
 			group.isSearching, group.searchEndTime = false, c.now
 			c.mutex.Unlock()
 			return
@@ -84,7 +84,7 @@ func (c *Client) searchLeader(group *group, mustWait bool) {
 		}
 		// A hint is followed at once, but not two in a row, which could form a cycle.
 		isHinted := c.checkNode(group.hintedLeader) && !wasHinted
-		mustWait, wasHinted = !isHinted && group.waitingCalls.first != nil, isHinted
+		mustWait, wasHinted = !isHinted && !group.waitingCalls.IsEmpty(), isHinted
 		c.mutex.Unlock()
 	}
 }
@@ -92,14 +92,14 @@ func (c *Client) searchLeader(group *group, mustWait bool) {
 // startLookup requests the route of the group's first waiting call from target. The returned channel
 // is closed once the response has been applied.
 func (c *Client) startLookup(group *group, target *node) <-chan struct{} {
-	tenant, answered := group.waitingCalls.first.tenant, make(chan struct{})
+	tenant, answered := group.waitingCalls.GetFirst().tenant, make(chan struct{})
 	group.queriedNodes = append(group.queriedNodes, target)
 	go func() {
 		response, err := c.requestRoutes(target, laneLookup, max(lookupTimeout, c.config.SilenceTimeout), []string{tenant.name})
 		c.lock()
 		defer c.unlockAndDeliver()
 		group.queriedNodes = slices.DeleteFunc(group.queriedNodes, func(queried *node) bool { return queried == target })
-		if group.waitingCalls.first != nil { // Otherwise a newer response has ended the search.
+		if !group.waitingCalls.IsEmpty() { // Otherwise a newer response has ended the search.
 			c.applySearchResponse(group, tenant, target, response, GetFailure(err))
 		}
 		close(answered)

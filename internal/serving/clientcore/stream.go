@@ -66,10 +66,10 @@ func (c *Client) enqueueAppend(node *node, call *call) {
 	if call.tenant.lastStream.Load() != stream {
 		call.tenant.lastStream.Store(stream)
 	}
-	previousBytes := stream.queue.costBytes
+	previousBytes := stream.queue.SizeBytes
 	call.state = stateQueued
 	stream.queue.pushCall(call)
-	if stream.isIdle || (previousBytes < fullBatchBytes && stream.queue.costBytes >= fullBatchBytes) {
+	if stream.isIdle || (previousBytes < fullBatchBytes && stream.queue.SizeBytes >= fullBatchBytes) {
 		stream.isIdle = false
 		c.wakeStream(stream)
 	}
@@ -171,7 +171,7 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 		}
 		c.lock()
 		s.isIdle = false
-		if c.drainInbox(&s.inbox); c.finishedCalls.first != nil || c.streamToWake != nil {
+		if c.drainInbox(&s.inbox); !c.finishedCalls.IsEmpty() || c.streamToWake != nil {
 			c.unlockAndDeliver() // Before takeBatch, whose calls cannot expire until they are encoded.
 			c.lock()
 		}
@@ -184,7 +184,7 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 			}
 		}
 		// Under load results and the timer drive the sender, so that no append pays for waking it.
-		isIdle, lastID := s.updateIdleState(delay <= 0 && s.queue.first == nil), s.inFlight.lastID
+		isIdle, lastID := s.updateIdleState(delay <= 0 && s.queue.IsEmpty()), s.inFlight.lastID
 		c.mutex.Unlock()
 
 		if len(batch) > 0 {
@@ -236,7 +236,7 @@ func (s *appendStream) updateIdleState(hasNoWork bool) bool {
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
 	c := s.client
 	isLoaded := len(s.inFlight.calls) >= minBatchingInFlight || len(s.inFlight.calls) > 0 && c.activeCalls.getCount() >= minBatchingCallCount
-	if s.hasResult || !isLoaded || s.queue.costBytes >= fullBatchBytes {
+	if s.hasResult || !isLoaded || s.queue.SizeBytes >= fullBatchBytes {
 		return 0
 	}
 	defaultInterval := min(max(time.Duration(c.streamCount)*intervalPerStream, minDefaultInterval), maxDefaultInterval)
@@ -245,8 +245,8 @@ func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration 
 
 // takeBatch moves up to about fullBatchBytes from the queue to inFlight, and appends those calls to batch.
 func (s *appendStream) takeBatch(batch []*call) []*call {
-	for batchBytes := 0; s.queue.first != nil && batchBytes < fullBatchBytes; {
-		call := s.queue.first
+	for batchBytes := 0; !s.queue.IsEmpty() && batchBytes < fullBatchBytes; {
+		call := s.queue.GetFirst()
 		s.queue.removeCall(call)
 		if call.writer != nil && !call.namePredecessor(s) {
 			continue

@@ -49,10 +49,10 @@ func (w *window) applyResult(call *call, result *fairlogv1.AppendResult) {
 func (c *Client) enterWindow(call *call) bool {
 	w := &call.tenant.window
 	if w.client == nil || w.usedBytes == 0 && c.now-w.grantTime > windowLifetime {
-		w.client, w.calls.sharedBytes = c, &c.heldBytes
+		w.client, w.calls.TotalBytes = c, &c.heldBytes
 		w.limitBytes, w.isGranted = fairlogv1.InitialWindowBytes, false
 	}
-	oldest := w.calls.first
+	oldest := w.calls.GetFirst()
 	if (oldest == nil || call == w.nextCall) && w.hasRoom(call) {
 		w.usedBytes += call.costBytes
 		call.isInWindow = true
@@ -76,7 +76,7 @@ func (c *call) leaveWindow() {
 	w := &c.tenant.window
 	c.isInWindow = false
 	w.usedBytes -= c.costBytes
-	if w.calls.first != nil && !w.isOpened {
+	if !w.calls.IsEmpty() && !w.isOpened {
 		w.isOpened = true
 		w.client.openedWindows = append(w.client.openedWindows, w)
 	}
@@ -86,7 +86,7 @@ func (c *call) leaveWindow() {
 func (c *Client) fillWindows() {
 	for index := 0; index < len(c.openedWindows); index++ {
 		w := c.openedWindows[index]
-		for call := w.calls.first; call != nil && w.hasRoom(call); call = w.calls.first {
+		for call := w.calls.GetFirst(); call != nil && w.hasRoom(call); call = w.calls.GetFirst() {
 			call.detach()
 			// In a lasting backlog every append would be sent with too little time left to be stored.
 			if waitTime := c.now - call.dispatchTime; call.getDeadline()-c.now < waitTime {
