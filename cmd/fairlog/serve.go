@@ -22,9 +22,6 @@ import (
 // The bounds of what a node allocates between two collections. See journal/batching.md.
 const minNodeGarbageBytes, maxNodeGarbageBytes = 96 << 20, 256 << 20
 
-// maxHugePageBytes covers the heap of a busy node, apart from its key filters.
-const maxHugePageBytes = 512 << 20
-
 func init() { rootCommand.AddCommand(newServeCommand()) }
 
 func newServeCommand() *cobra.Command {
@@ -62,7 +59,6 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
-			gctuner.ReserveHugePages(int(min(config.MemoryLimitBytes/2, maxHugePageBytes)))
 			config.PlanMemory().LimitRuntime()
 			gctuner.Start(minNodeGarbageBytes, maxNodeGarbageBytes)
 			err = daemon.Run(command.Context(), config)
