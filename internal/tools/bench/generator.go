@@ -153,6 +153,9 @@ func (g *generator) finishMeasurement() {
 		p.measurement.Outcomes.Acknowledged = p.acknowledgedCount.Load()
 		for index := range p.members {
 			p.measurement.AddTenant(p.members[index].latencies)
+			if index >= len(p.members)/2 { // The members are sorted by descending rate.
+				p.measurement.QuietHalf.Merge(p.members[index].latencies)
+			}
 		}
 	}
 	for _, activity := range g.activities {

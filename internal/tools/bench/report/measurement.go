@@ -51,6 +51,8 @@ type PopulationMeasurement struct {
 	// WorstTenantP99 covers the tenants with at least minTenantSampleCount samples; SmallTenants pools the others.
 	WorstTenantP99 Milliseconds `json:"worst_tenant_p99_ms"`
 	SmallTenants   Histogram    `json:"small_tenants"`
+	// QuietHalf pools the half of the tenants that have the lowest rates.
+	QuietHalf Histogram `json:"quiet_half"`
 
 	Goodput        Throughput `json:"goodput"` // In the scored window.
 	RecoveryBefore Throughput `json:"recovery_before"`
@@ -131,6 +133,7 @@ func (p *PopulationMeasurement) merge(other *PopulationMeasurement) error {
 	}
 	p.WorstTenantP99 = max(p.WorstTenantP99, other.WorstTenantP99)
 	p.SmallTenants.Merge(&other.SmallTenants)
+	p.QuietHalf.Merge(&other.QuietHalf)
 	p.Goodput.Add(other.Goodput)
 	p.RecoveryBefore.Add(other.RecoveryBefore)
 	p.RecoveryAfter.Add(other.RecoveryAfter)

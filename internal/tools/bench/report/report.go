@@ -82,6 +82,9 @@ type Population struct {
 	WorstTenantP99 Milliseconds `json:"worst_tenant_p99_ms"`
 	WorstWindowP99 Milliseconds `json:"worst_window_p99_ms"`
 	WorstSecondP99 Milliseconds `json:"worst_second_p99_ms"`
+	// QuietHalfP99 and QuietHalfFailedCount cover the half of the tenants that have the lowest rates.
+	QuietHalfP99         Milliseconds `json:"quiet_half_p99_ms"`
+	QuietHalfFailedCount uint64       `json:"quiet_half_failed"`
 	Outcomes
 	GoodputPerSecond   float64        `json:"goodput_per_second"`
 	GoodputMBPerSecond float64        `json:"goodput_mb_per_second"`

@@ -85,6 +85,7 @@ func buildPopulation(w *workload.Workload, p *workload.Population, m *Population
 		GoodputPerSecond:   divideOrZero(float64(m.Goodput.Count), activeSeconds),
 		GoodputMBPerSecond: divideOrZero(float64(m.Goodput.Bytes)/1e6, activeSeconds),
 	}
+	result.QuietHalfP99, result.QuietHalfFailedCount = m.QuietHalf.GetPercentile(99), m.QuietHalf.GetInfiniteCount()
 	total := new(Histogram)
 	for index := range m.Windows {
 		total.Merge(&m.Windows[index])
