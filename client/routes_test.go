@@ -97,6 +97,21 @@ func TestSilentLeaderIsAvoided(t *testing.T) {
 	requireEqual(t, "stored keys", cluster.getStoredKeys("a"), []string{"before", "retried", "last attempt"})
 }
 
+// TotalTimeout is below SilenceTimeout, so only another replica's answer can cause the retry.
+func TestSilentLeaderIsAvoidedAsSoonAsItIsReplaced(t *testing.T) {
+	cluster := startCluster(t)
+	retry := client.RetryPolicy{Timeout: 2900 * time.Millisecond, TotalTimeout: 2900 * time.Millisecond}
+	c := cluster.newClient(client.Config{Retry: retry, SilenceTimeout: 3 * time.Second})
+	requireAppend(t, c, "a", "before")
+	cluster.update(func() { cluster.nodes[1].isPaused = true })
+	lookupCount := cluster.getEventCount("GetRoutes")
+	finished := startAppend(newContext(t), c, newRequest("a", "during"))
+	cluster.waitUntil("the client polls", func() bool { return cluster.eventCounts["GetRoutes"] > lookupCount+3 })
+	cluster.setLeader(1, 2)
+	requireNoError(t, <-finished)
+	requireEqual(t, "stored keys", cluster.getStoredKeys("a"), []string{"before", "during"})
+}
+
 func TestUnreachableClusterIsNotUnknown(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.nodes[3].server.Stop()

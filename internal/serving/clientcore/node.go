@@ -52,6 +52,7 @@ type node struct {
 	downTime      time.Duration
 	reconnectTime time.Duration // When its connections are replaced if it is still down.
 	isProbing     bool
+	isWatched     bool // watchIfSilent has checked it since its last response.
 
 	lanes [laneCount]laneState
 
@@ -68,7 +69,7 @@ func (s *laneState) getResponseTime() time.Duration { return time.Duration(s.res
 
 // recordResponse requires Client.mutex.
 func (n *node) recordResponse(lane lane, now time.Duration) {
-	n.responseTime = now
+	n.responseTime, n.isWatched = now, false
 	n.lanes[lane].responseTime.Store(int64(now))
 }
 

@@ -43,7 +43,7 @@ func (c *Client) sweepCalls() {
 	defer c.unlockAndDeliver()
 	hasOpenInbox := c.drainInboxes()
 	nextTime := c.now + c.getSweepInterval()
-	probeTime := c.now - c.config.SilenceTimeout/2
+	suspicionTime, probeTime := c.now-c.getSuspicionDelay(), c.now-c.config.SilenceTimeout/2
 	var expiredCalls []*call
 	for index := range c.activeCalls.entries {
 		entry := &c.activeCalls.entries[index]
@@ -55,6 +55,9 @@ func (c *Client) sweepCalls() {
 			expiredCalls = append(expiredCalls, entry.call)
 		} else {
 			nextTime = min(nextTime, entry.deadline)
+		}
+		if entry.sendTime <= suspicionTime && entry.call.isAtNode() {
+			c.watchIfSilent(entry.call)
 		}
 		if entry.sendTime <= probeTime && entry.call.isAtNode() {
 			c.probeIfSilent(entry.call.node, entry.call.getLane())
