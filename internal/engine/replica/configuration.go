@@ -97,7 +97,7 @@ func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTran
 			return false
 		}
 	}
-	if r.node.ProposeConfChange(change) == nil {
+	if r.getRaft().ProposeConfChange(change) == nil {
 		r.processReady()
 		r.changeIndex = r.log.getLastIndex()
 	}
@@ -129,7 +129,7 @@ func (r *Replica) decodeChange(data []byte) *raftpb.ConfChangeV2 {
 // applyChange applies an encoded configuration change, and returns its context.
 func (r *Replica) applyChange(data []byte) []byte {
 	change := r.decodeChange(data)
-	node := r.node
+	node := r.getRaft()
 	if node == nil { // During replay.
 		node = r.newRawNode()
 	}

@@ -188,7 +188,7 @@ func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer, decoded any
 	}
 	r.catchUpRaft()
 	r.incoming, r.incomingIndex = []Entry{entry}, r.log.getLastIndex()+1
-	if err := r.node.Propose(nil); err != nil {
+	if err := r.getRaft().Propose(nil); err != nil {
 		panic(fmt.Sprintf("group %d: propose in term %d: %v", r.groupID, r.log.term, err))
 	}
 	r.processReady()
@@ -227,7 +227,7 @@ func (r *Replica) deliverMessage(message *Message) {
 }
 
 // stepRaft ignores the error, which only reports a response from a replica that has been removed.
-func (r *Replica) stepRaft(message *raftpb.Message) { _ = r.node.Step(message) }
+func (r *Replica) stepRaft(message *raftpb.Message) { _ = r.getRaft().Step(message) }
 
 // ReleaseMessages sends the messages that were waiting for the WAL to reach durablePosition.
 func (r *Replica) ReleaseMessages(durablePosition uint64) {
@@ -280,8 +280,8 @@ func (r *Replica) holdMessage(message Message) {
 
 // processReady carries out all that raft has decided.
 func (r *Replica) processReady() {
-	for r.node.HasReady() {
-		ready := r.node.Ready()
+	for r.getRaft().HasReady() {
+		ready := r.getRaft().Ready()
 		// The storage write comes first, because a vote request of the same Ready must wait for it.
 		for _, message := range ready.Messages {
 			if message.GetType() == raftpb.MsgStorageAppend && !r.isReplaying {
@@ -297,7 +297,7 @@ func (r *Replica) processReady() {
 		}
 	}
 	r.incoming = nil
-	r.isTransferring = r.IsLeader() && r.node.BasicStatus().LeadTransferee != raft.None
+	r.isTransferring = r.IsLeader() && r.getRaft().BasicStatus().LeadTransferee != raft.None
 }
 
 func (r *Replica) routeMessage(message *raftpb.Message) {

@@ -108,7 +108,15 @@ func (r *Replica) findQuorumIndex() uint64 {
 	return quorumIndex
 }
 
-// catchUpRaft replays what raft has missed, and returns it. Every use of raft must follow a call.
+// getRaft returns raft to a caller that has already caught it up.
+func (r *Replica) getRaft() *raft.RawNode {
+	if r.lag.isBehind && r.node != nil {
+		panic(fmt.Sprintf("group %d: raft is used without the entries above index %d", r.groupID, r.lag.lastIndex))
+	}
+	return r.node
+}
+
+// catchUpRaft replays what raft has missed, and returns it.
 func (r *Replica) catchUpRaft() *raft.RawNode {
 	if !r.lag.isBehind || r.node == nil {
 		return r.node
@@ -120,7 +128,7 @@ func (r *Replica) catchUpRaft() *raft.RawNode {
 		r.stepRaft(message.convertToRaft())
 	}
 	r.lag.acknowledgments = r.lag.acknowledgments[:0]
-	if commitIndex := r.node.BasicStatus().GetCommit(); commitIndex < r.log.appliedIndex {
+	if commitIndex := r.getRaft().BasicStatus().GetCommit(); commitIndex < r.log.appliedIndex {
 		panic(fmt.Sprintf("group %d: appliedIndex=%d exceeds raft's commitIndex=%d", r.groupID, r.log.appliedIndex, commitIndex))
 	}
 	r.isReplaying = true
@@ -143,7 +151,7 @@ func (r *Replica) replayEntries(previousIndex uint64) {
 		return r.log.term, raftpb.EntryNormal
 	})
 	if len(message.Entries) > 0 || !r.IsLeader() {
-		if err := r.node.Step(message); err != nil {
+		if err := r.getRaft().Step(message); err != nil {
 			panic(fmt.Sprintf("group %d: replay the entries above index %d to raft: %v", r.groupID, previousIndex, err))
 		}
 	}
