@@ -25,6 +25,9 @@ command a majority suffices. It needs no quorum. If the statement is false, ackn
 		if err != nil {
 			return err
 		}
-		return printResult(command, response, "confirmed the disk of node %d", nodeID)
+		if len(response.GroupIds) == 0 {
+			return printResult(command, response, "node %d is not waiting: its disk needs no confirmation", nodeID)
+		}
+		return printResult(command, response, "confirmed the disk of node %d for groups %v", nodeID, response.GroupIds)
 	})
 }

@@ -151,6 +151,7 @@ func TestRestoredSnapshotLosesNothingAcknowledged(t *testing.T) {
 func TestTwoZonesResumeAfterRebootsOnceTheirDisksAreConfirmed(t *testing.T) {
 	r := startRollbackTest(t)
 	verifyLoad, expected := r.startLoad(), r.appendPayments("first-", 100)
+	r.checkCommand("node confirm-disk 2", "", 0, "node 2 is not waiting")
 	for nodeID := range uint32(3) {
 		r.requireNoError(r.cluster.Reboot(nodeID + 1))
 	}

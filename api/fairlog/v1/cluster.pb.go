@@ -1361,6 +1361,51 @@ func (x *ConfirmDiskRequest) GetAcceptDataLoss() bool {
 	return false
 }
 
+type ConfirmDiskResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups in which the node was waiting for the confirmation.
+	GroupIds      []uint32 `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDiskResponse) Reset() {
+	*x = ConfirmDiskResponse{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDiskResponse) ProtoMessage() {}
+
+func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ConfirmDiskResponse) GetGroupIds() []uint32 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
 type RecoverNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1372,7 +1417,7 @@ type RecoverNodeRequest struct {
 
 func (x *RecoverNodeRequest) Reset() {
 	*x = RecoverNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1429,7 @@ func (x *RecoverNodeRequest) String() string {
 func (*RecoverNodeRequest) ProtoMessage() {}
 
 func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1442,7 @@ func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverNodeRequest) GetNodeId() uint32 {
@@ -1430,7 +1475,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1487,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1500,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverNodeResponse) GetGroups() []*RecoverNodeResponse_Group {
@@ -1497,7 +1542,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1554,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1567,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1548,7 +1593,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1605,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1618,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1594,7 +1639,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1651,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1664,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1650,7 +1695,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1707,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1720,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1710,7 +1755,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1767,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1780,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1770,7 +1815,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1827,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1840,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -1837,7 +1882,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1894,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1907,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -1952,7 +1997,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2009,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2051,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2063,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2111,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2123,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2171,7 @@ type RecoverNodeResponse_Group struct {
 
 func (x *RecoverNodeResponse_Group) Reset() {
 	*x = RecoverNodeResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2183,7 @@ func (x *RecoverNodeResponse_Group) String() string {
 func (*RecoverNodeResponse_Group) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2196,7 @@ func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *RecoverNodeResponse_Group) GetId() uint32 {
@@ -2180,7 +2225,7 @@ type RecoverNodeResponse_Tenant struct {
 
 func (x *RecoverNodeResponse_Tenant) Reset() {
 	*x = RecoverNodeResponse_Tenant{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2237,7 @@ func (x *RecoverNodeResponse_Tenant) String() string {
 func (*RecoverNodeResponse_Tenant) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2250,7 @@ func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse_Tenant.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse_Tenant) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21, 1}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *RecoverNodeResponse_Tenant) GetName() string {
@@ -2354,7 +2399,9 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"W\n" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"W\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"2\n" +
+	"\x13ConfirmDiskResponse\x12\x1b\n" +
+	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"W\n" +
 	"\x12RecoverNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xb7\x03\n" +
@@ -2407,7 +2454,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
 	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\x12%\n" +
 	"\x0earchive_outage\x18( \x01(\bR\rarchiveOutage\x12%\n" +
-	"\x0earchive_errors\x18) \x01(\bR\rarchiveErrors2\xbf\x11\n" +
+	"\x0earchive_errors\x18) \x01(\bR\rarchiveErrors2\xcd\x11\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2434,8 +2481,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\tDrainNode\x12\x17.fairlog.v1.NodeRequest\x1a\x11.fairlog.v1.Empty\x128\n" +
 	"\n" +
 	"RemoveNode\x12\x17.fairlog.v1.NodeRequest\x1a\x11.fairlog.v1.Empty\x12O\n" +
-	"\x0fCheckSafeToStop\x12\x17.fairlog.v1.NodeRequest\x1a#.fairlog.v1.CheckSafeToStopResponse\x12@\n" +
-	"\vConfirmDisk\x12\x1e.fairlog.v1.ConfirmDiskRequest\x1a\x11.fairlog.v1.Empty\x12N\n" +
+	"\x0fCheckSafeToStop\x12\x17.fairlog.v1.NodeRequest\x1a#.fairlog.v1.CheckSafeToStopResponse\x12N\n" +
+	"\vConfirmDisk\x12\x1e.fairlog.v1.ConfirmDiskRequest\x1a\x1f.fairlog.v1.ConfirmDiskResponse\x12N\n" +
 	"\vRecoverNode\x12\x1e.fairlog.v1.RecoverNodeRequest\x1a\x1f.fairlog.v1.RecoverNodeResponse\x12>\n" +
 	"\n" +
 	"UpdateNode\x12\x1d.fairlog.v1.UpdateNodeRequest\x1a\x11.fairlog.v1.Empty\x12D\n" +
@@ -2458,7 +2505,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
@@ -2480,63 +2527,64 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*UpdateClusterRequest)(nil),       // 17: fairlog.v1.UpdateClusterRequest
 	(*NodeRequest)(nil),                // 18: fairlog.v1.NodeRequest
 	(*ConfirmDiskRequest)(nil),         // 19: fairlog.v1.ConfirmDiskRequest
-	(*RecoverNodeRequest)(nil),         // 20: fairlog.v1.RecoverNodeRequest
-	(*RecoverNodeResponse)(nil),        // 21: fairlog.v1.RecoverNodeResponse
-	(*CheckSafeToStopResponse)(nil),    // 22: fairlog.v1.CheckSafeToStopResponse
-	(*AddGroupsRequest)(nil),           // 23: fairlog.v1.AddGroupsRequest
-	(*TransferLeaderRequest)(nil),      // 24: fairlog.v1.TransferLeaderRequest
-	(*CreateTokenRequest)(nil),         // 25: fairlog.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),        // 26: fairlog.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),         // 27: fairlog.v1.RevokeTokenRequest
-	(*SetFaultsRequest)(nil),           // 28: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),     // 29: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil),    // 30: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil),    // 31: fairlog.v1.GetRoutesResponse.Route
-	(*RecoverNodeResponse_Group)(nil),  // 32: fairlog.v1.RecoverNodeResponse.Group
-	(*RecoverNodeResponse_Tenant)(nil), // 33: fairlog.v1.RecoverNodeResponse.Tenant
-	(*durationpb.Duration)(nil),        // 34: google.protobuf.Duration
-	(*TenantUsage)(nil),                // 35: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),      // 36: google.protobuf.Timestamp
-	(*ListDeletionsRequest)(nil),       // 37: fairlog.v1.ListDeletionsRequest
-	(*RestoreTenantRequest)(nil),       // 38: fairlog.v1.RestoreTenantRequest
-	(*RestoreLogRequest)(nil),          // 39: fairlog.v1.RestoreLogRequest
-	(*GetUsageHistoryRequest)(nil),     // 40: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),        // 41: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),                 // 42: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),           // 43: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),       // 44: fairlog.v1.GetNodeReportRequest
-	(*ListDeletionsResponse)(nil),      // 45: fairlog.v1.ListDeletionsResponse
-	(*RestoreLogResponse)(nil),         // 46: fairlog.v1.RestoreLogResponse
-	(*GetUsageHistoryResponse)(nil),    // 47: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 48: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 49: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 50: fairlog.v1.NodeReport
+	(*ConfirmDiskResponse)(nil),        // 20: fairlog.v1.ConfirmDiskResponse
+	(*RecoverNodeRequest)(nil),         // 21: fairlog.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),        // 22: fairlog.v1.RecoverNodeResponse
+	(*CheckSafeToStopResponse)(nil),    // 23: fairlog.v1.CheckSafeToStopResponse
+	(*AddGroupsRequest)(nil),           // 24: fairlog.v1.AddGroupsRequest
+	(*TransferLeaderRequest)(nil),      // 25: fairlog.v1.TransferLeaderRequest
+	(*CreateTokenRequest)(nil),         // 26: fairlog.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 27: fairlog.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),         // 28: fairlog.v1.RevokeTokenRequest
+	(*SetFaultsRequest)(nil),           // 29: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),     // 30: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil),    // 31: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil),    // 32: fairlog.v1.GetRoutesResponse.Route
+	(*RecoverNodeResponse_Group)(nil),  // 33: fairlog.v1.RecoverNodeResponse.Group
+	(*RecoverNodeResponse_Tenant)(nil), // 34: fairlog.v1.RecoverNodeResponse.Tenant
+	(*durationpb.Duration)(nil),        // 35: google.protobuf.Duration
+	(*TenantUsage)(nil),                // 36: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),      // 37: google.protobuf.Timestamp
+	(*ListDeletionsRequest)(nil),       // 38: fairlog.v1.ListDeletionsRequest
+	(*RestoreTenantRequest)(nil),       // 39: fairlog.v1.RestoreTenantRequest
+	(*RestoreLogRequest)(nil),          // 40: fairlog.v1.RestoreLogRequest
+	(*GetUsageHistoryRequest)(nil),     // 41: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 42: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 43: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 44: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 45: fairlog.v1.GetNodeReportRequest
+	(*ListDeletionsResponse)(nil),      // 46: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 47: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 48: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 49: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 50: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 51: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	29, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	30, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	31, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	34, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	34, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	35, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	34, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
-	34, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	34, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	34, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	30, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	31, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	32, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	35, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	35, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	36, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	35, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	35, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	35, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	35, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	34, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	34, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	34, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
-	34, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	34, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
-	32, // 17: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	33, // 18: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	32, // 19: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	34, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	36, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	34, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	34, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	35, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	35, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	35, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	35, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	35, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	33, // 17: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	34, // 18: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	33, // 19: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	35, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	37, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	35, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	35, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
 	1,  // 24: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
 	4,  // 25: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
 	5,  // 26: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
@@ -2546,28 +2594,28 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	10, // 30: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
 	11, // 31: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
 	12, // 32: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	37, // 33: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	38, // 34: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	39, // 35: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	38, // 33: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	39, // 34: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	40, // 35: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
 	13, // 36: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	40, // 37: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	41, // 38: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	42, // 39: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	43, // 40: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	44, // 41: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	41, // 37: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	42, // 38: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	43, // 39: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	44, // 40: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	45, // 41: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
 	15, // 42: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
 	18, // 43: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
 	18, // 44: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
 	18, // 45: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
 	19, // 46: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	20, // 47: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	21, // 47: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
 	16, // 48: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
 	17, // 49: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	23, // 50: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	24, // 51: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	25, // 52: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	27, // 53: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	28, // 54: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	24, // 50: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	25, // 51: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	26, // 52: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	28, // 53: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	29, // 54: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
 	2,  // 55: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
 	3,  // 56: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
 	8,  // 57: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
@@ -2577,26 +2625,26 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	3,  // 61: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
 	3,  // 62: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
 	0,  // 63: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	45, // 64: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	46, // 64: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
 	3,  // 65: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	46, // 66: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	47, // 66: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
 	14, // 67: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	47, // 68: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	48, // 69: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	48, // 68: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	49, // 69: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
 	0,  // 70: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	49, // 71: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	50, // 72: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	50, // 71: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	51, // 72: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
 	0,  // 73: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
 	0,  // 74: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
 	0,  // 75: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	22, // 76: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	0,  // 77: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.Empty
-	21, // 78: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	23, // 76: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	20, // 77: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
+	22, // 78: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
 	0,  // 79: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
 	0,  // 80: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
 	0,  // 81: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
 	0,  // 82: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	26, // 83: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	27, // 83: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
 	0,  // 84: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
 	0,  // 85: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
 	55, // [55:86] is the sub-list for method output_type
@@ -2616,14 +2664,14 @@ func file_api_fairlog_v1_cluster_proto_init() {
 	file_api_fairlog_v1_usage_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_fairlog_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -97,7 +97,7 @@ type ClusterServiceClient interface {
 	RemoveNode(ctx context.Context, in *NodeRequest, opts ...grpc.CallOption) (*Empty, error)
 	CheckSafeToStop(ctx context.Context, in *NodeRequest, opts ...grpc.CallOption) (*CheckSafeToStopResponse, error)
 	// ConfirmDisk states that the disk of a node's running process is not an old copy. It needs no quorum.
-	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*Empty, error)
+	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error)
 	// RecoverNode rebuilds the groups that have lost their quorum for good from one node's replicas. It needs no quorum.
 	RecoverNode(ctx context.Context, in *RecoverNodeRequest, opts ...grpc.CallOption) (*RecoverNodeResponse, error)
 	UpdateNode(ctx context.Context, in *UpdateNodeRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -342,9 +342,9 @@ func (c *clusterServiceClient) CheckSafeToStop(ctx context.Context, in *NodeRequ
 	return out, nil
 }
 
-func (c *clusterServiceClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *clusterServiceClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(ConfirmDiskResponse)
 	err := c.cc.Invoke(ctx, ClusterService_ConfirmDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -477,7 +477,7 @@ type ClusterServiceServer interface {
 	RemoveNode(context.Context, *NodeRequest) (*Empty, error)
 	CheckSafeToStop(context.Context, *NodeRequest) (*CheckSafeToStopResponse, error)
 	// ConfirmDisk states that the disk of a node's running process is not an old copy. It needs no quorum.
-	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*Empty, error)
+	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error)
 	// RecoverNode rebuilds the groups that have lost their quorum for good from one node's replicas. It needs no quorum.
 	RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error)
 	UpdateNode(context.Context, *UpdateNodeRequest) (*Empty, error)
@@ -565,7 +565,7 @@ func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *NodeReques
 func (UnimplementedClusterServiceServer) CheckSafeToStop(context.Context, *NodeRequest) (*CheckSafeToStopResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSafeToStop not implemented")
 }
-func (UnimplementedClusterServiceServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*Empty, error) {
+func (UnimplementedClusterServiceServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
 }
 func (UnimplementedClusterServiceServer) RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error) {

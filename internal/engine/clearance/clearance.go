@@ -172,17 +172,23 @@ func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) {
 }
 
 // ConfirmDisk records the operator's statement that this boot's disk is not an old copy. If the disk is known
-// to be one, it fails unless acceptsDataLoss is set.
-func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) *fairlogv1.Failure {
+// to be one, it fails unless acceptsDataLoss is set. It returns the groups whose replicas were waiting for that.
+func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []uint32, _ *fairlogv1.Failure) {
 	isRolledBack := func(m *member) bool { return s.getVerdict(m).IsOld() }
 	if !acceptsDataLoss && slices.ContainsFunc(s.members, isRolledBack) {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
 			"the disk of node %d is an old copy: start the other nodes of its groups, or add --accept-data-loss", s.NodeID)
 	}
-	s.Logger.Warn("an operator has confirmed the disk", "accept_data_loss", acceptsDataLoss)
+	for _, m := range s.members {
+		if kind, _ := s.describeWait(m); kind == KindUnconfirmed || kind == KindRolledBack {
+			groupIDs = append(groupIDs, m.groupID)
+		}
+	}
+	slices.Sort(groupIDs)
+	s.Logger.Warn("an operator has confirmed the disk", "accept_data_loss", acceptsDataLoss, "groups", groupIDs)
 	s.isDiskConfirmed, s.acceptsDataLoss = true, s.acceptsDataLoss || acceptsDataLoss
 	s.AdvanceReplicas(now)
-	return nil
+	return groupIDs, nil
 }
 
 func (s *Set) getVerdict(m *member) continuity.Verdict {

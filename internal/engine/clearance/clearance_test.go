@@ -159,7 +159,7 @@ func TestTwoOldDisksWaitUntilTheOperatorAcceptsDataLoss(t *testing.T) {
 		old.IsRolledBack = true
 		f.testimonies[witnessID] = witness.Testimony{LostMark: witness.Mark{BootID: 15}}
 		f.receiveAnswers(makeState(2, 10, 1, 2, 3), old)
-		if failure := f.set.ConfirmDisk(0, false); failure.GetReason() != fairlogv1.Reason_FAILED_PRECONDITION {
+		if _, failure := f.set.ConfirmDisk(0, false); failure.GetReason() != fairlogv1.Reason_FAILED_PRECONDITION {
 			t.Fatalf("failure of ConfirmDisk = %v, expected FAILED_PRECONDITION", failure)
 		}
 		f.expectStarted(expected)

@@ -42,7 +42,7 @@ func (h clearanceHost) HandleStart(groupID uint32) {
 }
 
 // ConfirmDisk implements nodeapi.Engine.
-func (n *Node) ConfirmDisk(acceptsDataLoss bool) *fairlogv1.Failure {
+func (n *Node) ConfirmDisk(acceptsDataLoss bool) ([]uint32, *fairlogv1.Failure) {
 	return n.clearance.ConfirmDisk(n.loop.Now(), acceptsDataLoss)
 }
 

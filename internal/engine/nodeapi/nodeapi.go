@@ -67,7 +67,8 @@ type Engine interface {
 	RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known
 	// to be one, it fails unless acceptsDataLoss is set.
-	ConfirmDisk(acceptsDataLoss bool) *fairlogv1.Failure
+	// It returns the groups in which the node was waiting for that.
+	ConfirmDisk(acceptsDataLoss bool) ([]uint32, *fairlogv1.Failure)
 	// RankTenants renews the Tenants and TenantCounts of later reports. It visits a few tenants in each round of
 	// the loop, so that commits continue meanwhile. Concurrent calls share one scan.
 	RankTenants(done func())

@@ -7,16 +7,30 @@ import (
 )
 
 // ConfirmDisk passes the request directly to its node, so it needs no quorum.
-func (s clusterService) ConfirmDisk(ctx context.Context, request *fairlogv1.ConfirmDiskRequest) (*fairlogv1.Empty, error) {
+func (s clusterService) ConfirmDisk(
+	ctx context.Context, request *fairlogv1.ConfirmDiskRequest,
+) (*fairlogv1.ConfirmDiskResponse, error) {
 	if failure := requireAdmin(ctx); failure != nil {
-		return answerEmpty(failure)
+		return nil, newStatusError(failure)
 	}
 	if request.NodeId == s.options.NodeID {
-		return answerEmpty(s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { done(s.engine.ConfirmDisk(request.AcceptDataLoss)) }))
+		return s.confirmOwnDisk(ctx, request.AcceptDataLoss)
 	}
 	service, failure := s.connectRunningNode(ctx, request.NodeId)
 	if failure != nil {
-		return answerEmpty(failure)
+		return nil, newStatusError(failure)
 	}
 	return service.ConfirmDisk(ctx, request)
+}
+
+func (s *Server) confirmOwnDisk(ctx context.Context, acceptsDataLoss bool) (*fairlogv1.ConfirmDiskResponse, error) {
+	response := &fairlogv1.ConfirmDiskResponse{}
+	if failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) {
+		var failure *fairlogv1.Failure
+		response.GroupIds, failure = s.engine.ConfirmDisk(acceptsDataLoss)
+		done(failure)
+	}); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	return response, nil
 }

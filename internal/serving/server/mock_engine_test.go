@@ -265,7 +265,7 @@ func (e *mockEngine) GetReport() *fairlogv1.NodeReport {
 
 func (e *mockEngine) Shutdown(done func()) { done() }
 
-func (e *mockEngine) ConfirmDisk(bool) *fairlogv1.Failure { return nil }
+func (e *mockEngine) ConfirmDisk(bool) ([]uint32, *fairlogv1.Failure) { return nil, nil }
 
 func (e *mockEngine) RecoverGroups(_ *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
 	done(nil)

@@ -220,7 +220,7 @@ func (s *simulation) confirmDisk(m *machine) bool {
 		return false
 	}
 	p.Post(func() {
-		if p.engine.ConfirmDisk(false) == nil {
+		if _, failure := p.engine.ConfirmDisk(false); failure == nil {
 			return
 		}
 		// An old disk of a peer can hold a mark that m lost in an earlier rollback.

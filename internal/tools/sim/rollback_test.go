@@ -64,7 +64,10 @@ func (s *script) expectProblem(m *machine, kind, text string) {
 
 func (s *script) requestConfirmation(m *machine, acceptsDataLoss bool) *answer {
 	result, p := &answer{script: s}, m.process
-	p.Post(func() { result.setResult(p.engine.ConfirmDisk(acceptsDataLoss)) })
+	p.Post(func() {
+		_, failure := p.engine.ConfirmDisk(acceptsDataLoss)
+		result.setResult(failure)
+	})
 	return result
 }
 

@@ -86,6 +86,8 @@ type Cluster struct {
 	PointCapacity uint64 `protobuf:"varint,7,opt,name=point_capacity,json=pointCapacity,proto3" json:"point_capacity,omitempty"`
 	// Raft term of the command at version; 0 if unknown.
 	Term uint64 `protobuf:"varint,60,opt,name=term,proto3" json:"term,omitempty"`
+	// The number of groups that the spec created, with the metadata group. 0 in a cluster of format version 1.
+	FoundingGroupCount uint32 `protobuf:"varint,61,opt,name=founding_group_count,json=foundingGroupCount,proto3" json:"founding_group_count,omitempty"`
 	// The format version that every registered node supports. 0 means 1.
 	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The p99 commit latency that in-share appends are to meet. 0 selects the default.
@@ -184,6 +186,13 @@ func (x *Cluster) GetPointCapacity() uint64 {
 func (x *Cluster) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Cluster) GetFoundingGroupCount() uint32 {
+	if x != nil {
+		return x.FoundingGroupCount
 	}
 	return 0
 }
@@ -503,8 +512,10 @@ type Tenant struct {
 	// The epochs after the first, oldest first.
 	Epochs []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record may be deleted.
-	Hold        bool  `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
-	MaxKeyAgeNs int64 `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
+	Hold bool `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
+	// From a recovery of the metadata group until the tenant's log is verified: the last version that survived.
+	SurvivingVersion uint64 `protobuf:"varint,60,opt,name=surviving_version,json=survivingVersion,proto3" json:"surviving_version,omitempty"`
+	MaxKeyAgeNs      int64  `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
 	// Set if a restore created the tenant.
 	Origin *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Set during a move that began in format version 2 or later.
@@ -646,6 +657,13 @@ func (x *Tenant) GetHold() bool {
 		return x.Hold
 	}
 	return false
+}
+
+func (x *Tenant) GetSurvivingVersion() uint64 {
+	if x != nil {
+		return x.SurvivingVersion
+	}
+	return 0
 }
 
 func (x *Tenant) GetMaxKeyAgeNs() int64 {
@@ -887,6 +905,7 @@ type Command struct {
 	//	*Command_RecoverGroups
 	//	*Command_FinishRecovery
 	//	*Command_AdoptLogs
+	//	*Command_VerifyLogs
 	//	*Command_StartArchive
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
@@ -1109,6 +1128,15 @@ func (x *Command) GetAdoptLogs() *AdoptLogs {
 	return nil
 }
 
+func (x *Command) GetVerifyLogs() *VerifyLogs {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_VerifyLogs); ok {
+			return x.VerifyLogs
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartArchive() *StartArchive {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_StartArchive); ok {
@@ -1259,6 +1287,10 @@ type Command_AdoptLogs struct {
 	AdoptLogs *AdoptLogs `protobuf:"bytes,25,opt,name=adopt_logs,json=adoptLogs,proto3,oneof"`
 }
 
+type Command_VerifyLogs struct {
+	VerifyLogs *VerifyLogs `protobuf:"bytes,60,opt,name=verify_logs,json=verifyLogs,proto3,oneof"`
+}
+
 type Command_StartArchive struct {
 	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
 }
@@ -1324,6 +1356,8 @@ func (*Command_RecoverGroups) isCommand_Operation() {}
 func (*Command_FinishRecovery) isCommand_Operation() {}
 
 func (*Command_AdoptLogs) isCommand_Operation() {}
+
+func (*Command_VerifyLogs) isCommand_Operation() {}
 
 func (*Command_StartArchive) isCommand_Operation() {}
 
@@ -1821,6 +1855,69 @@ func (x *RecoverGroups) GetGroups() []*RecoverGroups_LostGroup {
 	return nil
 }
 
+// VerifyLogs follows a recovery of the metadata group, for a group that has kept its quorum. It begins an epoch for
+// each tenant whose log was sealed or dropped, because the tenant may have continued in a log that is lost.
+type VerifyLogs struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The version of the metadata that the logs were compared with.
+	MetadataVersion uint64                 `protobuf:"varint,2,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
+	EndedLogs       []*VerifyLogs_EndedLog `protobuf:"bytes,3,rep,name=ended_logs,json=endedLogs,proto3" json:"ended_logs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *VerifyLogs) Reset() {
+	*x = VerifyLogs{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyLogs) ProtoMessage() {}
+
+func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyLogs.ProtoReflect.Descriptor instead.
+func (*VerifyLogs) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *VerifyLogs) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *VerifyLogs) GetMetadataVersion() uint64 {
+	if x != nil {
+		return x.MetadataVersion
+	}
+	return 0
+}
+
+func (x *VerifyLogs) GetEndedLogs() []*VerifyLogs_EndedLog {
+	if x != nil {
+		return x.EndedLogs
+	}
+	return nil
+}
+
 // AdoptLogs replaces the logs of tenants by others that a move has left on the survivor of a recovery.
 // It skips each one unless both groups are still being recovered.
 type AdoptLogs struct {
@@ -1832,7 +1929,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1941,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1954,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -1884,7 +1981,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1993,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2006,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -1965,7 +2062,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2074,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2087,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -2026,7 +2123,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2135,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2148,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -2117,7 +2214,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2226,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2239,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -2186,7 +2283,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2295,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2308,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -2239,7 +2336,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2348,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2361,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -2295,7 +2392,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2404,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2417,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -2356,7 +2453,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2465,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2478,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -2410,7 +2507,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2519,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2567,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2579,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2621,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2633,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,6 +2670,66 @@ func (x *RecoverGroups_LostGroup) GetMemberReplicas() []uint64 {
 	return nil
 }
 
+type VerifyLogs_EndedLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Sealed        bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyLogs_EndedLog) Reset() {
+	*x = VerifyLogs_EndedLog{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyLogs_EndedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyLogs_EndedLog) ProtoMessage() {}
+
+func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyLogs_EndedLog.ProtoReflect.Descriptor instead.
+func (*VerifyLogs_EndedLog) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *VerifyLogs_EndedLog) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *VerifyLogs_EndedLog) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *VerifyLogs_EndedLog) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
 type AdoptLogs_Adoption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CurrentLogId  uint64                 `protobuf:"varint,1,opt,name=current_log_id,json=currentLogId,proto3" json:"current_log_id,omitempty"`
@@ -2584,7 +2741,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2753,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2766,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -2648,7 +2805,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2817,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2830,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -2722,7 +2879,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xba\x05\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xec\x05\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -2731,7 +2888,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\atenants\x18\x05 \x03(\v2\x18.fairlog.metadata.TenantR\atenants\x12*\n" +
 	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12%\n" +
 	"\x0epoint_capacity\x18\a \x01(\x04R\rpointCapacity\x12\x12\n" +
-	"\x04term\x18< \x01(\x04R\x04term\x12%\n" +
+	"\x04term\x18< \x01(\x04R\x04term\x120\n" +
+	"\x14founding_group_count\x18= \x01(\rR\x12foundingGroupCount\x12%\n" +
 	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\x12*\n" +
 	"\x11latency_target_ns\x18\t \x01(\x03R\x0flatencyTargetNs\x12;\n" +
 	"\n" +
@@ -2766,7 +2924,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bRecovery\x12*\n" +
 	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xf8\x04\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xa5\x05\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -2784,7 +2942,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12\"\n" +
 	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
-	"\x04hold\x18\x15 \x01(\bR\x04hold\x12#\n" +
+	"\x04hold\x18\x15 \x01(\bR\x04hold\x12+\n" +
+	"\x11surviving_version\x18< \x01(\x04R\x10survivingVersion\x12#\n" +
 	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
 	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"`\n" +
@@ -2803,7 +2962,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\"\n" +
-	"\rlost_key_time\x18\x04 \x01(\x03R\vlostKeyTime\"\xc7\x0e\n" +
+	"\rlost_key_time\x18\x04 \x01(\x03R\vlostKeyTime\"\x88\x0f\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -2830,7 +2989,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0erecover_groups\x18\x17 \x01(\v2\x1f.fairlog.metadata.RecoverGroupsH\x00R\rrecoverGroups\x12K\n" +
 	"\x0ffinish_recovery\x18\x18 \x01(\v2 .fairlog.metadata.FinishRecoveryH\x00R\x0efinishRecovery\x12<\n" +
 	"\n" +
-	"adopt_logs\x18\x19 \x01(\v2\x1b.fairlog.metadata.AdoptLogsH\x00R\tadoptLogs\x12E\n" +
+	"adopt_logs\x18\x19 \x01(\v2\x1b.fairlog.metadata.AdoptLogsH\x00R\tadoptLogs\x12?\n" +
+	"\vverify_logs\x18< \x01(\v2\x1c.fairlog.metadata.VerifyLogsH\x00R\n" +
+	"verifyLogs\x12E\n" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
@@ -2885,7 +3046,18 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tLostGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12*\n" +
 	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12'\n" +
-	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\"\xb3\x01\n" +
+	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\"\xeb\x01\n" +
+	"\n" +
+	"VerifyLogs\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12)\n" +
+	"\x10metadata_version\x18\x02 \x01(\x04R\x0fmetadataVersion\x12D\n" +
+	"\n" +
+	"ended_logs\x18\x03 \x03(\v2%.fairlog.metadata.VerifyLogs.EndedLogR\tendedLogs\x1aQ\n" +
+	"\bEndedLog\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\bR\x06sealed\"\xb3\x01\n" +
 	"\tAdoptLogs\x12B\n" +
 	"\tadoptions\x18\x01 \x03(\v2$.fairlog.metadata.AdoptLogs.AdoptionR\tadoptions\x1ab\n" +
 	"\bAdoption\x12$\n" +
@@ -2960,7 +3132,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -2980,83 +3152,87 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*SettleGroup)(nil),             // 15: fairlog.metadata.SettleGroup
 	(*RaiseFormatVersion)(nil),      // 16: fairlog.metadata.RaiseFormatVersion
 	(*RecoverGroups)(nil),           // 17: fairlog.metadata.RecoverGroups
-	(*AdoptLogs)(nil),               // 18: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 19: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 20: fairlog.metadata.StartArchive
-	(*Origin)(nil),                  // 21: fairlog.metadata.Origin
-	(*IDReservation)(nil),           // 22: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 23: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 24: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 25: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 26: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 27: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 28: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 29: fairlog.metadata.RecoverGroups.LostGroup
-	(*AdoptLogs_Adoption)(nil),      // 30: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 31: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 32: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 33: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 34: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 35: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 36: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 37: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 38: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 39: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 40: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 41: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 42: fairlog.v1.CancelMoveRequest
+	(*VerifyLogs)(nil),              // 18: fairlog.metadata.VerifyLogs
+	(*AdoptLogs)(nil),               // 19: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 20: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 21: fairlog.metadata.StartArchive
+	(*Origin)(nil),                  // 22: fairlog.metadata.Origin
+	(*IDReservation)(nil),           // 23: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 24: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 25: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 26: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 27: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 28: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 29: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 30: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 31: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 32: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 33: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 34: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 35: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 36: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 37: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 38: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 39: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 40: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 41: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 42: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 43: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 44: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	5,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	7,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	22, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	25, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	23, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	26, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
 	0,  // 6: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
 	4,  // 7: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
 	8,  // 8: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	21, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	22, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
 	6,  // 10: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	32, // 11: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	33, // 12: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	34, // 13: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	35, // 14: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	34, // 11: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	35, // 12: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	36, // 13: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	37, // 14: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
 	10, // 15: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	36, // 16: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	37, // 17: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	37, // 18: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	38, // 16: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	39, // 17: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	39, // 18: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
 	14, // 19: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
 	15, // 20: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	38, // 21: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	39, // 22: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	40, // 21: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	41, // 22: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
 	13, // 23: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
 	16, // 24: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	40, // 25: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	41, // 26: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	42, // 25: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	43, // 26: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
 	17, // 27: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	19, // 28: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	18, // 29: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	20, // 30: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	23, // 31: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	24, // 32: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	26, // 33: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	42, // 34: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	11, // 35: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	12, // 36: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	27, // 37: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	28, // 38: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	29, // 39: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	30, // 40: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	5,  // 41: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	31, // 42: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	31, // 43: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	26, // 44: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	20, // 28: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	19, // 29: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	18, // 30: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	21, // 31: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	24, // 32: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	25, // 33: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	27, // 34: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	44, // 35: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	11, // 36: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	12, // 37: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	28, // 38: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	29, // 39: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	30, // 40: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	31, // 41: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	32, // 42: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	5,  // 43: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	33, // 44: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	33, // 45: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	27, // 46: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -3084,6 +3260,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_RecoverGroups)(nil),
 		(*Command_FinishRecovery)(nil),
 		(*Command_AdoptLogs)(nil),
+		(*Command_VerifyLogs)(nil),
 		(*Command_StartArchive)(nil),
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
@@ -3103,7 +3280,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
