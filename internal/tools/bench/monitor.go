@@ -114,12 +114,12 @@ func (m *monitor) run(ctx context.Context) {
 	var timeline sync.WaitGroup
 	defer timeline.Wait()
 	timeline.Go(func() {
-		previousStealTime, _ := readStealTime() // An error repeats below.
+		previousStealTime, _ := ReadStealTime() // An error repeats below.
 		for second := 1; time.Duration(second)*time.Second <= r.workload.Duration; second++ {
 			if !r.clock.sleepUntil(ctx, time.Duration(second)*time.Second) {
 				return
 			}
-			if stealTime, err := readStealTime(); err == nil {
+			if stealTime, err := ReadStealTime(); err == nil {
 				r.measurement.StealPercents = append(r.measurement.StealPercents, float64((stealTime-previousStealTime).Milliseconds())/10)
 				previousStealTime = stealTime
 			}
@@ -226,8 +226,8 @@ func readRSSBytes(pid int) (uint64, error) {
 	return uint64(stat.ResidentMemory()), err
 }
 
-// readStealTime returns the mean steal time of this machine's processors since its boot. It fails without Linux's /proc.
-func readStealTime() (time.Duration, error) {
+// ReadStealTime returns the mean steal time of this machine's processors since its boot. It fails without Linux's /proc.
+func ReadStealTime() (time.Duration, error) {
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, err

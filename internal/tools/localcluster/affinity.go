@@ -14,6 +14,18 @@ func makePinningCommand(nodeIndex, coreCount int) ([]string, error) {
 	if coreCount == 0 {
 		return nil, nil
 	}
+	available, err := ListAvailableCores()
+	if err != nil {
+		return nil, err
+	}
+	if coreCount < 0 || coreCount > len(available)/(nodeIndex+1) {
+		return nil, fmt.Errorf("cannot give %d nodes %d cores each: %d cores are available", nodeIndex+1, coreCount, len(available))
+	}
+	return MakeTasksetCommand(available[len(available)-(nodeIndex+1)*coreCount:][:coreCount]), nil
+}
+
+// ListAvailableCores returns the cores that this process may use. Pinned nodes get the last ones.
+func ListAvailableCores() ([]uint64, error) {
 	process, err := procfs.Self()
 	if err != nil {
 		return nil, fmt.Errorf("list the available cores: %w", err)
@@ -22,13 +34,14 @@ func makePinningCommand(nodeIndex, coreCount int) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the available cores: %w", err)
 	}
-	available := status.CpusAllowedList
-	if coreCount < 0 || coreCount > len(available)/(nodeIndex+1) {
-		return nil, fmt.Errorf("cannot give %d nodes %d cores each: %d cores are available", nodeIndex+1, coreCount, len(available))
+	return status.CpusAllowedList, nil
+}
+
+// MakeTasksetCommand returns the command prefix that restricts a process to cores.
+func MakeTasksetCommand(cores []uint64) []string {
+	var names []string
+	for _, core := range cores {
+		names = append(names, strconv.FormatUint(core, 10))
 	}
-	var cores []string
-	for _, core := range available[len(available)-(nodeIndex+1)*coreCount:][:coreCount] {
-		cores = append(cores, strconv.FormatUint(core, 10))
-	}
-	return []string{"taskset", "--cpu-list", strings.Join(cores, ",")}, nil
+	return []string{"taskset", "--cpu-list", strings.Join(names, ",")}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -34,6 +36,7 @@ const (
 var (
 	payload     = make([]byte, fairlogv1.MaxPayloadBytes)
 	jsonPayload = base64.StdEncoding.EncodeToString(payload[:12<<20])
+	neighborTLS *tls.Config // Nil for plaintext.
 )
 
 // behavior makes some calls. It is repeated at once whatever they return, so it ignores every retry hint and window.
@@ -78,10 +81,17 @@ type connection struct {
 // dialSocket limits the send buffer. Thousands of full ones would exhaust the TCP memory that the nodes' kernel has.
 func dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err == nil {
-		_ = socket.(*net.TCPConn).SetWriteBuffer(128 << 10)
+	if err != nil {
+		return nil, err
 	}
-	return socket, err
+	_ = socket.(*net.TCPConn).SetWriteBuffer(128 << 10)
+	if neighborTLS == nil {
+		return socket, nil
+	}
+	config := neighborTLS.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	config.NextProtos = []string{http2.NextProtoTLS}
+	return tls.Client(socket, config), nil
 }
 
 func dialNode(variable string) *grpc.ClientConn {
@@ -102,7 +112,7 @@ func runNeighbor(ctx context.Context, act behavior) {
 	for range *connectionCount {
 		go func() {
 			c := &connection{leader: dialNode(leaderVariable), follower: dialNode(followerVariable)}
-			c.log, c.http.Transport = fairlogv1.NewLogServiceClient(c.leader), &http.Transport{}
+			c.log, c.http.Transport = fairlogv1.NewLogServiceClient(c.leader), &http.Transport{TLSClientConfig: neighborTLS}
 			for ctx.Err() == nil {
 				act(ctx, c)
 				callCount.Add(1)
@@ -205,7 +215,8 @@ func reconnect(ctx context.Context, _ *connection) {
 
 func newSDKClient() *client.Client {
 	sdk, err := client.New(context.Background(), client.Config{
-		Endpoints: []string{os.Getenv(leaderVariable)}, Token: os.Getenv(tokenVariable), Retry: client.RetryPolicy{IgnoreRetryAfter: true},
+		Endpoints: []string{os.Getenv(leaderVariable)}, Token: os.Getenv(tokenVariable), TLS: neighborTLS,
+		Retry: client.RetryPolicy{IgnoreRetryAfter: true},
 	})
 	if err != nil {
 		panic(err)
@@ -241,7 +252,7 @@ func callHTTP(method, record string) behavior {
 }
 
 func newHTTPRequest(ctx context.Context, method, path string) *http.Request {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+os.Getenv(httpVariable)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, formatURL(neighborTLS, os.Getenv(httpVariable), path), nil)
 	if err != nil {
 		panic(err)
 	}

@@ -14,7 +14,12 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
-const payerTenant = "payer"
+const (
+	payerTenant = "payer"
+	// The payer's calls are not scored for warmupTime. The neighbor starts at aloneTime.
+	warmupTime = 500 * time.Millisecond
+	aloneTime  = 2 * time.Second
+)
 
 // callKind is a kind of the payer's calls. The latency limit applies to those below connectAndRead.
 type callKind int
@@ -52,13 +57,13 @@ func (r *payerResult) addOutcome(kind callKind, err error, latency time.Duration
 	}
 }
 
-func (r *payerResult) findQuantile(kind callKind, quantile float64) time.Duration {
-	latencies := r.latencies[kind]
-	if len(latencies) == 0 {
-		return 0
+// computeP99s returns the p99 of each kind of call to which the latency limit applies.
+func (r *payerResult) computeP99s() (p99s []time.Duration) {
+	for _, latencies := range r.latencies[:connectAndRead] {
+		slices.Sort(latencies)
+		p99s = append(p99s, latencies[len(latencies)*99/100])
 	}
-	slices.Sort(latencies)
-	return latencies[int(quantile*float64(len(latencies)))]
+	return p99s
 }
 
 // payer appends and reads 1 KB with the SDK, and with unary calls that a follower forwards. Each call has one attempt.
@@ -69,35 +74,43 @@ type payer struct {
 	lastOffset atomic.Uint64 // Of an acknowledged append.
 }
 
-func runPayer(ctx context.Context, config client.Config, followerAddress string) *payerResult {
+// runPayer returns the results of the calls before the neighbor's start, and of those after it.
+func runPayer(ctx context.Context, config client.Config, followerAddress string) (alone, beside *payerResult, _ error) {
 	config.Retry.Attempts = 1
 	sdk, err := client.New(ctx, config)
 	if err != nil {
-		return &payerResult{failures: []error{err}}
+		return nil, nil, err
 	}
 	defer func() { _ = sdk.Close() }()
-	follower, err := localcluster.NewConnection(followerAddress, config.Token, nil)
+	follower, err := localcluster.NewConnection(followerAddress, config.Token, config.TLS)
 	if err != nil {
-		return &payerResult{failures: []error{err}}
+		return nil, nil, err
 	}
 	defer func() { _ = follower.Close() }()
 	if err := sdk.LoadRoutes(ctx, payerTenant); err != nil {
-		return &payerResult{failures: []error{err}}
+		return nil, nil, err
 	}
-	p, result := &payer{config: config, sdk: sdk, follower: fairlogv1.NewLogServiceClient(follower)}, new(payerResult)
+	p := &payer{config: config, sdk: sdk, follower: fairlogv1.NewLogServiceClient(follower)}
+	warmup, alone, beside := new(payerResult), new(payerResult), new(payerResult)
 	var calls sync.WaitGroup
 	startTime := time.Now()
-	for index := range duration.Milliseconds() {
-		time.Sleep(time.Until(startTime.Add(time.Duration(index) * time.Millisecond)))
-		sendTime := time.Now()
+	for offset := time.Duration(0); offset < aloneTime+*duration; offset += time.Millisecond {
+		time.Sleep(time.Until(startTime.Add(offset)))
+		sendTime, result := time.Now(), warmup
+		if offset >= aloneTime {
+			result = beside
+		} else if offset >= warmupTime {
+			result = alone
+		}
 		for kind := range callKindCount {
-			if index%callIntervalsMs[kind] == 0 {
+			if offset.Milliseconds()%callIntervalsMs[kind] == 0 {
 				calls.Go(func() { result.addOutcome(kind, p.makeCall(ctx, kind), time.Since(sendTime)) })
 			}
 		}
 	}
 	calls.Wait()
-	return result
+	beside.failures = slices.Concat(warmup.failures, alone.failures, beside.failures)
+	return alone, beside, nil
 }
 
 func (p *payer) makeCall(ctx context.Context, kind callKind) (err error) {
