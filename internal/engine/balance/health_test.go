@@ -10,21 +10,22 @@ func TestSlowVerdictNeedsAPersistentExcessOfCommitDelay(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		// In milliseconds. ownDelays has one value for each interval, and repeats.
-		ownDelays, peerDelays []time.Duration
+		ownDelays, peerDelays []int
 		maxIntervalCount      int // Until the verdict; 0 if there must be none.
 	}{
-		{"large excess", []time.Duration{40}, []time.Duration{4, 4}, 6},
-		{"small excess", []time.Duration{10}, []time.Duration{4, 4}, 32},
-		{"excess in every other interval", []time.Duration{40, 4}, []time.Duration{4, 4}, 21},
-		{"isolated stalls", []time.Duration{250, 4, 4, 4, 4, 4, 4, 4}, []time.Duration{4, 4}, 0},
-		{"uniform overload", []time.Duration{120, 60}, []time.Duration{70, 80}, 0},
-		{"one peer is slow too", []time.Duration{40}, []time.Duration{4, 40}, 0},
-		{"one peer has only a path delay", []time.Duration{40}, []time.Duration{4, 0}, 6},
+		{"large excess", []int{40}, []int{4, 4}, 6},
+		{"small excess", []int{10}, []int{4, 4}, 32},
+		{"excess in every other interval", []int{40, 4}, []int{4, 4}, 21},
+		{"isolated stalls", []int{250, 4, 4, 4, 4, 4, 4, 4}, []int{4, 4}, 0},
+		{"uniform overload", []int{120, 60}, []int{70, 80}, 0},
+		{"one peer is slow too", []int{40}, []int{4, 40}, 0},
+		{"one peer has only a path delay", []int{40}, []int{4, 0}, 6},
 	} {
 		c, actual := newCell(), 0
-		c.b.CommitDelay, c.c.CommitDelay = test.peerDelays[0]*millisecond, test.peerDelays[1]*millisecond
+		c.b.CommitDelay = time.Duration(test.peerDelays[0]) * millisecond
+		c.c.CommitDelay = time.Duration(test.peerDelays[1]) * millisecond
 		for index := 0; index < 1000 && actual == 0; index++ {
-			c.self.CommitDelay = test.ownDelays[index%len(test.ownDelays)] * millisecond
+			c.self.CommitDelay = time.Duration(test.ownDelays[index%len(test.ownDelays)]) * millisecond
 			if c.waitForTransfer(interval).Cause == CauseSlow {
 				actual = index + 1
 			}
