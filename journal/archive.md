@@ -59,3 +59,5 @@ every record anyway to rebuild the keys, and two clusters would own one object.
 - **That uploads should wait for sorts.** After an outage on a congested disk, the backlog's reads compete with sorting, and an unsorted run costs an upload one disk operation per append.
   Pausing uploads while two sorts were running made the catch-up slower, in one run each: 1.07 GB were pending after 80 s, against 0.53. This is open.
 - **That `file://` is shared.** With a directory of its own on each node, one node's disk would have held the only copy. Eviction now waits until every replica's node has seen the archive.
+- **That a survivor's applied state names its chain.** A copy skips evicted appends as it skips trimmed ones, so a recovery from an unfinished refill or move showed them as trimmed, or
+  the whole log as empty. Storing the source's description with each skip would need three format changes, and misses the logs that the copy has not reached. The recovery reads the head from the bucket instead.

@@ -23,8 +23,11 @@ A simulator test searches every file of every node for the tenant's records and 
 
 The first version skipped an empty WAL segment, and recovery then quarantined an undamaged disk. Seed 5971 of a sweep found that (fixed in 378729a).
 
+An erasure first started only when a node dropped a log. An isolated leader's uncommitted append creates no log, so its bytes stayed in the WAL while the deletion
+was reported as erased. Starting one whenever a replica discards entries would rewrite the WAL after each failover. Instead every group commits one entry after a deletion,
+and every node erases once all of its replicas have applied theirs.
+
 ## Open
 
 - The deadline of 24 hours is an estimate. No erasure has run on terabytes.
-- Entries of a log that a node received but never applied do not start an erasure there.
 - One deletion can rewrite the whole key index.

@@ -16,6 +16,11 @@ const (
 	erasurePauseFactor = 10
 	// After erasureGraceCheckpoints checkpoint intervals, an erasure no longer waits for retention or for lagging followers.
 	erasureGraceCheckpoints = 200
+	// An erasure starts erasureDelayCheckpoints checkpoint intervals after its first drop, so that it also covers the
+	// RequestErasure of the same deletion.
+	erasureDelayCheckpoints = 3
+	// unindexedLogID is the ID of no log.
+	unindexedLogID = 0
 )
 
 type erasureStage int
@@ -52,6 +57,14 @@ func (s *Store) DescribeErasure() (logCount int, oldestAge time.Duration) {
 	return logCount, oldestAge
 }
 
+// RequestErasure erases the WAL records that no log has indexed and that the engine no longer retains. The result
+// stays in logstore.Store.ListDroppedLogs until they, and all logs that were dropped earlier, are erased.
+func (s *Store) RequestErasure() logstore.DroppedLog {
+	s.Logs.Drop(unindexedLogID)
+	dropped := s.Logs.ListDroppedLogs()
+	return dropped[len(dropped)-1]
+}
+
 func (s *Store) isErasureOverdue() bool {
 	return s.erasure.stage > leavingSegments && s.loop.Now()-s.erasure.startTime > erasureGraceCheckpoints*s.options.CheckpointInterval
 }
@@ -70,7 +83,9 @@ func (s *Store) advanceErasure() {
 	}
 	switch state.stage {
 	case erasureIdle:
-		if len(s.Logs.ListDroppedLogs()) > 0 && s.loop.Now() >= state.nextTime {
+		if len(s.Logs.ListDroppedLogs()) == 0 {
+			s.delayErasure()
+		} else if s.loop.Now() >= state.nextTime {
 			s.startErasure()
 		}
 	case leavingSegments:
@@ -92,6 +107,10 @@ func (s *Store) advanceErasure() {
 		}
 	case syncingRemovals:
 	}
+}
+
+func (s *Store) delayErasure() {
+	s.erasure.nextTime = max(s.erasure.nextTime, s.loop.Now()+erasureDelayCheckpoints*s.options.CheckpointInterval)
 }
 
 func (s *Store) startErasure() {

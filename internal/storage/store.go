@@ -133,6 +133,7 @@ func (s *Store) Start(source Source) {
 	s.WAL.Start()
 	s.Logs.Start()
 	s.startScrubbers()
+	s.delayErasure()
 	s.runTick()
 }
 

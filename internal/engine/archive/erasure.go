@@ -52,13 +52,38 @@ func (a *Archive) ReadParts(name string) (parts []Part, err error) {
 	return parts, err
 }
 
-// SkipPacksWithout returns names from the first pack that has a part of one of tenantIDs.
-func (a *Archive) SkipPacksWithout(names []string, tenantIDs map[uint64]bool) ([]string, error) {
-	for ; len(names) > 0; names = names[1:] {
-		parts, err := a.ReadParts(names[0])
+// CheckPacksErased reports whether no pack has a part of one of tenantIDs. It adds the packs without one to
+// checkedNames, and does not read those again.
+func (a *Archive) CheckPacksErased(tenantIDs map[uint64]bool, checkedNames map[string]bool) (bool, error) {
+	names, err := a.ListAllPacks()
+	isListingCurrent := err == nil
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return checkedNames[name] }) {
+		parts, err := a.ReadParts(name)
 		if err != nil || slices.ContainsFunc(parts, func(part Part) bool { return tenantIDs[part.TenantId] }) {
-			return names, err
+			return false, err
 		}
+		// A pack that has been deleted since the listing can have a copy that the listing lacks.
+		checkedNames[name], isListingCurrent = len(parts) > 0, isListingCurrent && len(parts) > 0
 	}
-	return nil, nil
+	return isListingCurrent, err
+}
+
+// CopyParts stores parts, with their blocks, in a new pack.
+func (a *Archive) CopyParts(name string, parts []Part) error {
+	var b Builder
+	manifest := &archivepb.Manifest{Name: name}
+	for _, part := range parts {
+		copied := part.CloneVT()
+		for _, block := range slices.Concat(copied.KeyBlocks, copied.AppendBlocks) {
+			content, err := a.ReadBlock(Block{block, part.ObjectName})
+			if err != nil {
+				return err
+			}
+			added := b.addBlock(content)
+			block.Position, block.SizeBytes = added.Position, added.SizeBytes
+		}
+		manifest.Parts = append(manifest.Parts, copied)
+	}
+	_, err := a.PutObject(&b, manifest)
+	return err
 }

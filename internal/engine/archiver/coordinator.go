@@ -94,16 +94,16 @@ func (c *coordinator) writeCatalog(now time.Duration) {
 
 // erasure removes the objects of the tenants that were deleted up to version. Only its job accesses it.
 type erasure struct {
-	version   uint64
-	tenantIDs map[uint64]bool
-	unmarked  []uint64
-	isListed  bool
-	packNames []string // May still have one of the tenants.
+	version        uint64
+	tenantIDs      map[uint64]bool
+	unmarked       []uint64
+	checkedPacks   map[string]bool // Have none of the tenants.
+	arePacksErased bool
 }
 
 // planErasure returns the erasure of the deleted tenants that no group serves and no catalog lists, or nil.
 func (c *coordinator) planErasure() *erasure {
-	planned := &erasure{tenantIDs: map[uint64]bool{}}
+	planned := &erasure{tenantIDs: map[uint64]bool{}, checkedPacks: map[string]bool{}}
 	for _, deletion := range c.config.Metadata.ListUnerased(metadata.ArchiveNodeID) {
 		if deletion.Version > c.catalogVersion || c.config.Metadata.GetTombstone(deletion.Name).GetTenantId() == deletion.TenantId {
 			break
@@ -134,12 +134,12 @@ func (c *coordinator) advanceErasure(now time.Duration) {
 	c.isErasing, c.nextErasureAt = true, now+c.config.Interval
 	e := c.erasure
 	c.runJob(func() error {
-		if err := e.checkPacks(c.archive); err != nil || len(e.packNames) > 0 {
+		if err := e.checkPacks(c.archive); err != nil || !e.arePacksErased {
 			return err
 		}
 		return c.eraseDeleted()
 	}, func(err error) {
-		if err != nil || len(e.packNames) > 0 {
+		if err != nil || !e.arePacksErased {
 			c.isErasing = false
 			return
 		}
@@ -148,19 +148,13 @@ func (c *coordinator) advanceErasure(now time.Duration) {
 	})
 }
 
-// checkPacks marks the tenants as deleted, and reduces packNames. The leaders of their groups delete those packs.
+// checkPacks marks the tenants as deleted, and sets arePacksErased. The leaders of their groups delete those packs.
 func (e *erasure) checkPacks(a *archive.Archive) (err error) {
 	for ; len(e.unmarked) > 0; e.unmarked = e.unmarked[1:] {
 		if err := a.MarkDeleted(e.unmarked[0]); err != nil {
 			return err
 		}
 	}
-	if !e.isListed {
-		if e.packNames, err = a.ListAllPacks(); err != nil {
-			return err
-		}
-		e.isListed = true
-	}
-	e.packNames, err = a.SkipPacksWithout(e.packNames, e.tenantIDs)
+	e.arePacksErased, err = a.CheckPacksErased(e.tenantIDs, e.checkedPacks)
 	return err
 }

@@ -43,14 +43,15 @@ func (g *Group) collectPacks(now time.Duration) {
 	pass := &collectionPass{
 		archive: s.archive, metadata: s.config.Metadata, chained: map[uint64]groupstate.Progress{},
 		knownKeepers: c.keepers, keepers: map[string]archive.Part{}, isErasurePending: len(unerased) > 0,
+		groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
 	}
 	for _, log := range g.state.Logs {
 		if log.Phase == groupstate.Active {
 			pass.chained[log.TenantID] = log.GetArchive().Chained
 		}
 	}
-	s.runJob(func() error { return pass.deletePacks(g.id) }, func(err error) {
-		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.keepers) > 0
+	s.runJob(pass.deletePacks, func(err error) {
+		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.keepers) > 0 || pass.hasCopied
 		if err == nil {
 			c.keepers = pass.keepers
 		}
@@ -59,15 +60,19 @@ func (g *Group) collectPacks(now time.Duration) {
 
 // collectionPass is the state of one job of a packCollector.
 type collectionPass struct {
-	archive               *archive.Archive
-	metadata              *metadata.State
-	chained               map[uint64]groupstate.Progress // By tenant ID.
-	knownKeepers, keepers map[string]archive.Part        // Before and after the pass.
-	isErasurePending      bool
+	archive                     *archive.Archive
+	metadata                    *metadata.State
+	chained                     map[uint64]groupstate.Progress // By tenant ID.
+	knownKeepers, keepers       map[string]archive.Part        // Before and after the pass.
+	isErasurePending, hasCopied bool
+
+	// The name of the next copy of a pack:
+	groupID           uint32
+	termNumber, nonce uint64
 }
 
-func (p *collectionPass) deletePacks(groupID uint32) error {
-	names, err := p.archive.ListPacks(groupID)
+func (p *collectionPass) deletePacks() error {
+	names, err := p.archive.ListPacks(p.groupID)
 	var obsoleteNames []string
 	for index := 0; err == nil && index < len(names); index++ {
 		var keeper archive.Part
@@ -84,7 +89,7 @@ func (p *collectionPass) deletePacks(groupID uint32) error {
 }
 
 // findKeeper returns a part for which a pack must stay, or the zero value. A pack from before a recovery can have the
-// only copy of discarded records, so it stays unless it has a deleted tenant.
+// only copy of discarded records, so it stays. If it has a deleted tenant, findKeeper copies the others to a new pack.
 func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 	if known, isKnown := p.knownKeepers[name]; isKnown {
 		if isNeeded, err := p.checkNeeded(known); isNeeded || p.precedesRecovery(known) && !p.isErasurePending {
@@ -98,10 +103,16 @@ func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 		}
 	}
 	isDeleted := func(part archive.Part) bool { return p.metadata.GetTenant(part.TenantId) == nil }
-	if index := slices.IndexFunc(parts, p.precedesRecovery); index >= 0 && !slices.ContainsFunc(parts, isDeleted) {
+	index := slices.IndexFunc(parts, p.precedesRecovery)
+	if index < 0 {
+		return archive.Part{}, err
+	}
+	if !slices.ContainsFunc(parts, isDeleted) {
 		return parts[index], nil
 	}
-	return archive.Part{}, err
+	p.nonce, p.hasCopied = p.nonce+1, true
+	copyName := archive.GetPackName(p.groupID, p.termNumber, p.nonce)
+	return archive.Part{}, p.archive.CopyParts(copyName, slices.DeleteFunc(parts, isDeleted))
 }
 
 func (p *collectionPass) precedesRecovery(part archive.Part) bool {

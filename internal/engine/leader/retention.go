@@ -72,6 +72,9 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 	term.dropUnlistedLogs()
 	if term.spaceLevel != storage.SpaceFull {
 		term.recordIdleTime()
+		if term.state.MetadataVersion < term.set.metadata.GetPendingDeletionVersion() { // Erasures wait for this entry.
+			term.next.batch = term.next.batch.RequireMetadata(term.set.metadata.GetVersion())
+		}
 	}
 	for _, logID := range term.state.ListLogIDs() {
 		log, record := term.state.Logs[logID], term.set.metadata.GetTenantByLog(logID)

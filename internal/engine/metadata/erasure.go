@@ -80,6 +80,16 @@ func (s *State) countErased() int {
 	})
 }
 
+// GetPendingDeletionVersion returns the metadata version of the last deletion whose erasure is incomplete, or 0.
+func (s *State) GetPendingDeletionVersion() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if pending := s.erasures.GetPending(); len(pending) > 0 {
+		return pending[len(pending)-1].Version
+	}
+	return 0
+}
+
 // HasUnrecordedErasure reports whether a pending deletion waits for nobody, because a node has been removed.
 // Any ConfirmErasure then completes it.
 func (s *State) HasUnrecordedErasure() bool {

@@ -11,7 +11,7 @@ import (
 // erasureWatch waits until the node's files hold nothing of the tenants that were deleted up to version.
 type erasureWatch struct {
 	version      uint64 // 0 while nothing is awaited.
-	droppedLogs  []logstore.DroppedLog
+	request      logstore.DroppedLog
 	isConfirming bool
 }
 
@@ -23,10 +23,11 @@ func (n *Node) hasUnlistedLog() bool {
 	})
 }
 
-// findDroppedVersion returns the last deletion up to which this node's replicas have applied every one, or 0.
+// findDroppedVersion returns the last deletion that all of this node's replicas have passed, or 0. No later entry has
+// data of the tenant. An earlier one can, in any group that it was ever moved to, and without having been applied here.
 func (n *Node) findDroppedVersion() (version uint64) {
 	for _, deletion := range n.metadata.ListUnerased(n.id) {
-		if g := n.groupsByID[deletion.GroupId]; g != nil && g.state.MetadataVersion < deletion.Version {
+		if slices.ContainsFunc(n.groups, func(g *group) bool { return g.state.MetadataVersion < deletion.Version }) {
 			break
 		}
 		version = deletion.Version
@@ -42,19 +43,23 @@ func (n *Node) tickErasure() {
 	if !n.isTickDue(ticksPerSecond, n.id) {
 		return
 	}
-	w, dropped := &n.erasure, n.store.Logs.ListDroppedLogs()
-	if w.version == 0 {
+	w := &n.erasure
+	if w.version == 0 && !w.isConfirming {
 		if w.version = n.findDroppedVersion(); w.version != 0 {
-			w.droppedLogs = slices.Clone(dropped[max(len(dropped)-1, 0):]) // They are erased in order.
+			w.request = n.store.RequestErasure()
 		}
 	}
+	dropped := n.store.Logs.ListDroppedLogs()
 	unerasedCount, _ := n.store.DescribeErasure()
 	hasQuarantinedFiles := unerasedCount > len(dropped)
-	isWaiting := hasQuarantinedFiles || len(w.droppedLogs) > 0 && slices.Contains(dropped, w.droppedLogs[0])
+	isWaiting := hasQuarantinedFiles || slices.Contains(dropped, w.request)
 	if w.isConfirming || isWaiting || w.version == 0 && !n.metadata.HasUnrecordedErasure() {
 		return
 	}
 	w.isConfirming = true
-	n.ProposeMetadata(metadata.NewErasureConfirmation(n.id, w.version, n.clock.UnixNano()),
-		func(*fairlogv1.Failure) { *w = erasureWatch{} })
+	n.ProposeMetadata(metadata.NewErasureConfirmation(n.id, w.version, n.clock.UnixNano()), func(failure *fairlogv1.Failure) {
+		if w.isConfirming = false; failure == nil {
+			*w = erasureWatch{}
+		}
+	})
 }

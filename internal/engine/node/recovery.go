@@ -56,10 +56,11 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 	if g != nil && g.recoveredReplicaID == replicaID {
 		return
 	}
-	switch {
-	case g == nil:
+	if g == nil {
 		g = n.addGroup(record.Id)
-		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{})
+		g.replica = replica.New(g.getReplicaOptions(), uint64(n.id), nil) // The metadata never allocates this ID.
+	}
+	switch {
 	case g.replica.GetID() == replicaID:
 		g.awaitAdoptions(g.finishRecovery)
 	default:
@@ -121,13 +122,17 @@ func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 	salvage := recovery.Salvage{
 		Indexes: &n.indexes, State: g.state, Tenants: n.metadata.ListGroupTenants(g.id), CopiedLogIDs: g.copies.ListCopiedLogs(),
 	}
+	if n.metadata.GetArchiveID() != "" {
+		salvage.Archive = n.archiver
+	}
 	salvage.Run(func(err error) {
 		if n.CheckStorageError(err) != nil {
-			n.logger.Error("cannot read the last replica of a group", "group", g.id, "error", err)
+			n.logger.Error("cannot read the last replica of a group, or its archive", "group", g.id, "error", err)
 			n.loop.After(time.Second, func() { g.salvageLogs(replicaID, metadataVersion) })
 			return
 		}
 		g.copies.SetCopiedLogs(nil)
+		g.restoreHorizons()
 		g.completeLogIDs = salvage.CompleteLogIDs
 		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{Term: g.replica.GetTerm(), Index: g.replica.GetLastIndex()})
 	})

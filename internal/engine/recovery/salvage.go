@@ -40,6 +40,7 @@ type Salvage struct {
 	Tenants []*metadatapb.Tenant
 	// CopiedLogIDs are the logs that uninstalled snapshots have added data to.
 	CopiedLogIDs []uint64
+	Archive      Archive // Nil if the cluster has none.
 
 	// CompleteLogIDs is set by Run to the logs that have the key of every append below their end offset.
 	CompleteLogIDs []uint64
@@ -52,7 +53,8 @@ func (s *Salvage) Run(done func(error)) {
 	logs := map[uint64]*groupstate.Log{}
 	for _, tenant := range s.Tenants {
 		log, isCopied := s.State.Logs[tenant.LogId], slices.Contains(s.CopiedLogIDs, tenant.LogId)
-		if log == nil && !isCopied || metadata.IsRestoring(tenant) { // An unfinished restore starts again.
+		isLost := log == nil && !isCopied && s.Archive == nil
+		if isLost || metadata.IsRestoring(tenant) { // An unfinished restore starts again.
 			continue
 		}
 		if log == nil {
@@ -72,6 +74,9 @@ func (s *Salvage) Run(done func(error)) {
 func (s *Salvage) salvageLogs(logIDs []uint64, done func(error)) {
 	if len(logIDs) == 0 {
 		s.State.Logs = s.results
+		for _, logID := range s.State.ListLogIDs() {
+			s.Indexes.Logs.Trim(logID, s.results[logID].GetLocalStart().Offset)
+		}
 		done(nil)
 		return
 	}
@@ -91,6 +96,10 @@ type logSalvage struct {
 	id   uint64
 	log  groupstate.Log
 	done func(error)
+
+	localStart logstore.Boundary // Of the appends that the node stores.
+	lacksChain bool              // The applied state may not name the segments with the appends below localStart.
+	lacksKeys  bool
 }
 
 func (l *logSalvage) adoptStart() {
@@ -100,18 +109,11 @@ func (l *logSalvage) adoptStart() {
 			l.done(err)
 			return
 		}
-		switch archive := l.log.GetArchive(); {
-		case start.Offset <= l.log.GetLocalStart().Offset:
-		case start.Offset <= archive.Chained.End.Offset:
-			archive.LocalStart = start
-			l.log.Archive = &archive
-		default:
-			l.log.Start = start
-		}
+		isImporting := l.log.Phase == groupstate.Importing
+		l.localStart, l.lacksKeys = start, isImporting || start.Offset > l.log.EndOffset
+		l.lacksChain = isImporting || l.log.EndOffset == 0 || start.Offset > l.log.GetLocalStart().Offset
 		if start.Offset > l.log.EndOffset {
 			l.log.EndOffset, l.log.EndByte = start.Offset, start.Byte
-		} else if l.log.Phase != groupstate.Importing {
-			l.CompleteLogIDs = append(l.CompleteLogIDs, l.id)
 		}
 		l.adoptRecords()
 	})
@@ -121,7 +123,7 @@ func (l *logSalvage) adoptStart() {
 func (l *logSalvage) adoptRecords() {
 	endOffset := l.Indexes.Logs.GetEndOffset(l.id)
 	if l.log.EndOffset >= endOffset {
-		l.fenceLaterKeys(nil)
+		l.adoptChain()
 		return
 	}
 	l.Indexes.Logs.Read(l.id, l.log.EndOffset, endOffset, readBytes, readWeight, func(data []byte, err error) {
@@ -141,6 +143,17 @@ func (l *logSalvage) adoptRecords() {
 		}
 		l.adoptRecords()
 	})
+}
+
+// adoptTrim treats the appends that neither the node nor the chain has as trimmed.
+func (l *logSalvage) adoptTrim() {
+	if l.localStart.Offset > l.log.GetLocalStart().Offset {
+		l.log.Start = l.localStart
+	}
+	if !l.lacksKeys {
+		l.CompleteLogIDs = append(l.CompleteLogIDs, l.id)
+	}
+	l.fenceLaterKeys(nil)
 }
 
 // fenceLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.

@@ -60,3 +60,26 @@ func TestDeletedTenantIsErasedFromEveryDiskDespiteCrashes(t *testing.T) {
 		})
 	}
 }
+
+// The tenant's only append reaches the WAL of an isolated leader, so no replica ever creates its log.
+func TestErasureCoversEntriesThatWereNeverApplied(t *testing.T) {
+	runScript(t, func(s *script) {
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.waitForRest()
+		w := s.newWrite(deleted, 1, 100)
+		w.records[0] = []byte("the uncommitted record of the deleted tenant")
+		w.digest, w.bodyBytes = record.DigestRecords(w.records)
+		s.a.setIsolated(true)
+		s.submitTo(s.a, w)
+		s.waitForLeader(s.a)
+		s.a.setIsolated(false)
+		s.assertTrue(len(s.a.findFilesWith([]*write{w})) > 0, "no file of node A has the record, expected its WAL")
+		s.deleteTenant(deleted, nil)
+		s.waitFor("the report of the erasure", func() bool {
+			deletions, _ := s.metadata.ListDeletions("", 0, 1)
+			return len(deletions) == 1 && deletions[0].EraseTime != nil
+		})
+		paths := s.a.findFilesWith([]*write{w})
+		s.assertTrue(len(paths) == 0, "files of node A with the tenant = %v, expected none", paths)
+	})
+}

@@ -62,7 +62,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
-			keptCount := t.findAppendIndex(m.process.store.Logs.GetEndOffset(record.LogId))
+			keptCount := t.findAppendIndex(s.findRecoveredEnd(m.process, record))
 			for _, lost := range slices.Backward(t.appends[keptCount:]) {
 				w := lost.attempt.write
 				t.endOffset, t.endByte = lost.FirstOffset, lost.FirstByte

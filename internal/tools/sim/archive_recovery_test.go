@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
+
+// findRecoveredEnd returns the end offset that a recovery from p gives the log of record.
+func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uint64 {
+	endOffset := p.store.Logs.GetEndOffset(record.LogId)
+	log := cmp.Or(p.engine.GetGroupState(record.GroupId), &groupstate.State{}).Logs[record.LogId]
+	hasStart := log != nil && log.EndOffset > 0 && log.Phase != groupstate.Importing &&
+		p.store.Logs.GetStartOffset(record.LogId) <= log.GetLocalStart().Offset
+	if hasStart || s.metadata.GetArchiveID() == "" {
+		return endOffset
+	}
+	chained, err := s.openBucketView().archive.FindChainedLog(record)
+	mustSucceed(err)
+	return max(endOffset, cmp.Or(chained, &groupstate.Log{}).EndOffset)
+}
+
+// recoverFromC loses the disks of the other nodes.
+func (s *script) recoverFromC() {
+	for _, m := range []*machine{s.a, s.b} {
+		m.eraseDisk()
+		m.restartNode()
+	}
+	s.c.setIsolated(false)
+	s.advance(2 * time.Second)
+	s.metadata = s.c.process.metadata
+	s.recoverLostGroups()
+	s.advance(time.Second)
+	s.appendRecords(1)
+}
+
+func (s *script) expectReadable(startOffset, endOffset uint64) {
+	s.assertTrue(s.tenant.endOffset >= endOffset, "the log ends at offset %d, expected at least %d", s.tenant.endOffset, endOffset)
+	for offset := startOffset; offset < s.tenant.endOffset; offset++ {
+		s.readFrom(s.getTenantLeader(), nodeapi.ReadRequest{Offset: offset, MaxBytes: 1}).expectSuccess()
+	}
+}
+
+func TestRecoveryFromAnUnfinishedRefillKeepsArchivedRecords(t *testing.T) {
+	for _, stage := range []string{"before the copy", "during the copy", "after a restart"} {
+		t.Run(stage, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				const startOffset = 2
+				s.trimAt(s.a, startOffset).expectSuccess()
+				s.archiveSegments(3)
+				archivedOffset := s.tenant.endOffset
+				s.c.eraseDisk()
+				s.bucket.isDown = true
+				s.store(s.newWrite(s.tenant, 12, 60000))
+				for _, source := range []*machine{s.a, s.b} {
+					s.getLink(s.c.id, source.id).extraDelay = 20 * time.Millisecond
+				}
+				s.c.restartNode()
+				logID := s.metadata.GetTenant(s.tenant.id).LogId
+				s.waitFor("the replica", func() bool { return s.c.process.engine.GetGroupState(scriptGroupID) != nil })
+				if stage != "before the copy" {
+					s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 0 })
+				}
+				s.c.setIsolated(true)
+				if s.advance(3 * time.Second); stage == "after a restart" {
+					s.c.stopNode(false)
+					s.c.restartNode()
+				}
+				s.bucket.isDown = false
+				s.recoverFromC()
+				s.expectReadable(startOffset, archivedOffset)
+				s.readFrom(s.getTenantLeader(), nodeapi.ReadRequest{MaxBytes: 1}).expectReason(fairlogv1.Reason_OFFSET_TRIMMED)
+			})
+		})
+	}
+}
+
+func TestDeletionKeepsTheDiscardedRecordsOfOtherTenantsInPacks(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.waitForRest()
+		s.c.setIsolated(true)
+		s.store(s.newWrite(deleted, 1, 10))
+		s.appendRecords(2)
+		s.advance(time.Second)
+		beforeRecovery, expectedOffset := s.metadata.GetTenant(s.tenant.id), s.tenant.endOffset
+		packed := s.openBucketView().packed
+		s.assertTrue(len(packed[deleted.id]) == 1, "the other tenant is in %d packs, expected 1", len(packed[deleted.id]))
+		s.recoverFromC()
+		s.deleteTenant(deleted, nil)
+		s.advance(time.Second)
+		s.waitForArchive()
+		v := s.openBucketView()
+		history, err := v.archive.FindHistory(beforeRecovery, v.packed[s.tenant.id])
+		v.requireReadable(err)
+		s.assertTrue(history.Log.EndOffset == expectedOffset && len(v.packed[deleted.id]) == 0,
+			"the packs end at offset %d and have %d parts of the deleted tenant, expected %d and none",
+			history.Log.EndOffset, len(v.packed[deleted.id]), expectedOffset)
+		for block, err := range history.IterateBlocks(0) {
+			if v.requireReadable(err); block.Start != nil {
+				_, _, err = v.archive.ReadAppends(block)
+				v.requireReadable(err)
+			}
+		}
+	})
+}
+
+func TestRecoveryUnderLoadWithAnArchive(t *testing.T) {
+	for seed := range *recoverySeedCount / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := newRandom(seed)
+			sizes := drawSettings(random)
+			sizes.archive = drawArchiveOptions(random)
+			s := newSimulation(random, sizes, nil)
+			if err := s.runScenario(s.runQuorumLoss); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
