@@ -150,9 +150,11 @@ func (c Chain) PutSegment(
 
 // findFirstNeeded returns the first segment that may have a record or a key which log retains.
 func (c Chain) findFirstNeeded(log *groupstate.Log) (segment, error) {
-	return c.findSegment(func(link *archivepb.Link) bool {
-		return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.KeyHorizon
-	})
+	return c.findSegment(func(link *archivepb.Link) bool { return isNeeded(link, log) })
+}
+
+func isNeeded(link *archivepb.Link, log *groupstate.Log) bool {
+	return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.KeyHorizon
 }
 
 // DeleteExpired deletes the segments whose records are trimmed and whose keys have expired.

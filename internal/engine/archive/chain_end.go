@@ -1,10 +1,10 @@
 package archive
 
 import (
-	"slices"
-
+	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // FindChainedLog returns the log that the segments of tenant make, with all of its appends evicted, or nil if the
@@ -18,19 +18,56 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 		return nil, a.CheckCreated() // An unmounted directory has no segments either.
 	}
 	head := heads[len(heads)-1]
-	for _, block := range slices.Concat(head.listBlocks(head.KeyBlocks), head.ListAppendBlocks()) {
-		if _, err := a.ReadBlock(block); err != nil {
-			return nil, err
-		}
+	if _, err := a.readKeys(head); err != nil {
+		return nil, err
 	}
 	var merged History
 	for _, candidate := range heads { // Segments can have expired by the trim and the key horizon of any of them.
 		merged.includePart(candidate.Part)
 	}
 	log, link := merged.Log, head.getLink()
+	log.TenantID = tenant.Id
 	end := DecodeBoundary(link.End)
 	log.EndOffset, log.EndByte, log.LastTime = end.Offset, end.Byte, max(log.LastTime, link.LastTime)
 	progress := groupstate.Progress{End: end} // The next upload exports the keys again.
 	log.Archive = &groupstate.Archive{Head: getSegmentID(link), Chained: progress, Uploaded: progress, LocalStart: end}
 	return &log, nil
+}
+
+// SegmentKeys has the keys of one segment.
+type SegmentKeys struct {
+	Sequence uint64
+	Appends  []record.Append
+	Pages    [][]byte // The keys that Appends do not imply.
+}
+
+// ReadSegmentKeys reads the first segment of log's chain that follows afterSequence, reaches offset and has not expired.
+func (a *Archive) ReadSegmentKeys(log *groupstate.Log, offset, afterSequence uint64) (SegmentKeys, error) {
+	chain := Chain{Archive: a, TenantID: log.TenantID, Head: log.Archive.Head}
+	found, err := chain.findSegment(func(link *archivepb.Link) bool {
+		return link.Sequence > afterSequence && link.End.GetOffset() >= offset && isNeeded(link, log)
+	})
+	if err != nil {
+		return SegmentKeys{}, err
+	}
+	return a.readKeys(found)
+}
+
+func (a *Archive) readKeys(s segment) (SegmentKeys, error) {
+	keys := SegmentKeys{Sequence: s.getLink().Sequence}
+	for _, block := range s.listBlocks(s.KeyBlocks) {
+		page, err := a.ReadBlock(block)
+		if err != nil {
+			return SegmentKeys{}, err
+		}
+		keys.Pages = append(keys.Pages, page)
+	}
+	for _, block := range s.ListAppendBlocks() {
+		_, appends, err := a.ReadAppends(block)
+		if err != nil {
+			return SegmentKeys{}, err
+		}
+		keys.Appends = append(keys.Appends, appends...)
+	}
+	return keys, nil
 }

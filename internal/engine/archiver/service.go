@@ -18,7 +18,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/archive"
-	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -142,22 +141,6 @@ func (s *Service) Tick(now time.Duration) {
 func (s *Service) announceArchive(id string, done func()) {
 	start := &metadatapb.Command_StartArchive{StartArchive: &metadatapb.StartArchive{ArchiveId: id, NodeId: s.config.NodeID}}
 	s.config.Host.ProposeMetadata(&metadatapb.Command{Operation: start}, func(*fairlogv1.Failure) { done() })
-}
-
-// FindChainedLog implements recovery.Archive.
-func (s *Service) FindChainedLog(tenantID uint64, done func(*groupstate.Log, error)) {
-	var chained *groupstate.Log
-	switch tenant := s.config.Metadata.GetTenant(tenantID); {
-	case tenant == nil:
-		done(nil, nil)
-	case s.getArchive() == nil:
-		done(nil, errNoBucket)
-	default:
-		s.runJob(func() (err error) {
-			chained, err = s.archive.FindChainedLog(tenant)
-			return err
-		}, func(err error) { done(chained, err) })
-	}
 }
 
 // runJob runs work, which accesses the bucket. After an error that is not about one object, uploads pause until the

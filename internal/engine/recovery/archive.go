@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"cmp"
+	"errors"
 
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 )
 
@@ -10,6 +12,8 @@ import (
 type Archive interface {
 	// FindChainedLog calls done on the event loop with the result of archive.Archive.FindChainedLog.
 	FindChainedLog(tenantID uint64, done func(chained *groupstate.Log, err error))
+	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
+	ReadSegmentKeys(chained *groupstate.Log, offset, afterSequence uint64, done func(archive.SegmentKeys, error))
 }
 
 // adoptChain gives the log the segments that its applied state does not name. A copy skips evicted appends as it skips
@@ -20,14 +24,39 @@ func (l *logSalvage) adoptChain() {
 		return
 	}
 	l.Archive.FindChainedLog(l.log.TenantID, func(chained *groupstate.Log, err error) {
+		switch {
+		case err != nil:
+			l.done(err)
+		case chained == nil || chained.EndOffset < l.log.GetArchive().Chained.End.Offset:
+			l.adoptTrim()
+		case l.lacksKeys:
+			l.importKeys(chained, 0, 0)
+		default:
+			l.importKeys(chained, l.log.EndOffset, 0)
+		}
+	})
+}
+
+// importKeys puts the keys of the segments that reach offset and follow afterSequence.
+func (l *logSalvage) importKeys(chained *groupstate.Log, offset, afterSequence uint64) {
+	if afterSequence >= chained.Archive.Head.Sequence {
+		l.mergeChained(chained)
+		l.adoptTrim()
+		return
+	}
+	l.Archive.ReadSegmentKeys(chained, offset, afterSequence, func(keys archive.SegmentKeys, err error) {
+		for _, page := range keys.Pages {
+			err = errors.Join(err, l.Indexes.Keys.Import(l.id, page))
+		}
 		if err != nil {
 			l.done(err)
 			return
 		}
-		if chained != nil && chained.EndOffset >= l.log.GetArchive().Chained.End.Offset {
-			l.mergeChained(chained)
+		for index := range keys.Appends {
+			stored := &keys.Appends[index]
+			l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
 		}
-		l.adoptTrim()
+		l.importKeys(chained, offset, keys.Sequence)
 	})
 }
 
@@ -38,12 +67,12 @@ func (l *logSalvage) mergeChained(chained *groupstate.Log) {
 	}
 	log.Start, log.Archive = groupstate.SelectLater(log.Start, chained.Start), chained.Archive
 	if end := chained.GetLocalStart(); end.Offset >= log.EndOffset {
-		l.lacksKeys = l.lacksKeys || end.Offset > log.EndOffset
 		log.EndOffset, log.EndByte = end.Offset, end.Byte
 	}
 	if chained.KeyHorizon > log.KeyHorizon {
 		log.KeyHorizon, log.KeyHorizonDate = chained.KeyHorizon, 0
 	}
+	l.lacksKeys = l.lacksKeys && chained.EndOffset < l.localStart.Offset
 	log.FirstTime = cmp.Or(chained.FirstTime, log.FirstTime)
 	l.State.AdvanceTime(log, chained.LastTime)
 }

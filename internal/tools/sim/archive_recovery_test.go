@@ -75,6 +75,9 @@ func TestRecoveryFromAnUnfinishedRefillKeepsArchivedRecords(t *testing.T) {
 				s.bucket.isDown = false
 				s.recoverFromC()
 				s.expectReadable(startOffset, archivedOffset)
+				for _, stored := range s.tenant.appends {
+					s.submitTo(s.getTenantLeader(), stored.attempt.write).expectSuccess()
+				}
 				s.readFrom(s.getTenantLeader(), nodeapi.ReadRequest{MaxBytes: 1}).expectReason(fairlogv1.Reason_OFFSET_TRIMMED)
 			})
 		})

@@ -1,0 +1,37 @@
+package archiver
+
+import (
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+)
+
+// FindChainedLog implements recovery.Archive.
+func (s *Service) FindChainedLog(tenantID uint64, done func(*groupstate.Log, error)) {
+	var chained *groupstate.Log
+	switch tenant := s.config.Metadata.GetTenant(tenantID); {
+	case tenant == nil:
+		done(nil, nil)
+	case s.getArchive() == nil:
+		done(nil, errNoBucket)
+	default:
+		s.runJob(func() (err error) {
+			chained, err = s.archive.FindChainedLog(tenant)
+			return err
+		}, func(err error) { done(chained, err) })
+	}
+}
+
+// ReadSegmentKeys implements recovery.Archive.
+func (s *Service) ReadSegmentKeys(
+	chained *groupstate.Log, offset, afterSequence uint64, done func(archive.SegmentKeys, error),
+) {
+	if s.config.Store.Keys.NeedsFlush() {
+		s.config.Store.RequestCheckpoint(func() { s.ReadSegmentKeys(chained, offset, afterSequence, done) })
+		return
+	}
+	var keys archive.SegmentKeys
+	s.runJob(func() (err error) {
+		keys, err = s.archive.ReadSegmentKeys(chained, offset, afterSequence)
+		return err
+	}, func(err error) { done(keys, err) })
+}
