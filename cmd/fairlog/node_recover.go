@@ -18,7 +18,8 @@ func newNodeRecoverCommand() *cobra.Command {
 		Long: `Rebuild every group that has lost its quorum for good, the metadata group included, from the replicas of NODE.
 
 Acknowledged writes that NODE lacks are lost. The disks of the groups' missing nodes are given up, and are
-erased if they return. Without --accept-data-loss, the command only prints what it would do.`,
+erased if they return. Power those machines off first: two that still run can go on acknowledging writes.
+Without --accept-data-loss, the command only prints what it would do.`,
 		Example: "  fairlog node recover 3\n  fairlog node recover 3 --accept-data-loss",
 	}
 	request := &fairlogv1.RecoverNodeRequest{}
@@ -46,7 +47,7 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 		groupIDs = append(groupIDs, group.Id)
 	}
 	summary := "Would rebuild groups %v on node %d, and give up the disks of nodes %v.\n"
-	nextStep := "Nothing has changed. Add --accept-data-loss to recover."
+	nextStep := "Nothing has changed. Power off the lost nodes that are down, then add --accept-data-loss to recover."
 	if request.AcceptDataLoss {
 		summary = "Rebuilt groups %v on node %d, and gave up the disks of nodes %v.\n"
 		nextStep = "The groups have one voter. Start the lost nodes on empty directories, or remove them."

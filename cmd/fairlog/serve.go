@@ -78,7 +78,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.StringVar(&config.GRPCAddress, "grpc-address", "127.0.0.1:7400", "listen address for gRPC clients")
 	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:7401", "listen address for HTTP clients, metrics and the status page")
 	flags.StringVar(&config.PeerAddress, "peer-address", "127.0.0.1:7402", "listen address for other nodes")
-	flags.StringSliceVar(&config.Join, "join", nil, "peer addresses of other nodes, used while the data directory has no metadata")
+	flags.StringSliceVar(&config.Join, "join", nil, "peer addresses of other nodes; omit it only in a one-node cluster")
 	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "directory with ca.crt, node.crt and node.key; enables TLS on every listener")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow non-loopback addresses without TLS")
 	flags.StringVar(&policyName, "admission", "fair", "'fair', or 'none' to measure what admission control gains")

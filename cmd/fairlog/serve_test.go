@@ -49,7 +49,7 @@ func TestServeWithTLSKeepsRecordsAcrossGracefulRestart(t *testing.T) {
 	addresses := runner.findFreeAddresses(3)
 	runner.writeFile("spec.yaml", fmt.Sprintf("groups: 1\nnodes:\n- {id: 1, zone: a, grpc_address: %q, http_address: %q, peer_address: %q}", addresses...))
 	runner.writeFile("node.yaml", fmt.Sprintf("grpc_address: %s\nhttp_address: %s\npeer_address: %s\njoin: [%[3]q]\n", addresses...)+
-		"data_dir: unused\ncluster_key_file: cluster.key\ntls_dir: tls\n")
+		"data_dir: unused\ncluster_key_file: cluster.key\ntls_dir: tls\nruntime_dir: runtime\n")
 	runner.checkCommand("key create cluster.key", "", 0, "Wrote cluster.key")
 	runner.checkCommand("key create cluster.key", "", exitFailure, "file exists")
 	runner.checkCommand("key create other.key", "", 0, "")
@@ -72,8 +72,10 @@ func TestServeWithTLSKeepsRecordsAcrossGracefulRestart(t *testing.T) {
 	runner.requireNoError(node.Wait())
 
 	runner.checkCommand("serve --node-id 1 --cluster-key-file other.key", "", exitFailure, "cluster")
-	runner.startNode("serve --node-id 1")
+	runner.startNode("serve --node-id 1 --runtime-dir after-reboot")
 	runner.checkCommand("read payments"+connection, "", 0, "first payment")
+	addition := fmt.Sprintf("node add 2 --zone b --grpc-address %s --http-address %s --peer-address %s", runner.findFreeAddresses(3)...)
+	runner.checkCommand(addition+connection, "", exitFailure, "restart it with the new node's peer address in --join")
 }
 
 func TestServeNamesInvalidSettings(t *testing.T) {

@@ -16,7 +16,8 @@ import (
 func (s *Set) sendQuestions() {
 	groupIDsByNode := map[uint32][]uint32{}
 	for _, m := range s.members {
-		if m.stage > catchingUp || m.replica.GetLeaderID() != 0 || s.getVerdict(m) == continuity.Current {
+		needsNoAnswer := s.getVerdict(m) == continuity.Current && !s.isUnfounded(m)
+		if m.stage > catchingUp || m.replica.GetLeaderID() != 0 || needsNoAnswer {
 			continue
 		}
 		others := s.listOtherMembers(m)

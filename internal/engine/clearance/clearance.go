@@ -12,6 +12,8 @@
 package clearance
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -41,11 +43,12 @@ type Host interface {
 	HandleStart(groupID uint32)
 }
 
-// Witnesses is the part of witness.Exchange that a Set reads.
+// Witnesses is the part of witness.Exchange that a Set uses.
 type Witnesses interface {
 	GetOwnMark() witness.Mark
 	GetTestimony(nodeID uint32) witness.Testimony
 	IsAdmitted(nodeID uint32, bootID uint64) bool
+	DismissEarlierBoots()
 }
 
 // Config holds what a Set is built from.
@@ -58,6 +61,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// AssumeNoRollback has the effect of ConfirmDisk at every boot.
 	AssumeNoRollback bool
+	// LacksSeeds is set if --join has the address of no other node.
+	LacksSeeds bool
 }
 
 // Set starts the replicas of one node, and answers the questions of other nodes about them.
@@ -68,6 +73,7 @@ type Set struct {
 	isDiskConfirmed   bool
 	acceptsDataLoss   bool
 	isSyncingMetadata bool
+	firstNewReplicaID uint64          // The replica IDs from this one on were allocated during this boot. 0 if unknown.
 	isAnswering       map[uint32]bool // By the ID of the node that asked.
 	nextLogTime       time.Duration   // 0 while there is no problem.
 }
@@ -80,6 +86,8 @@ type member struct {
 	// answers has the last answer of each other replica. All follow the admission of this boot, so none expires.
 	answers     map[uint64]*peerpb.ReplicaState
 	quorumSince time.Duration // Since when a majority has returned its marks; 0 before.
+	// reliesOnMark is set if the replica has started on the strength of an earlier boot's continuity mark.
+	reliesOnMark bool
 }
 
 type stage int
@@ -133,7 +141,7 @@ func (s *Set) Tick(now time.Duration) {
 
 // coverNewReplicas finds the replica IDs that are still to be allocated. No lost state of this disk can have had them.
 func (s *Set) coverNewReplicas() {
-	if s.isSyncingMetadata || s.Mark.CoversNewReplicas() {
+	if s.isSyncingMetadata || s.CoversNewReplicas() {
 		return
 	}
 	s.isSyncingMetadata = true
@@ -145,30 +153,42 @@ func (s *Set) coverNewReplicas() {
 		for _, group := range s.Metadata.GetGroups() {
 			lastReplicaID = max(lastReplicaID, slices.Max(group.MemberReplicas))
 		}
-		s.Mark.CoverNewReplicas(lastReplicaID + 1)
+		s.setFirstNewReplica(lastReplicaID + 1)
 	})
+}
+
+// CoversNewReplicas reports whether a majority suffices for the replicas that are allocated from now on.
+func (s *Set) CoversNewReplicas() bool { return s.firstNewReplicaID != 0 && s.Mark.CoversNewReplicas() }
+
+func (s *Set) setFirstNewReplica(replicaID uint64) {
+	if s.firstNewReplicaID = cmp.Or(s.firstNewReplicaID, replicaID); !s.Mark.CoversNewReplicas() {
+		s.Mark.CoverNewReplicas(replicaID)
+	}
 }
 
 // HandleRecovery follows a recovery of the metadata group by this node, which had no quorum for coverNewReplicas.
 func (s *Set) HandleRecovery() {
-	if !s.Mark.CoversNewReplicas() {
-		s.Mark.CoverNewReplicas(s.Metadata.GetGroup(metadata.GroupID).GetRecovery().GetReplicaId())
-	}
+	s.setFirstNewReplica(s.Metadata.GetGroup(metadata.GroupID).GetRecovery().GetReplicaId())
 }
 
-// HandleTestimony follows a change of a peer's testimony.
-func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) {
+// HandleTestimony follows a change of a peer's testimony. If that refutes the continuity mark on which a replica has
+// started, the error wraps witness.ErrSuperseded. The node must then stop, and its next boot asks every voter.
+func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) error {
 	if testimony := s.Witnesses.GetTestimony(nodeID); testimony.ProvesRollback() {
 		s.Logger.Error("the data directory is an old copy, or has lost synced writes",
 			"witness", nodeID, "boot", testimony.LostMark.BootNumber, "position", testimony.LostMark.Position)
 		s.Mark.ForgetOrigin()
 		for _, m := range s.members {
-			if m.stage == waiting && s.getVerdict(m) == continuity.Current {
+			if (m.stage == waiting || m.reliesOnMark) && s.getVerdict(m) == continuity.Current {
 				s.setVerdict(m, continuity.Unknown)
 			}
 		}
+		if slices.ContainsFunc(s.members, func(m *member) bool { return m.reliesOnMark }) {
+			return fmt.Errorf("%w: node %d has witnessed its boot %d", witness.ErrSuperseded, nodeID, testimony.LostMark.BootNumber)
+		}
 	}
 	s.AdvanceReplicas(now)
+	return nil
 }
 
 // ConfirmDisk records the operator's statement that this boot's disk is not an old copy. If the disk is known

@@ -38,7 +38,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, members ...uint64) *fixture {
 	f := &fixture{t: t, testimonies: map[uint32]witness.Testimony{}, cluster: &metadatapb.Cluster{
-		Version: 1, FormatVersion: metadata.FormatVersion2,
+		Version: 1, FormatVersion: metadata.FormatVersion2, FoundingGroupCount: 1,
 		Groups: []*metadatapb.Group{{DesiredReplicas: members[:3], MemberReplicas: members}},
 	}}
 	for nodeID := range uint32(5) {
@@ -64,6 +64,7 @@ func (f *fixture) GetPeerMetadataVersion(uint32) uint64         { return f.peerM
 func (f *fixture) IsMetadataCurrent() bool                      { return true }
 func (f *fixture) SyncMetadata(func(*fairlogv1.Failure))        {}
 func (f *fixture) WaitUntilDurable(done func())                 { f.durableWaiters = append(f.durableWaiters, done) }
+func (f *fixture) DismissEarlierBoots()                         {}
 func (f *fixture) HandleStart(uint32)                           {}
 func (f *fixture) GetOwnMark() witness.Mark                     { return witness.Mark{BootID: ownBootID} }
 func (f *fixture) GetTestimony(nodeID uint32) witness.Testimony { return f.testimonies[nodeID] }
@@ -178,14 +179,18 @@ func TestConfirmedDiskNeedsAMajorityAndSkipsTheTermsOfALostHistory(t *testing.T)
 	}
 }
 
-func TestMajoritySufficesWhileAMemberMayHaveFormatVersion1(t *testing.T) {
+func TestMajoritySufficesOnlyWhileAMemberRunsFormatVersion1(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.cluster.FormatVersion = metadata.FormatVersion1
-	f.testimonies[2], f.peerMetadataVersion = witness.Testimony{DiskID: 1}, 2
-	f.expectStarted(false) // The newer metadata can have a newer format version.
-	f.testimonies[3], f.peerMetadataVersion = witness.Testimony{DiskID: 1}, 1
+	f.testimonies[2] = witness.Testimony{DiskID: 1}
+	f.expectStarted(false) // The silent member can have been upgraded since this disk was copied.
+	f.testimonies[3] = witness.Testimony{DiskID: 1}
 	f.expectStarted(false) // Both members can answer.
-	f.testimonies[3] = witness.Testimony{DiskID: 1, IsLegacy: true}
+	f.testimonies[3] = witness.Testimony{DiskID: 7, IsLegacy: true}
+	f.expectStarted(false) // An unregistered directory is no member.
+	f.testimonies[3], f.peerMetadataVersion = witness.Testimony{DiskID: 1, IsLegacy: true}, 2
+	f.expectStarted(false) // The newer metadata can have a newer format version.
+	f.peerMetadataVersion = 1
 	f.expectStarted(true)
 }
 
@@ -196,6 +201,25 @@ func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
 		f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 2, Term: term})
 		f.expectStarted(expected)
 	}
+}
+
+func TestUnusedDirectoriesDoNotFoundAnAddedGroup(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.cluster.FoundingGroupCount = 0
+	f.set.Mark = continuity.Resume(make([]uint64, continuity.WordCount), 1, 1, []storage.Boot{{ID: ownBootID, Number: 1}})
+	f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 2, Term: 1})
+	f.expectStarted(false)
+}
+
+// A copy of this disk can have run on another machine, with member 2 and without ever meeting member 4.
+func TestMemberThatTheDiskDoesNotKnowIsNoWitnessOfItsContinuity(t *testing.T) {
+	f := newFixture(t, 1, 2, 4)
+	f.replica.AbstainThrough(5)
+	f.set.Mark.SetVerdict(0, 1, continuity.Current)
+	f.testimonies[4] = witness.Testimony{DiskID: 1}
+	f.expectStarted(false)
+	f.testimonies[2] = witness.Testimony{DiskID: 1}
+	f.expectStarted(true)
 }
 
 func TestPendingVoterMustAnswerButSetsNoFloor(t *testing.T) {

@@ -62,14 +62,21 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 		return KindUnconfirmed, "it waits for newer metadata from any other node"
 	}
 	verdict := s.getVerdict(m)
-	if verdict == continuity.Current || s.isVouchedFor(m) {
-		members := slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas())
+	silent := slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), s.hasReturnedMark)
+	lacksWitnesses := verdict == continuity.Current && m.quorumSince != 0 && !s.hasWitnesses(m)
+	if verdict == continuity.Current && !lacksWitnesses || s.isVouchedFor(m) {
 		return KindUnconfirmed, fmt.Sprintf("it waits for a majority, and has not heard from %s. "+
 			"If their disks are lost for good, run 'fairlog node recover %d'",
-			formatNodes(slices.DeleteFunc(members, s.hasReturnedMark)), s.NodeID)
+			formatNodes(silent), s.NodeID)
+	}
+	if founders := s.listMissingFounders(m); len(founders) > 0 && verdict == continuity.Unknown {
+		return KindUnconfirmed, fmt.Sprintf("a new cluster needs its first two zones, so it waits for an answer from %s. "+
+			"If that directory is destroyed, run 'fairlog node confirm-disk %d --accept-data-loss'", formatNodes(founders), s.NodeID)
 	}
 	obstacle := "it waits for a leader with the entries that it lacks"
-	if missing := s.listMissingAnswers(m); len(missing) > 0 {
+	if lacksWitnesses {
+		obstacle = "it has not heard from " + formatNodes(silent)
+	} else if missing := s.listMissingAnswers(m); len(missing) > 0 {
 		obstacle = "it waits for an answer from " + formatNodes(missing)
 	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && verdict == continuity.RolledBack {
 		obstacle = fmt.Sprintf("node %d has lost writes too", nodeID)

@@ -13,9 +13,9 @@ import (
 const (
 	// minorityTimeout is how long a replica for which a majority suffices waits for the other members nevertheless.
 	minorityTimeout = 300 * time.Millisecond
-	// unknownMemberTimeout is how long a replica with nobody to ask waits for members that have joined since its disk
-	// was copied. They redial several times in it, and bring the metadata that lists them.
-	unknownMemberTimeout = time.Second
+	// standaloneDelay is how long a standalone node listens for other nodes nevertheless. They redial several times
+	// in it, which reveals a copy whose configuration was restored with it.
+	standaloneDelay = time.Second
 )
 
 // AdvanceReplicas starts the replicas that may start, and extends the continuity mark to those that have caught up.
@@ -38,17 +38,20 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	}
 	hasMajority := m.quorumSince != 0
 	hasWaited := hasMajority && now-m.quorumSince >= minorityTimeout
-	knowsMembers := len(others) > 0 || !m.isSoleVoter() || now-m.quorumSince >= unknownMemberTimeout
+	isSoleMember := len(others) == 0 && m.isSoleVoter() // Nobody can say whether the group has grown since.
 	hasAllMarks := hasMajority && len(slices.DeleteFunc(others, s.hasReturnedMark)) == 0
 	verdict := s.getVerdict(m)
 	switch {
-	case verdict == continuity.Current && (hasAllMarks || hasWaited):
-	case verdict != continuity.Current && knowsMembers && s.hasAllAnswers(m):
+	case verdict == continuity.Current && (hasAllMarks || hasWaited && s.hasWitnesses(m)):
+		m.reliesOnMark = !s.isNew(m)
+	case verdict != continuity.Current && !isSoleMember && s.hasAllAnswers(m):
 		m.replica.AbstainThrough(m.findHighestTerm())
 		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isVouchedFor(m):
 		m.replica.SkipTerms()
-	case verdict == continuity.Unknown && (hasAllMarks || hasWaited) && (s.hasLegacyMember(m) || s.isFounding(m)):
+	case verdict == continuity.Unknown && hasMajority && now-m.quorumSince >= standaloneDelay && s.isStandalone():
+		m.replica.SkipTerms()
+	case !verdict.IsOld() && (hasAllMarks || hasWaited) && (s.hasLegacyMember(m) || s.isFounding(m)):
 	default:
 		return
 	}
@@ -96,12 +99,26 @@ func (s *Set) coverIfCaughtUp(m *member) {
 	if s.getVerdict(m) == continuity.Current {
 		cover()
 	} else {
+		s.Witnesses.DismissEarlierBoots()
 		s.Host.WaitUntilDurable(cover)
 	}
 }
 
 func (s *Set) isVouchedFor(m *member) bool {
-	return s.isDiskConfirmed && (s.acceptsDataLoss || !s.getVerdict(m).IsOld())
+	return s.isDiskConfirmed && (s.acceptsDataLoss || !s.getVerdict(m).IsOld() && len(s.listMissingFounders(m)) == 0)
+}
+
+// isNew reports whether the replica's ID was allocated during this boot, so that no copy of the disk can have used it.
+func (s *Set) isNew(m *member) bool {
+	return s.firstNewReplicaID != 0 && m.replica.GetID() >= s.firstNewReplicaID
+}
+
+// hasWitnesses reports whether the returned marks would show the use of a copy of this disk on another machine.
+// That copy needed the answers of the voters that this disk knows, and not those of members that joined later.
+func (s *Set) hasWitnesses(m *member) bool {
+	applied := m.replica.GetConfiguration()
+	knowsVoters := m.replica.GetTerm() > 1 && len(applied.Voters) > 0
+	return s.isNew(m) || knowsVoters && applied.HasQuorum(s.hasReturnedMark)
 }
 
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
@@ -171,24 +188,14 @@ func (s *Set) hasQuorum(m *member, accept func(replicaID uint64) bool) bool {
 	return desired.HasQuorum(accept) || len(applied.Voters) > 0 && applied.HasQuorum(accept)
 }
 
-// hasLegacyMember reports whether a member may run a program of format version 1, which answers no question.
+// hasLegacyMember reports whether a member runs a program of format version 1, which answers no question.
+// A silent member does not count: it may have been upgraded since this disk's metadata was written.
 func (s *Set) hasLegacyMember(m *member) bool {
 	others := s.listOtherMembers(m)
 	hasNewerMetadata := func(replicaID uint64) bool {
 		return s.Host.GetPeerMetadataVersion(metadata.GetNodeID(replicaID)) > s.Metadata.GetVersion()
 	}
-	mayBeLegacy := func(replicaID uint64) bool {
-		return s.getTestimony(replicaID).IsLegacy || !s.hasReturnedMark(replicaID)
-	}
+	isLegacy := func(replicaID uint64) bool { return s.getTestimony(replicaID).IsLegacy && s.hasReturnedMark(replicaID) }
 	return !s.Metadata.HasFormatVersion(metadata.FormatVersion2) &&
-		!slices.ContainsFunc(others, hasNewerMetadata) && slices.ContainsFunc(others, mayBeLegacy)
-}
-
-// isFounding reports whether this is the directory's first use, and the group's first two voters have never held an
-// election. Any majority would not do: a copy from before the first use would found the group again with the third.
-func (s *Set) isFounding(m *member) bool {
-	voters := m.replica.GetConfiguration().Voters
-	isSilent := func(replicaID uint64) bool { return replicaID != m.replica.GetID() && m.answers[replicaID] == nil }
-	return s.Mark.IsFromFirstBoot() && m.findHighestTerm() == 1 && m.replica.GetTerm() == 1 &&
-		len(voters) > 0 && !slices.ContainsFunc(voters[:len(voters)/2+1], isSilent)
+		!slices.ContainsFunc(others, hasNewerMetadata) && slices.ContainsFunc(others, isLegacy)
 }

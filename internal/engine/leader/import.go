@@ -173,6 +173,10 @@ func (term *Term) PrepareExport(record *metadatapb.Tenant, seal bool, done func(
 		done(nil, failure)
 		return
 	}
+	if record.SurvivingVersion != 0 {
+		done(nil, refuseAsUnverified(record.Id))
+		return
+	}
 	t := term.getTenant(record, record.LogId)
 	t.ensureLog()
 	if seal && t.phase == groupstate.Active {

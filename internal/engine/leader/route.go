@@ -60,6 +60,8 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 		serve(nil, s.RefuseAsNotLeader(record.GroupId))
 	case metadata.IsRestoring(record):
 		serve(nil, refuseAsRestoring(record))
+	case term.mayHaveEnded(record):
+		serve(nil, refuseAsUnverified(record.Id))
 	default:
 		t := term.getTenant(record, record.LogId)
 		if t.phase != groupstate.Active {

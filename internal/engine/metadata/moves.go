@@ -107,6 +107,9 @@ func (s *State) completeMove(request *metadatapb.CompleteMove) *fairlogv1.Failur
 		return newPreconditionFailure("tenant %q is not moving to log %d", tenant.Name, request.TargetLogId)
 	}
 	s.endMove(tenant, tenant.TargetGroupId, tenant.TargetLogId)
+	if tenant.SurvivingVersion != 0 {
+		s.topologyVersion.Add(1) // The target's leader must verify the log now.
+	}
 	return nil
 }
 

@@ -57,6 +57,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	if request.Groups[0].Id == GroupID {
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
+		s.requireLogVerification()
 	}
 	for _, lost := range request.LostNodes {
 		updated := proto.CloneOf(findNode(s.nodes, lost.Id))
@@ -71,7 +72,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	// The command that made a move final can be lost with the metadata group's quorum.
 	for _, tenant := range s.movingTenants {
 		if groups[GroupID].Recovery != nil {
-			_ = s.updateMove(&metadatapb.UpdateMove{TargetLogId: tenant.TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}})
+			s.commitMove(tenant)
 		}
 	}
 	// The target of a move can have copied records that its source has lost, so the move starts again.
@@ -137,7 +138,7 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 		if slices.Contains(request.IncompleteLogIds, tenant.LogId) {
 			epoch.LostKeyTime = request.LostKeyTime
 		}
-		updated.Epochs = append(updated.Epochs, epoch)
+		updated.Epochs, updated.SurvivingVersion = append(updated.Epochs, epoch), 0
 		s.replaceTenant(tenant, updated)
 	}
 	groups := slices.Clone(s.groups)

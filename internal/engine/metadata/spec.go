@@ -58,5 +58,13 @@ func NewCluster(spec Spec) (*metadatapb.Cluster, error) {
 	if failure := s.addGroups(spec.GroupCount); failure != nil {
 		return nil, fmt.Errorf("cluster spec: %s", failure.Message)
 	}
+	s.foundingGroupCount = uint32(len(s.groups))
 	return s.Snapshot(), nil
+}
+
+// IsFoundingGroup reports whether the cluster's spec created a group.
+func (s *State) IsFoundingGroup(groupID uint32) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return groupID < s.foundingGroupCount
 }

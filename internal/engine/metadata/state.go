@@ -37,19 +37,20 @@ type State struct {
 	latencyTargetNs   atomic.Int64  // As in metadatapb.Cluster.
 	isBalancingPaused atomic.Bool
 
-	mutex           sync.RWMutex
-	nextID          uint64
-	pointCapacity   uint64
-	nodes           []*metadatapb.Node  // Sorted by ID. Copied on write.
-	groups          []*metadatapb.Group // Indexed by ID. Copied on write.
-	orderedTenants  *btree.BTreeG[*metadatapb.Tenant]
-	tenantsByID     map[uint64]*metadatapb.Tenant
-	tenantsByName   map[string]*metadatapb.Tenant
-	tenantsByLog    map[uint64]*metadatapb.Tenant
-	movingTenants   []*metadatapb.Tenant    // Sorted by ID. Copied on write.
-	tombstones      []*metadatapb.Tombstone // Copied on write.
-	revokedTokenIDs *btree.BTreeG[string]
-	shares          shareTable
+	mutex              sync.RWMutex
+	nextID             uint64
+	pointCapacity      uint64
+	foundingGroupCount uint32
+	nodes              []*metadatapb.Node  // Sorted by ID. Copied on write.
+	groups             []*metadatapb.Group // Indexed by ID. Copied on write.
+	orderedTenants     *btree.BTreeG[*metadatapb.Tenant]
+	tenantsByID        map[uint64]*metadatapb.Tenant
+	tenantsByName      map[string]*metadatapb.Tenant
+	tenantsByLog       map[uint64]*metadatapb.Tenant
+	movingTenants      []*metadatapb.Tenant    // Sorted by ID. Copied on write.
+	tombstones         []*metadatapb.Tombstone // Copied on write.
+	revokedTokenIDs    *btree.BTreeG[string]
+	shares             shareTable
 	archiveState
 }
 
@@ -66,6 +67,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextID, s.pointCapacity = cluster.NextId, cluster.PointCapacity
+	s.foundingGroupCount = cluster.FoundingGroupCount
 	s.term.Store(cluster.Term)
 	s.formatVersion.Store(cluster.FormatVersion)
 	s.isBalancingPaused.Store(cluster.BalancingPaused)
@@ -98,7 +100,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(), BalancingPaused: s.IsBalancingPaused(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
-		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)),
+		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
 		cluster.Tenants = append(cluster.Tenants, tenant)
@@ -164,6 +166,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return s.recoverGroups(operation.RecoverGroups, version)
 	case *metadatapb.Command_AdoptLogs:
 		s.adoptLogs(operation.AdoptLogs)
+		return nil
+	case *metadatapb.Command_VerifyLogs:
+		s.verifyLogs(operation.VerifyLogs)
 		return nil
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)

@@ -24,6 +24,8 @@ type Leader interface {
 	// CheckNodeAddress refuses a node whose connected process does not answer at the node's address. A
 	// process with a mistaken node ID must not replace the disk of the real node.
 	CheckNodeAddress(nodeID uint32) *fairlogv1.Failure
+	// CheckNodeAddition refuses a second node while the first is configured as a one-node cluster.
+	CheckNodeAddition() *fairlogv1.Failure
 }
 
 // ServeVersion answers GET_METADATA_VERSION.
@@ -43,6 +45,8 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 	failure := l.CheckCommitting()
 	if registration := command.GetRegisterDisk(); failure == nil && registration != nil {
 		failure = c.checkRegistration(l, registration.NodeId)
+	} else if failure == nil && command.GetAddNode() != nil {
+		failure = l.CheckNodeAddition()
 	}
 	if failure != nil {
 		respond(nil, failure)

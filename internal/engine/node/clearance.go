@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -46,6 +47,17 @@ func (n *Node) ConfirmDisk(acceptsDataLoss bool) ([]uint32, *fairlogv1.Failure) 
 	return n.clearance.ConfirmDisk(n.loop.Now(), acceptsDataLoss)
 }
 
+// SetSeeds passes the value of --join, before the loop runs. Without it, a lone node never counts as standalone.
+func (n *Node) SetSeeds(addresses []string) {
+	ownAddress := n.metadata.GetNode(n.id).GetPeerAddress()
+	n.clearance.LacksSeeds = !slices.ContainsFunc(addresses, func(address string) bool { return address != ownAddress })
+}
+
+// CheckNodeAddition implements metasync.Leader.
+func (l *leadership) CheckNodeAddition() *fairlogv1.Failure {
+	return l.node.clearance.CheckNodeAddition()
+}
+
 // advanceMarks makes the continuity mark, and the mark that peers witness, cover the replicas' durable writes.
 func (n *Node) advanceMarks() {
 	position := min(n.store.WAL.GetDurablePosition(), n.raftPosition)
@@ -73,5 +85,7 @@ func (n *Node) handleWitnessChange(nodeID uint32, change witness.Change) {
 			vfs.ErrCorrupt, nodeID, testimony.LostMark.Position, testimony.LostMark.BootNumber))
 		return
 	}
-	n.clearance.HandleTestimony(n.loop.Now(), nodeID)
+	if err := n.clearance.HandleTestimony(n.loop.Now(), nodeID); err != nil {
+		n.stop(err)
+	}
 }

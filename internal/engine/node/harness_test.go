@@ -68,12 +68,14 @@ func openHarness(t *testing.T, directory string, startTime time.Duration) *harne
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = h.store.Close() })
-	h.engine, err = node.New(node.Config{
+	engine, err := node.New(node.Config{
 		NodeID: 1, Loop: h.loop, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
 		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
 		Continuity: continuity.Resume(make([]uint64, continuity.WordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
 	})
 	requireNoError(t, err)
+	engine.SetSeeds(nil)
+	h.engine = engine
 	h.loop.Advance(2 * time.Second) // For the elections.
 	return h
 }

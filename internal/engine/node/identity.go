@@ -114,6 +114,9 @@ func (n *Node) listIdentityProblems() (problems []*fairlogv1.Problem) {
 		addProblem("node_unregistered", "The empty data directory of node %d is not registered yet: %s.",
 			n.id, n.membership.registrationFailure.Message)
 	}
+	if n.clearance.NeedsSeeds() {
+		addProblem("join_missing", "A copy of node %d's disk from before the cluster grew would serve alone: restart the node with --join.", n.id)
+	}
 	for _, record := range n.metadata.GetNodes() {
 		switch state := n.transport.GetPeerState(record.Id); {
 		case record.Lifecycle == metadatapb.Node_REMOVED:

@@ -27,6 +27,8 @@ type leadership struct {
 	settling bool
 	// nextTransferAt is the earliest start of an automatic transfer, after one has failed.
 	nextTransferAt time.Duration
+	// verifiedTopologyVersion is the last one for which verifyLogs has found nothing to do, or is at work.
+	verifiedTopologyVersion uint64
 }
 
 func (g *group) startLeadership() {
@@ -95,6 +97,7 @@ func (l *leadership) tick(now time.Duration) {
 		l.balancer.Tick(now)
 	}
 	n.metadataCache.ConfirmDeletions(l.group.id, l.Term)
+	l.verifyLogs()
 	l.archiver.Tick(now)
 	if n.isTickDue(2, l.group.id) {
 		l.moves.StartListed()

@@ -57,7 +57,7 @@ func (n *Node) tickMembership(now time.Duration) {
 		}
 	case m.requiredVersion > 0 || n.store.GetDiskID() == metadata.InitialDiskID:
 		n.stop(fmt.Errorf("%w: node %d has registered another data directory, or 'fairlog node recover' has given this one up", vfs.ErrCorrupt, n.id))
-	case !n.clearance.Mark.CoversNewReplicas(): // The replicas of this registration would need every voter's answer.
+	case !n.clearance.CoversNewReplicas(): // The replicas of this registration would need every voter's answer.
 	case !m.registering && record.Lifecycle != metadatapb.Node_REMOVED && n.isTickDue(4, 0):
 		n.registerDisk(record)
 	}

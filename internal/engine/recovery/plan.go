@@ -6,6 +6,7 @@
 package recovery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -169,7 +170,20 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 	for _, id := range slices.Compact(slices.Clone(lostNodeIDs)) {
 		plan.Command.LostNodes = append(plan.Command.LostNodes, &metadatapb.RecoverGroups_LostNode{Id: id, DiskId: s.nodes[id].DiskId})
 	}
-	return plan, checkRemainingGroups(plan, lostNodeIDs)
+	return plan, cmp.Or(s.checkSilence(lostNodeIDs), checkRemainingGroups(plan, lostNodeIDs))
+}
+
+// checkSilence refuses to give up a node without a report while any other node still hears it. It could go on serving.
+func (s *Survey) checkSilence(lostNodeIDs []uint32) *fairlogv1.Failure {
+	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
+		for _, peerID := range s.reports[id].RunningPeerIds {
+			if s.reports[peerID] == nil && slices.Contains(lostNodeIDs, peerID) {
+				return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+					"node %d does not answer, but node %d still hears it: repair the network, or power it off", peerID, id)
+			}
+		}
+	}
+	return nil
 }
 
 func newRefusal(format string, arguments ...any) *fairlogv1.Failure {

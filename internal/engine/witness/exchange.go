@@ -41,31 +41,34 @@ type Exchange struct {
 	boots       []storage.Boot
 	own         Mark
 	testimonies map[uint32]Testimony
-	// earlierLostMark is the last mark outside this disk's history that an earlier boot was shown.
-	earlierLostMark Mark
+	// clearedBootNumber is that of the last earlier boot that called DismissEarlierBoots.
+	clearedBootNumber uint64
 }
 
-// lostMarkNodeID, which no node has, is the registry's key for the last mark outside this disk's history.
-// A peer that is rolled back itself can return such a mark again, long after this disk has caught up.
-const lostMarkNodeID = 0
+// clearedMarkNodeID, which no node has, is the registry's key for the mark that DismissEarlierBoots records.
+const clearedMarkNodeID = 0
 
 // Merge restores the registry from the disk.
 func (e *Exchange) Merge(reader *codec.Reader) {
 	e.Registry.Merge(reader)
-	e.earlierLostMark = e.GetMark(lostMarkNodeID, e.own.DiskID)
-	e.raiseBootNumberAbove(e.earlierLostMark)
+	cleared := e.GetMark(clearedMarkNodeID, e.own.DiskID)
+	e.clearedBootNumber = cleared.BootNumber
+	e.raiseBootNumberAbove(cleared)
 }
+
+// DismissEarlierBoots records that this boot has caught up without trusting its disk. Later boots then ignore the
+// marks from before it, which a peer that is rolled back itself can return again.
+func (e *Exchange) DismissEarlierBoots() { e.putMark(clearedMarkNodeID, heldMark{Mark: e.own}) }
 
 // raiseBootNumberAbove keeps the marks in the order of time, although a rollback repeats the disk's boot numbers.
 func (e *Exchange) raiseBootNumberAbove(earlier Mark) {
-	if earlier.BootID != e.own.BootID {
-		e.own.BootNumber = max(e.own.BootNumber, earlier.BootNumber+1)
+	if earlier.BootID == e.own.BootID || earlier.BootNumber < e.own.BootNumber {
+		return
 	}
-}
-
-// isImpliedBy reports whether the loss of m follows from that of lost.
-func (m Mark) isImpliedBy(lost Mark) bool {
-	return m.BootID == lost.BootID || m.BootNumber <= lost.BootNumber
+	e.own.BootNumber = earlier.BootNumber + 1
+	if e.GetMark(clearedMarkNodeID, e.own.DiskID).BootID == e.own.BootID {
+		e.DismissEarlierBoots()
+	}
 }
 
 // NewExchange returns the exchange of the last of boots.
@@ -119,14 +122,11 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 	case testimony.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
 		testimony.LostMark, testimony.DiskID = witnessed, 0
 	case testimony.hasAdmitted && witnessed.BootNumber < e.own.BootNumber: // The peer's own disk has gone back.
-	case witnessed.isImpliedBy(e.earlierLostMark):
-	case witnessed.isImpliedBy(e.GetMark(lostMarkNodeID, e.own.DiskID)):
-		testimony.LostMark = witnessed
+	case witnessed.BootNumber < e.clearedBootNumber:
 	case testimony.hasAdmitted:
 		return change, fmt.Errorf("%w: node %d has admitted its boot %d", ErrSuperseded, nodeID, witnessed.BootNumber)
 	default:
 		testimony.LostMark = witnessed
-		e.putMark(lostMarkNodeID, heldMark{Mark: witnessed})
 	}
 	e.raiseBootNumberAbove(witnessed)
 	e.testimonies[nodeID] = testimony

@@ -128,6 +128,7 @@ func TestRolledBackWitnessDoesNotReportAnEarlierRollbackAgain(t *testing.T) {
 	backup, firstBoot := witness.EncodeAll(nil), storage.Boot{ID: 20, Number: 1, EndPosition: 99}
 	second := startNode(2, 21, firstBoot)
 	sendStatuses(t, second, witness, 4)
+	second.DismissEarlierBoots()
 	third := startNode(2, 22, firstBoot, storage.Boot{ID: 21, Number: 2})
 	third.Merge(new(codec.NewReader(second.EncodeAll(nil))))
 	for _, node := range []*testNode{second, third} { // The second must not fail with ErrSuperseded.

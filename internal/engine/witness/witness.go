@@ -84,7 +84,7 @@ func (r *Registry) putMark(nodeID uint32, mark heldMark) {
 	switch held, marks := r.findMark(nodeID, mark.DiskID), r.marks[nodeID]; {
 	case held == nil:
 		r.marks[nodeID] = append(marks[max(0, len(marks)-maxDisksPerNode+1):], mark)
-	case held.BootID == mark.BootID && held.Position >= mark.Position:
+	case held.BootID == mark.BootID && held.Position >= mark.Position && held.BootNumber >= mark.BootNumber:
 		held.isAdmitted = mark.isAdmitted
 		return
 	default:

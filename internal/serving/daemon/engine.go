@@ -15,11 +15,15 @@ func (d *daemon) newEngine() (*node.Node, error) {
 	}
 	// The server exists before the loop runs.
 	archive.AwaitDownload = func(tenantID uint64, decodedBytes int) { d.server.AwaitDownload(tenantID, decodedBytes) }
-	return node.New(node.Config{
+	engine, err := node.New(node.Config{
 		NodeID: d.config.NodeID, Loop: d.loop, Store: d.store, Transport: d.transport, Metadata: d.metadata,
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
 		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
 		ReplicationBytes: d.config.PlanMemory().ReplicationBytes,
 	})
+	if err == nil {
+		engine.SetSeeds(d.config.Join)
+	}
+	return engine, err
 }

@@ -11,7 +11,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
@@ -55,26 +54,23 @@ func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fair
 	if failure != nil {
 		return nil, failure
 	}
+	firstEpochID := s.metadata.GetNextID()
 	if !acceptsDataLoss || len(plan.Command.Groups) == 0 {
-		return s.describeRecovery(plan, false), nil
+		return s.describeRecovery(plan, firstEpochID), nil
 	}
 	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
 	if failure != nil {
 		return nil, failure
 	}
 	deadline := time.Now().Add(recoveryWaitTimeout)
-	for slices.ContainsFunc(plan.Command.Groups, s.isRecovering) && time.Now().Before(deadline) {
+	for !plan.IsFinished(s.metadata) && time.Now().Before(deadline) {
 		time.Sleep(recoveryPollInterval)
 	}
-	return s.describeRecovery(plan, true), nil
+	return s.describeRecovery(plan, firstEpochID), nil
 }
 
-func (s *Server) isRecovering(group *metadatapb.RecoverGroups_LostGroup) bool {
-	return s.metadata.GetGroup(group.Id).Recovery != nil
-}
-
-func (s *Server) describeRecovery(plan *recovery.Plan, isStarted bool) *fairlogv1.RecoverNodeResponse {
-	response := &fairlogv1.RecoverNodeResponse{}
+func (s *Server) describeRecovery(plan *recovery.Plan, firstEpochID uint64) *fairlogv1.RecoverNodeResponse {
+	response := &fairlogv1.RecoverNodeResponse{Tenants: plan.ListAffectedTenants(s.metadata, firstEpochID)}
 	for _, lost := range plan.Command.LostNodes {
 		response.LostNodeIds = append(response.LostNodeIds, lost.Id)
 	}
@@ -85,14 +81,6 @@ func (s *Server) describeRecovery(plan *recovery.Plan, isStarted bool) *fairlogv
 	for _, group := range plan.Command.Groups {
 		rebuilt := &fairlogv1.RecoverNodeResponse_Group{Id: group.Id, SourceNodeId: metadata.GetNodeID(group.SourceReplicaId)}
 		response.Groups = append(response.Groups, rebuilt)
-		isFinished := isStarted && !s.isRecovering(group)
-		for _, tenant := range s.metadata.ListGroupTenants(group.Id) {
-			described := &fairlogv1.RecoverNodeResponse_Tenant{Name: tenant.Name, GroupId: group.Id}
-			if isFinished && len(tenant.Epochs) > 0 {
-				described.EndOffset = new(tenant.Epochs[len(tenant.Epochs)-1].StartOffset)
-			}
-			response.Tenants = append(response.Tenants, described)
-		}
 	}
 	return response
 }

@@ -91,7 +91,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	return writeDescription(c.directory, c.describeLocked())
 }
 
-// Stop ends every node, and deletes cluster.json and a temporary directory. It is idempotent.
+// Stop ends every node, and deletes cluster.json, the runtime directories and a temporary directory. It is idempotent.
 func (c *Cluster) Stop() error {
 	c.mutex.Lock()
 	wasStopped := c.isStopped

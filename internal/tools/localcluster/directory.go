@@ -87,9 +87,7 @@ func (c *Cluster) loadOrCreate(ctx context.Context) error {
 		return err
 	}
 	c.clusterID = key.GetClusterID()
-	if c.options.Temporary {
-		c.watchdog.runtimeDirectory = filepath.Dir(c.getRuntimeDirectory(1))
-	}
+	c.watchdog.runtimeDirectory = filepath.Dir(c.getRuntimeDirectory(1)) // Nodes that start together need no marks.
 	if c.adminToken, err = auth.MintAdminToken(key); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ type machine struct {
 	simulation *simulation
 	id         uint32
 	zone       string
+	seeds      []string
 	disk       disk
 	process    *process // Nil while the node is down.
 
@@ -91,7 +92,9 @@ func (m *machine) startProcess() {
 	if err != nil {
 		p.handleFatalError(err)
 		p.isPaused = true // Its loop never runs.
+		return
 	}
+	p.engine.SetSeeds(m.seeds)
 }
 
 // checkDiskID verifies that a node discards its data only after real damage.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -62,16 +61,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
-			keptCount := t.findAppendIndex(s.findRecoveredEnd(m.process, record))
-			for _, lost := range slices.Backward(t.appends[keptCount:]) {
-				w := lost.attempt.write
-				t.endOffset, t.endByte = lost.FirstOffset, lost.FirstByte
-				w.key.stored, w.key.isResolving, w.isAbandoned = nil, true, true
-			}
-			t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
-			for _, k := range t.keys {
-				k.fenceToken = 0
-			}
+			t.discardAppendsFrom(s.findRecoveredEnd(m.process, record))
 		}
 	}
 }

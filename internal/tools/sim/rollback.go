@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -220,15 +221,14 @@ func (s *simulation) confirmDisk(m *machine) bool {
 		return false
 	}
 	p.Post(func() {
-		if _, failure := p.engine.ConfirmDisk(false); failure == nil {
-			return
+		if _, failure := p.engine.ConfirmDisk(false); failure != nil {
+			s.fail(checkRecovery, "node %d calls its disk an old copy, although it is current", m.id)
 		}
-		// An old disk of a peer can hold a mark that m lost in an earlier rollback.
-		if !m.hasForked {
-			s.fail(checkRecovery, "node %d calls its disk an old copy, although it has never been rolled back", m.id)
+		lacksFounder := func(problem *fairlogv1.Problem) bool { return strings.Contains(problem.Message, "first two zones") }
+		if slices.ContainsFunc(s.machines, (*machine).hasLostDisk) && slices.ContainsFunc(p.engine.GetReport().Problems, lacksFounder) {
+			s.recordEvent("confirmation without a founder", m.id)
+			p.engine.ConfirmDisk(true)
 		}
-		s.recordEvent("confirmation of a disputed disk", m.id)
-		p.engine.ConfirmDisk(true)
 	})
 	return true
 }

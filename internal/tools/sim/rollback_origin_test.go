@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/clearance"
 )
@@ -81,16 +83,66 @@ func TestCopyOfAOneNodeClusterDoesNotLeadAfterTheClusterHasGrown(t *testing.T) {
 		b := s.a.takeBackup()
 		s.addNode("b")
 		s.addNode("c")
+		s.advance(2 * time.Second)
+		s.assertTrue(len(s.metadata.GetNodes()) == 1, "a node without seeds has added another")
+		s.a.seeds = []string{s.machines[1].getAddress()}
+		s.restartUntilReady(s.a)
 		s.waitFor("the new nodes", func() bool { return len(s.machines) == 3 && s.machines[2].hasAnyMember() })
 		s.waitForRest()
 		s.appendRecords(20)
 		s.a.rollBackDisk(b, isReboot)
-		s.a.setIsolated(!isReboot) // After a reboot, only the other nodes can show that they exist.
+		s.a.setIsolated(true)
 		s.a.restartNode()
-		for end := s.now + 3*time.Second; s.now < end; s.advance(time.Millisecond) {
-			report := s.a.getReplicaReport()
-			s.assertTrue(report.Role != "leader" || len(report.Voters) > 1, "the old disk leads alone")
+		s.advance(5 * time.Second)
+		s.assertTrue(s.a.getReplicaReport().Role == "unconfirmed", "the old disk has started alone")
+	})
+}
+
+func TestOneNodeClusterResumesAfterAReboot(t *testing.T) {
+	runFromFirstBoot(t, 1, func(s *script, isReboot bool) {
+		s.a, s.tenant = s.machines[0], s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.appendRecords(3)
+		s.a.seeds = []string{s.a.getAddress()}
+		s.a.process.crash(isReboot)
+		s.appendRecords(3)
+	})
+}
+
+// Otherwise node 2 and an unused copy of node 1 would found the cluster again.
+func TestConfirmedDisksFoundNoClusterWithoutItsSecondNode(t *testing.T) {
+	runBareScript(t, makeScriptSettings(), func(s *script) {
+		s.getMachine(2).stopNode(false)
+		s.advance(time.Second)
+		for _, nodeID := range []uint32{1, 3} {
+			s.requestConfirmation(s.getMachine(nodeID), false).expectSuccess()
 		}
+		s.expectNoLeader(5 * time.Second)
+		s.expectProblem(s.getMachine(1), clearance.KindUnconfirmed, "needs its first two zones")
+	})
+}
+
+// The moved directory is confirmed while c is down, so only a has witnessed it.
+func TestLateWitnessStopsTheOriginalOfAMovedDirectory(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.stopNode(false)
+		s.b.stopNode(false)
+		original, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
+		s.b.stopNode(true)
+		s.b.restartNode()
+		s.requestConfirmation(s.b, false).expectSuccess()
+		s.appendRecords(20)
+		s.advance(time.Second)
+		s.a.stopNode(false)
+		s.b.rollBackDisk(original, false)
+		s.b.runtimeMemory = runtimeMemory
+		for _, m := range []*machine{s.b, s.c, s.a} {
+			s.dropMessages(m, raftpb.MsgPreVote)
+			m.restartNode()
+			s.advance(time.Second)
+		}
+		s.healNetwork()
+		s.dropMessages(s.a, raftpb.MsgPreVote)
+		s.expectNoLeader(5 * time.Second)
 	})
 }
 
@@ -156,4 +208,13 @@ func (s *script) expectBToOutliveRollbackOfC(b *backup) {
 	s.c.rollBackDisk(b, true)
 	s.restartUntilReady(s.c)
 	s.assertTrue(healthy.isServing(), "node %d has exited", s.b.id)
+
+	// The old mark does not dispute a later boot either.
+	s.a.stopNode(false)
+	s.b.stopNode(true)
+	s.c.rollBackDisk(b, true)
+	s.c.restartNode()
+	s.b.restartNode()
+	s.advance(time.Second)
+	s.requestConfirmation(s.b, false).expectSuccess()
 }

@@ -55,7 +55,11 @@ func TestSmallClustersGrowToThreeReplicas(t *testing.T) {
 				s.advance(time.Second)
 				s.crashAllNodes()
 				s.advance(2 * time.Second)
-				s.addNode(zone)
+				if first, added := s.machines[0], s.addNode(zone); len(s.machines) == 2 {
+					first.seeds = []string{added.getAddress()}
+					(&script{simulation: s}).waitFor("the first node", first.isReadyInAllGroups)
+					first.process.crash(false)
+				}
 			}
 			s.finishRun()
 		}); err != nil {

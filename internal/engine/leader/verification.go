@@ -1,0 +1,45 @@
+package leader
+
+import (
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// mayHaveEnded reports whether metadata that a recovery has lost may have sealed or dropped the current log of record.
+// The tenant can then have had later records elsewhere, so it must get a new epoch before the log is used.
+func (term *Term) mayHaveEnded(record *metadatapb.Tenant) bool {
+	if record.SurvivingVersion == 0 || metadata.IsRestoring(record) {
+		return false
+	}
+	if log := term.state.Logs[record.LogId]; log != nil {
+		return log.Phase == groupstate.Sealed
+	}
+	return term.state.MetadataVersion > record.SurvivingVersion // Every drop requires its metadata.
+}
+
+// VerifyLogs compares the group's logs with recovered metadata. It returns nil if no tenant needs that.
+func (term *Term) VerifyLogs(groupID uint32) *metadatapb.VerifyLogs {
+	state, isNeeded := term.set.metadata, false
+	request := &metadatapb.VerifyLogs{GroupId: groupID, MetadataVersion: state.GetVersion()}
+	for _, record := range state.ListGroupTenants(groupID) {
+		if isNeeded = isNeeded || record.SurvivingVersion != 0; !term.mayHaveEnded(record) {
+			continue
+		}
+		ended := &metadatapb.VerifyLogs_EndedLog{Id: record.LogId}
+		if log := term.state.Logs[record.LogId]; log != nil {
+			ended.EndOffset, ended.Sealed = log.EndOffset, true
+		}
+		request.EndedLogs = append(request.EndedLogs, ended)
+	}
+	if !isNeeded {
+		return nil
+	}
+	return request
+}
+
+func refuseAsUnverified(tenantID uint64) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+		"the log of tenant_id %d gets a new epoch after the recovery of the metadata group", tenantID).WithRetryAfter(electionRetryDelay)
+}

@@ -1,0 +1,72 @@
+# The limits of the restart rule
+
+## Problem
+
+After the [review](rollback-review.md), the guarantees still listed five ways to lose a write. Each had a part that no protocol can
+prevent, and a part that was a defect. This page separates them. In each proof, the nodes that run have the same disks, memory
+and messages in two executions. They must serve in the first, so they serve in the second.
+
+| Case | Must serve | Indistinguishable from |
+|---|---|---|
+| One node | A one-node cluster reboots | Its disk is copied, it grows, and the copy starts after a reboot, cut off. No later step can change a copy |
+| Moved directory | B crashes and restarts beside C, with A down | With C down, a copy of B is confirmed on another machine and commits with A. A stops, and the original starts beside C |
+| Upgrade | B is upgraded beside C, which runs cd4b575, with A down | B's disk is a copy from before commits with A |
+| Fenced pair | A and B run, and C is down | C is cut off, and has been recovered |
+
+## One node
+
+Only state outside the data directory can differ between the two executions.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Listen for 1 s, as before | A partition loses writes |
+| Wait for `confirm-disk` after each reboot | Safe, but every one-node cluster and container would set `--assume-no-rollback`, and keep it after growing |
+| Write a marker outside the data directory when the cluster grows | The unit may write nowhere else, and the runtime directory ends with the boot |
+| **`--join` is that state** | A node leads alone only if `--join` names nobody else, and refuses `node add` until it does. The cost is one restart, once |
+
+A machine image restores `--join` too. The node therefore still listens for 1 s, but the rule does not rest on that.
+
+## Moved directory
+
+A copy on another machine has no mark, so every voter has answered it, and remembers. Two defects let the original pass nevertheless.
+A member that joined later counted toward the majority without having met the copy; now only the voters that the disk knows count. And a witness
+that came after the start was ignored; now the process exits before it exchanges a Raft message with that witness, and asks everyone.
+What remains needs the first machine's mark, and a voter that the copy never asked: one that was down for a `confirm-disk`, or that has missed its own removal.
+
+`confirm-disk` could found a cluster on nodes 1 and 3. Node 2 and an unused copy of node 1 then founded it again. Every founding now needs both.
+Deleting the founding rule would be simpler, but nodes 1 and 2 could then not start a cluster. The rule also applied to added groups, which any majority founds; it no longer does.
+
+## Upgrade
+
+A silent member counted as possibly old while the *restored* metadata had format version 1. So a snapshot from before the upgrade reopened the
+window beside any peer that had missed the raise. Now a member must have said during this boot that it runs cd4b575. The cost is one `confirm-disk` for an upgrade beside a dead node.
+
+## Fenced pair
+
+A lease from the metadata group would not help: the pair can be its quorum too. But the restart rule fences for free. Without their marks, the
+two wait for the survivor's answer, and it tells them of the recovery. So the precondition is one power cycle, instead of "they stay down for ever".
+The command also refuses while any node hears a lost one; before, only the survivor's own contact counted.
+
+## Recovery and moves
+
+A survivor that missed a whole move continues the tenant empty. That was already reported, and its readers were refused. The check found a worse
+case. The metadata group and the target lose their quorum after the move has ended, and the source keeps its own without having heard of the end. The tenant was in no
+rebuilt group, so it got no epoch and was not listed, and the offsets that the target had acknowledged were assigned again.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Rebuild the source too | Its live quorum would go on acknowledging until it heard |
+| Seal and drop only once a majority has saved the metadata | Adds a checkpoint to every move, and does not cover a lost target |
+| A new epoch for every tenant | Stops all readers with bare offsets |
+| **Each leader compares its logs with the recovered metadata** | Only a sealed or dropped log can have a continuation, and only those get an epoch |
+
+The comparison errs toward an epoch: a move that ended in a healthy target can get one although it lost nothing.
+
+## Disputed disks
+
+Seed 2003488 at 0a0e337 ended with three current disks that each counted as old. A disk remembered the last lost mark that it had been *shown*, and wrote that
+record lazily. If its peers admitted the new boot and it crashed before the write, nobody showed the mark again until a peer was restored.
+The disk now records its own boot number when a replica is cleared without continuity, durably before the mark covers that replica, and ignores lower marks.
+Recording it after a clearance by continuity would be wrong: an original that restarts twice would dismiss its moved copy.
+
+The simulated operator used to answer a wrong dispute with `--accept-data-loss`. A wrong dispute now fails the run.
