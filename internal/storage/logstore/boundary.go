@@ -1,6 +1,10 @@
 package logstore
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
+)
 
 const (
 	maxQueuedBoundaryCount = 1 << 16
@@ -35,9 +39,36 @@ type boundaryRequest struct {
 	err        error
 }
 
+// boundaryQueue serves the logs in round-robin order, so that the lookups of one do not delay those of another.
 type boundaryQueue struct {
-	requests  []*boundaryRequest
-	isRunning bool
+	requests     []*boundaryRequest              // At most one of each log.
+	successors   map[*openLog][]*boundaryRequest // Has a key for each log with a request in requests.
+	requestCount int                             // Of both.
+	isRunning    bool
+}
+
+func (q *boundaryQueue) pushRequest(request *boundaryRequest) {
+	q.requestCount++
+	if q.successors == nil {
+		q.successors = map[*openLog][]*boundaryRequest{}
+	}
+	if successors, isQueued := q.successors[request.log]; isQueued {
+		q.successors[request.log] = append(successors, request)
+	} else {
+		q.successors[request.log], q.requests = nil, append(q.requests, request)
+	}
+}
+
+func (q *boundaryQueue) popRequest() *boundaryRequest {
+	q.requestCount--
+	request := fifo.PopFirst(&q.requests)
+	if successors := q.successors[request.log]; len(successors) > 0 {
+		q.requests = append(q.requests, fifo.PopFirst(&successors))
+		q.successors[request.log] = successors
+	} else {
+		delete(q.successors, request.log)
+	}
+	return request
 }
 
 // FindBoundary passes done the highest boundary, at or above the log's start, below which limit
@@ -57,10 +88,10 @@ func (s *Store) FindBoundary(logID uint64, limit BoundaryLimit, done func(Bounda
 	case log.retainedEnd.Offset > log.retainedStart.Offset && limit.SelectsAllBelow(log.retainedStart) &&
 		!limit.SelectsAppend(log.retainedStart, log.retainedEnd):
 		request.start, request.end = log.retainedStart, log.retainedEnd
-	case len(s.boundaries.requests) >= maxQueuedBoundaryCount:
+	case s.boundaries.requestCount >= maxQueuedBoundaryCount:
 		request.err = ErrBusy
 	default:
-		s.boundaries.requests = append(s.boundaries.requests, request)
+		s.boundaries.pushRequest(request)
 		s.startBoundaryJob()
 		return
 	}
@@ -74,9 +105,11 @@ func (s *Store) startBoundaryJob() {
 	if queue.isRunning || len(queue.requests) == 0 || s.isClosed {
 		return
 	}
-	batch := queue.requests[:min(len(queue.requests), boundaryBatchSize)]
-	queue.requests, queue.isRunning = queue.requests[len(batch):], true
-	for _, request := range batch {
+	batch := make([]*boundaryRequest, min(queue.requestCount, boundaryBatchSize))
+	queue.isRunning = true
+	for index := range batch {
+		request := queue.popRequest()
+		batch[index] = request
 		// The tables may no longer hold what was trimmed while the request was queued.
 		request.snapshot = request.log.logState
 		request.limit.Offset = max(request.limit.Offset, request.log.startOffset)
@@ -96,7 +129,6 @@ func (s *Store) startBoundaryJob() {
 		for _, request := range batch {
 			s.finishBoundary(request)
 		}
-		clear(batch)
 		queue.isRunning = false
 		s.startBoundaryJob()
 	})
