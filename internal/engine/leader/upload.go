@@ -14,6 +14,9 @@ const (
 	// An upload is aborted if its client sends nothing for this long.
 	uploadIdleTimeout = 5 * time.Second
 	minChunkBytes     = fairlogv1.MaxChunkBytes / 2
+	// maxUploadIdleTime limits the sum of those pauses, because staged chunks keep the WAL from being reused.
+	// It is the SDK's default timeout of a bulk attempt.
+	maxUploadIdleTime = 2 * time.Minute
 )
 
 // uploadSet holds a node's bulk appends.
@@ -31,6 +34,15 @@ type upload struct {
 	partial                                  []byte // Received, and less than a whole chunk.
 	chunks                                   []*chunk
 	advancedAt                               time.Duration
+	pastIdleTime                             time.Duration // The sum of getIdleTime at the arrival of each chunk.
+}
+
+// getIdleTime returns how long the upload has been waiting for its client, with every received chunk staged.
+func (u *upload) getIdleTime(now time.Duration) time.Duration {
+	if len(u.chunks) > 0 {
+		return 0
+	}
+	return now - u.advancedAt
 }
 
 type chunk struct {
@@ -83,6 +95,7 @@ func (s *Set) AddChunk(request *nodeapi.Append, data []byte) {
 		u.partial = data
 		return
 	}
+	u.pastIdleTime += u.getIdleTime(s.loop.Now())
 	next := &chunk{op: op, data: data}
 	next.item.Owner, next.item.Cost = next, max(1, op.computeUploadCost(uint32(len(data))))
 	u.chunks = append(u.chunks, next)
@@ -144,8 +157,11 @@ func (s *Set) TickUploads(now time.Duration) {
 		// Its first chunk keeps all later WAL segments from being reclaimed.
 		if failure := op.tenant.checkSpace(op); failure != nil {
 			op.refuse(failure)
-		} else if len(op.upload.chunks) == 0 && now-op.upload.advancedAt > uploadIdleTimeout {
+		} else if idleTime := op.upload.getIdleTime(now); idleTime > uploadIdleTimeout {
 			op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the upload sent less than %d bytes in %v", minChunkBytes, uploadIdleTimeout))
+		} else if op.upload.pastIdleTime+idleTime > maxUploadIdleTime {
+			op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT,
+				"the leader has waited %v in all for the upload's chunks: send smaller appends", maxUploadIdleTime))
 		}
 	}
 }
