@@ -42,9 +42,11 @@ type Copy struct {
 	SinceTime int64           // The sink has the keys up to this commit time.
 }
 
-// CopyLog passes sink the records, and then the keys, that part names. isDropped means that the source no longer has the log.
+// CopyLog passes sink the keys, and then the records, that part names. In this order the sink never skips an append
+// whose key it lacks, so a recovery can continue from any part of a copy. isDropped means that the source no longer
+// has the log.
 func (s *Service) CopyLog(part Copy, sink Sink, done func(ok, isDropped bool)) {
-	(&logCopy{Copy: part, Config: &s.config, sink: sink, done: done}).copyRecords()
+	(&logCopy{Copy: part, Config: &s.config, sink: sink, done: done}).copyKeys(nil)
 }
 
 type logCopy struct {
@@ -94,18 +96,20 @@ func (c *logCopy) continueWith(next func()) func(bool) {
 }
 
 func (c *logCopy) skipTo(start logstore.Boundary) {
+	if target := c.Target; start.Offset > target.EndOffset { // The keys beyond Target have not been copied.
+		start = logstore.Boundary{Offset: target.EndOffset, Byte: target.EndByte, PreviousCommitTime: target.LastTime}
+	}
 	c.Offset = start.Offset
 	c.sink.SkipTo(start, c.continueWith(c.copyRecords))
 }
 
-// copyRecords starts or continues the copy.
 func (c *logCopy) copyRecords() {
 	if c.Offset < c.Target.GetLocalStart().Offset {
 		c.skipTo(c.Target.GetLocalStart())
 		return
 	}
 	if c.Offset >= c.Target.EndOffset {
-		c.copyKeys(nil)
+		c.done(true, false)
 		return
 	}
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, Offset: c.Offset, EndOffset: c.Target.EndOffset}
@@ -140,14 +144,14 @@ func (c *logCopy) finishStoring() {
 
 func (c *logCopy) copyKeys(cursor []byte) {
 	if c.SinceTime >= c.Target.LastTime {
-		c.done(true, false)
+		c.copyRecords()
 		return
 	}
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, Data: cursor}
 	c.fetch(request, func(_ *groupstate.Log, response *peerpb.Response) {
 		next := func() { c.copyKeys(response.Cursor) }
 		if len(response.Cursor) == 0 {
-			next = func() { c.done(true, false) }
+			next = c.copyRecords
 		}
 		switch {
 		case len(response.Data) == 0:

@@ -30,6 +30,7 @@ type incomingSnapshot struct {
 	bootID   uint64 // Of the source.
 
 	isStarted     bool
+	hasKeys       bool     // The keys of all logs precede the first record; see CopyLog.
 	remaining     []uint64 // IDs of the logs that are still to be copied.
 	runningCount  int
 	chunkPosition uint64 // Of the first copied chunk in this node's WAL, or 0.
@@ -70,7 +71,7 @@ func (s *incomingSnapshot) freeTrimmed() {
 	for _, logID := range s.group.member.GetState().ListLogIDs() {
 		offset := logs.GetEndOffset(logID)
 		if log := s.state.Logs[logID]; log != nil {
-			offset = log.GetLocalStart().Offset
+			offset = min(offset, log.GetLocalStart().Offset)
 		}
 		logs.Trim(logID, offset)
 	}
@@ -98,7 +99,7 @@ func (s *Service) startSnapshotCopies() {
 		countsBySource[sourceNodeID]++
 		g.Logger.Info("copying a snapshot", "group", g.id, "index", next.snapshot.Index, "from", sourceNodeID)
 		next.isStarted = true
-		next.copyInterleaved()
+		next.copyLogs()
 	}
 }
 
@@ -133,7 +134,7 @@ func (s *incomingSnapshot) abandon() {
 	}
 }
 
-// copyLogs copies the missing records and keys of each log, and then the staged chunks.
+// copyLogs copies the missing keys of each log or, once it has them, the missing records.
 func (s *incomingSnapshot) copyLogs() {
 	s.remaining, s.runningCount = s.state.ListLogIDs(), maxLogCopies
 	for range maxLogCopies {
@@ -149,7 +150,7 @@ func (s *incomingSnapshot) copyNextLog() {
 	}
 	if len(s.remaining) == 0 {
 		if s.runningCount--; s.runningCount == 0 {
-			s.copyChunks(s.state.ListStagedChunks())
+			s.finishLogs()
 		}
 		return
 	}
@@ -163,8 +164,10 @@ func (s *incomingSnapshot) copyNextLog() {
 			case !isStored || !isCopied && !isDropped:
 				s.abandon()
 			case isDropped: // An entry after the snapshot drops the log here too.
-				g.Store.Logs.Trim(part.LogID, part.Target.EndOffset)
-			case part.Target.Phase != groupstate.Importing:
+				if s.hasKeys {
+					g.Store.Logs.Trim(part.LogID, part.Target.EndOffset)
+				}
+			case !s.hasKeys && part.Target.Phase != groupstate.Importing:
 				g.copiedLogs[part.LogID] = max(part.SinceTime, part.Target.LastTime)
 			}
 			g.Loop.Post(s.copyNextLog)
@@ -172,12 +175,25 @@ func (s *incomingSnapshot) copyNextLog() {
 	})
 }
 
+func (s *incomingSnapshot) finishLogs() {
+	if s.hasKeys {
+		s.copyChunks(s.state.ListStagedChunks())
+		return
+	}
+	s.hasKeys = true
+	s.copyInterleaved()
+}
+
 func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
 	g := s.group
 	part := Copy{
 		GroupID: g.id, ReplicaID: s.sourceID, BootID: s.bootID, LogID: logID, Target: s.state.Logs[logID],
-		Offset: g.Store.Logs.GetEndOffset(logID), SinceTime: g.copiedLogs[logID],
 	}
+	if s.hasKeys {
+		part.Offset, part.SinceTime = g.Store.Logs.GetEndOffset(logID), part.Target.LastTime
+		return part
+	}
+	part.Offset, part.SinceTime = part.Target.EndOffset, g.copiedLogs[logID]
 	// A move fills a log out of time order, so the times of an importing log say nothing about its keys.
 	if applied := g.member.GetState().Logs[logID]; applied != nil && applied.Phase != groupstate.Importing {
 		part.SinceTime = max(part.SinceTime, applied.LastTime)

@@ -194,7 +194,11 @@ func TestInterruptedCopyKeepsItsProgress(t *testing.T) {
 
 func TestDamagedPageIsNeverStored(t *testing.T) {
 	f := newFixture(t, 2, 10)
-	f.receiver.onResponse = func(response *peerpb.Response) { response.Data[1000] ^= 1 }
+	f.receiver.onResponse = func(response *peerpb.Response) {
+		if len(response.Data) > 1000 { // Pages of keys are smaller.
+			response.Data[1000] ^= 1
+		}
+	}
 	if f.copySnapshot() || f.receiver.Store.Logs.GetEndOffset(1) > 0 {
 		t.Fatal("the receiver stored a damaged page")
 	}
