@@ -35,6 +35,23 @@ reference for `first_sent_time`. Only the first needs a wall clock.
 - I wanted a node to follow its peers' cluster time in both directions. A delayed status looks like a clock that is behind, so a pause of all nodes
   would have set the time back by the length of the pause. It follows forward only.
 
-## What remains
-If every node starts with a clock that is ahead, or all stay ahead for over 10 minutes, the logs that are written meanwhile keep dates in the future.
-Their expiry and keys work. The simulator covers the leader, two nodes, all nodes, and all nodes restarted, each 2 days and 10 years ahead and behind.
+## Faults that outlasted their correction
+Two remained. If the clocks were ahead both at a key's write and at its expiry, two of the three estimates stayed wrong, and the tenant refused every new key
+(seeds 1048016 and 1069711 at c8b6bc7). And a log that was written while all clocks were ahead kept future dates: at 1/64, two days took 128 days to correct.
+
+**The median is gone.** Its second estimate was wrong so easily because "settled" was a flag that a node never cleared. A horizon is now dated only by a time that the
+wall clocks have confirmed for the last 10 minutes. That date alone decides, and the leader replaces it when a confirmed time contradicts it.
+
+| Option for the date | Result |
+|---|---|
+| Always use the current time minus the age | Heals at once, but a restart with clocks behind stores a forgotten key again |
+| Replace it after 10 minutes of agreement | "Ahead, then corrected" and "right, then behind" look alike, so 10 minutes of clocks behind store a forgotten key again |
+| The same, but 24 hours if the time is behind the group's elapsed clock | Chosen. The elapsed clock tells the two apart, unless the group was created with clocks ahead |
+
+| Option for future commit times | Result |
+|---|---|
+| Let them nearly stand still | Ten years ahead still take ten years |
+| Distrust a large jump at a cold start | After a real stop over a weekend, `--since` would miss new records |
+| Cut the interval out of the log's time axis | Chosen. Stored times keep their order, so no index changes. Reads subtract the cuts, which travel with the ages through moves and restores |
+
+A cut changes the date of records that a reader may have seen. "Never decreases" and "nothing lasts" cannot both hold for that reader; every later read has both.

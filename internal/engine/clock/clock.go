@@ -44,6 +44,8 @@ type Clock struct {
 	agreedOffset time.Duration // Of the median wall clock.
 	agreedSince  time.Duration // The last jump of agreedOffset.
 
+	confirmedDuration time.Duration
+
 	lastCommitTime int64
 }
 
@@ -62,7 +64,7 @@ func New(source Source) *Clock {
 // UnixNano returns the cluster's time, which can decrease. It is safe for concurrent use if Source.Now is.
 func (c *Clock) UnixNano() int64 { return int64(c.source.Now()) + c.offset.Load() }
 
-// GetTrustedTime is UnixNano, except that it ignores a backward jump before IsSettled too.
+// GetTrustedTime is UnixNano, except that it ignores a backward jump in the first SettleTime too.
 func (c *Clock) GetTrustedTime() int64 { return int64(c.source.Now() + c.trustedOffset) }
 
 // GetAnnouncedTime returns the clusterTime for ObservePeer at other nodes.
@@ -73,8 +75,8 @@ func (c *Clock) GetAnnouncedTime() int64 {
 	return c.GetTrustedTime()
 }
 
-// IsSettled reports whether the wall clocks have confirmed the cluster's time for SettleTime since New.
-func (c *Clock) IsSettled() bool { return c.isSettled }
+// GetConfirmedDuration returns for how long the wall clocks have agreed with the cluster's time, up to now.
+func (c *Clock) GetConfirmedDuration() time.Duration { return c.confirmedDuration }
 
 // GetSkew returns this node's wall clock minus GetTrustedTime.
 func (c *Clock) GetSkew() time.Duration {
@@ -104,7 +106,7 @@ func (c *Clock) Update(isOnlyNode bool) {
 	if !c.isTrusted {
 		c.trustedOffset, c.isTrusted = agreedOffset, isAgreed
 	}
-	if isAgreed {
+	if c.confirmedDuration = 0; isAgreed {
 		c.followAgreement(now, agreedOffset)
 	}
 	offset := c.trustedOffset
@@ -161,7 +163,7 @@ func (c *Clock) followAgreement(now, agreedOffset time.Duration) {
 	commitOffset := time.Duration(c.lastCommitTime) - now
 	isCorrection := !c.isSettled && c.trustedOffset+SettleTime < commitOffset && commitOffset <= agreedOffset+Tolerance
 	if hasLasted || isCorrection || isClose(agreedOffset, c.trustedOffset) {
-		c.trustedOffset = agreedOffset
+		c.trustedOffset, c.confirmedDuration = agreedOffset, now-c.agreedSince
 	}
 	c.isSettled = c.isSettled || hasLasted
 }

@@ -193,6 +193,10 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 		if horizon, date := int64(reader.ReadUvarint()), int64(reader.ReadUvarint()); horizon == log.KeyHorizon {
 			log.KeyHorizonDate = date
 		}
+	case commandCutTime:
+		cut := timeCut{int64(reader.ReadUvarint()), int64(reader.ReadUvarint())}
+		s.AdvanceTime(log, cut.endTime)
+		log.Timeline.Cuts = log.Timeline.Cuts.add(cut)
 	case commandSetAges:
 		log.decodeAges(reader, s.Elapsed)
 	case commandSeal:

@@ -32,6 +32,7 @@ const (
 	commandEvict        = 20 // log ID: offset, byte, previous commit time
 	commandAdoptArchive = 21 // log ID: start, archive
 	commandSetKeyHasher = 22 // log ID: secret, tenant ID
+	commandCutTime      = 23 // log ID: first and last commit time
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.
@@ -85,6 +86,11 @@ func (b Batch) SetHorizon(logID uint64, commitTime int64) Batch {
 // DateHorizon sets Log.KeyHorizonDate, if commitTime is the log's key horizon.
 func (b Batch) DateHorizon(logID uint64, commitTime, date int64) Batch {
 	return b.addFields(commandDateHorizon, logID, uint64(commitTime), uint64(date))
+}
+
+// CutTime adds an interval to the log's TimeCuts. endTime becomes the log's last commit time.
+func (b Batch) CutTime(logID uint64, startTime, endTime int64) Batch {
+	return b.addFields(commandCutTime, logID, uint64(startTime), uint64(endTime))
 }
 
 // SetElapsed states the group's elapsed clock for the commands that follow.

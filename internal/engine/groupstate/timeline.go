@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ const (
 	maxLagSpread = int64(time.Second)
 	// maxEarlierSpanCount bounds a Timeline. At the bound, two spans are merged.
 	maxEarlierSpanCount = 15
+	// hasCutsFlag in an encoded span count means that TimeCuts follow the spans.
+	hasCutsFlag = 1 << 6
 )
 
 // Timeline gives the age of a log's appends and fences, whatever their commit times say. It maps a commit time to an
@@ -23,6 +26,7 @@ const (
 type Timeline struct {
 	last    span
 	earlier []span // Oldest first. Copied on write.
+	Cuts    TimeCuts
 }
 
 // span describes the commit times above those of the previous span, up to endTime.
@@ -112,24 +116,36 @@ func (t *Timeline) encode(buffer []byte, elapsed int64) []byte {
 	if t.IsEmpty() {
 		return codec.AppendUvarints(buffer, 0)
 	}
-	buffer = codec.AppendUvarints(buffer, uint64(len(t.earlier)+1))
+	buffer = codec.AppendUvarints(buffer, uint64(len(t.earlier)+1)|hasCutsFlag*codec.EncodeBool(len(t.Cuts) > 0))
 	for _, s := range t.listSpans() {
 		endLag := s.endElapsed - s.endTime
 		buffer = codec.AppendUvarints(buffer,
 			uint64(s.endTime), uint64(elapsed-s.endElapsed), uint64(endLag-s.minLag), uint64(s.maxLag-endLag))
+	}
+	if len(t.Cuts) > 0 {
+		buffer = codec.AppendUvarints(buffer, uint64(len(t.Cuts)))
+	}
+	for _, cut := range t.Cuts {
+		buffer = codec.AppendUvarints(buffer, uint64(cut.startTime), uint64(cut.endTime))
 	}
 	return buffer
 }
 
 // decodeTimeline is the inverse of Timeline.encode. With another group's elapsed, the ages are those at the encoding.
 func decodeTimeline(reader *codec.Reader, elapsed int64) (t Timeline) {
-	for index := range reader.ReadCount() {
+	header := reader.ReadUvarint()
+	for index := range header % hasCutsFlag {
 		if index > 0 {
 			t.earlier = append(t.earlier, t.last)
 		}
 		t.last = span{endTime: int64(reader.ReadUvarint()), endElapsed: elapsed - int64(reader.ReadUvarint())}
 		endLag := t.last.endElapsed - t.last.endTime
 		t.last.minLag, t.last.maxLag = endLag-int64(reader.ReadUvarint()), endLag+int64(reader.ReadUvarint())
+	}
+	if header >= hasCutsFlag {
+		for range reader.ReadCount() {
+			t.Cuts = append(t.Cuts, timeCut{int64(reader.ReadUvarint()), int64(reader.ReadUvarint())})
+		}
 	}
 	return t
 }
@@ -154,3 +170,6 @@ func (s *State) TrackElapsed(now time.Duration) int64 {
 	}
 	return s.Elapsed + int64(now-s.trackedAt)
 }
+
+// GetKeyHorizonDate returns the time before which the forgotten keys were written, or 0 if there are none.
+func (l *Log) GetKeyHorizonDate() int64 { return cmp.Or(l.KeyHorizonDate, l.KeyHorizon) }

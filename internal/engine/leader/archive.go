@@ -72,7 +72,7 @@ func (t *tenant) findBoundary(
 
 // readSince reads from the first append that was committed at request.SinceTime or later.
 func (t *tenant) readSince(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	t.findBoundary(logstore.BoundaryLimit{CommitTime: request.SinceTime},
+	t.findBoundary(logstore.BoundaryLimit{CommitTime: t.getApplied().Timeline.Cuts.FindCommitTime(request.SinceTime)},
 		func(found, _ logstore.Boundary, failure *fairlogv1.Failure) {
 			if failure != nil {
 				done(nodeapi.ReadResult{}, failure)

@@ -26,13 +26,40 @@ func (t *tenant) computeKeyHorizon(log *groupstate.Log) int64 {
 	return min(horizon, log.LastTime+1) // An unapplied append can have this commit time.
 }
 
-// expireKeys advances the key horizon of log.
+// expireKeys advances the key horizon of log, and corrects its date if that came from wrong clocks.
 func (t *tenant) expireKeys(log *groupstate.Log) {
 	horizon := t.computeKeyHorizon(log)
 	expiresAllKeys := horizon > log.LastTime && horizon > log.KeyHorizon
 	isWorthAnEntry := expiresAllKeys || horizon >= log.KeyHorizon+int64(horizonStep)
 	expiresAnyKey := log.FirstTime != 0 && horizon > log.FirstTime
-	if !isWorthAnEntry || !expiresAnyKey || !t.set.clock.IsSettled() {
+	if isWorthAnEntry && expiresAnyKey {
+		t.proposeKeyHorizon(horizon)
+	} else if t.isHorizonMisdated(log) {
+		t.proposeKeyHorizon(log.KeyHorizon)
+	}
+}
+
+func (t *tenant) isHorizonMisdated(log *groupstate.Log) bool {
+	if log.KeyHorizon == 0 || t.term.clock.origin == 0 {
+		return false
+	}
+	excess := t.measureHorizonExcess(log)
+	// Without a date the log may have been restored, and ages that count from the restore give too late a date.
+	return excess > horizonStep || excess < -horizonStep && log.KeyHorizonDate != 0
+}
+
+// measureHorizonExcess returns by how much the date of the key horizon is later than today's clocks would make it.
+func (t *tenant) measureHorizonExcess(log *groupstate.Log) time.Duration {
+	return time.Duration(log.GetKeyHorizonDate() - t.estimateDate(log.KeyHorizon))
+}
+
+func (t *tenant) proposeKeyHorizon(horizon int64) {
+	log, date := t.getApplied(), t.estimateDate(horizon)
+	backwardStep := time.Duration(log.Timeline.Cuts.FindDate(horizon) - date)
+	if log.KeyHorizon != 0 {
+		backwardStep = min(backwardStep, t.measureHorizonExcess(log))
+	}
+	if !t.term.isTimeReliable(backwardStep) { // With too early a date, a forgotten key could be stored again.
 		return
 	}
 	t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {
@@ -41,34 +68,23 @@ func (t *tenant) expireKeys(log *groupstate.Log) {
 		}
 		commands := groupstate.Batch{}.SetHorizon(t.logID, horizon)
 		if t.term.clock.origin != 0 {
-			commands = commands.DateHorizon(t.logID, horizon, t.estimateWriteTime(horizon))
+			commands = commands.DateHorizon(t.logID, horizon, date)
 		}
 		t.term.AddCommands(commands, nil)
 	})
 }
 
-// estimateWriteTime returns the current time minus the age of commitTime.
-func (t *tenant) estimateWriteTime(commitTime int64) int64 {
-	return t.set.clock.GetTrustedTime() - (t.term.getElapsed() - t.getApplied().Timeline.FindElapsed(commitTime))
+// estimateDate returns the current time minus the age of the newest key below horizon.
+func (t *tenant) estimateDate(horizon int64) int64 {
+	return t.set.clock.GetTrustedTime() - (t.term.getElapsed() - t.getApplied().Timeline.FindElapsed(horizon-1))
 }
 
 // isKeyExpired reports whether a key that was first sent at firstSentTime may have been forgotten.
-//
-// That depends on the true time at which the last forgotten key was written. There are three estimates of it, from
-// the clocks at the write, at the expiry and now. Their median is right if the clocks were wrong at only one.
+// It reads no clock for that, so a brief clock fault cannot change the answer.
 func (t *tenant) isKeyExpired(firstSentTime int64) bool {
-	if t.mayHaveLostKey(firstSentTime) {
-		return true
-	}
-	log, sentTime := t.getApplied(), firstSentTime-int64(clockSkewMargin)
-	if firstSentTime == 0 || log.KeyHorizon == 0 {
-		return false
-	}
-	isExpiredByCommitTime := sentTime < log.KeyHorizon
-	if log.KeyHorizonDate == 0 || isExpiredByCommitTime == (sentTime < log.KeyHorizonDate) {
-		return isExpiredByCommitTime
-	}
-	return sentTime < t.estimateWriteTime(log.KeyHorizon)
+	date := t.getApplied().GetKeyHorizonDate()
+	isBelowHorizon := firstSentTime != 0 && date != 0 && firstSentTime-int64(clockSkewMargin) < date
+	return isBelowHorizon || t.mayHaveLostKey(firstSentTime)
 }
 
 // mayHaveLostKey reports whether a recovery can have kept an append of firstSentTime without its key.

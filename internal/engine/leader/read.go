@@ -102,7 +102,10 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 
 func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	s, log := t.set, t.getApplied()
-	result := nodeapi.ReadResult{StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetLogEpoch(t.record)}
+	result := nodeapi.ReadResult{
+		StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetLogEpoch(t.record),
+		TimeCuts: log.Timeline.Cuts,
+	}
 	if request.SinceTime != 0 {
 		request.Offset = max(request.Offset, log.Start.Offset)
 		request.LogEpoch = cmp.Or(request.LogEpoch, result.LogEpoch)

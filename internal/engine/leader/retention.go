@@ -83,6 +83,7 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 		}
 		if t := term.getTenant(record, logID); t.closed == nil {
 			t.isLargest = log.EndByte-log.Start.Byte >= largeLogBytes
+			t.cutFutureTimes(log)
 			t.expireKeys(log)
 			t.applyRetention(log)
 		}

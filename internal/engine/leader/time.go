@@ -3,6 +3,7 @@ package leader
 import (
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
@@ -12,6 +13,10 @@ const (
 	idleClockInterval = time.Minute
 	// slewDivisor sets how much slower commit times advance while they are ahead of the cluster's time.
 	slewDivisor = 64
+	// maxSlewedTime is the lead that slower commit times correct, within about an hour. A larger one is cut out.
+	maxSlewedTime = time.Minute
+	// rewindSettleTime replaces clock.SettleTime for a time that lies before all that a group has recorded.
+	rewindSettleTime = 24 * time.Hour
 )
 
 // termClock is a leader's reading of its group's elapsed clock and of the cluster's time.
@@ -46,6 +51,17 @@ func (term *Term) getElapsed() int64 {
 	return term.clock.origin + int64(term.set.loop.Now())
 }
 
+// isTimeReliable reports whether the cluster's time may replace a date that is backwardStep ahead of it.
+// The elapsed clock started at the cluster's time and is never fast, so a time behind it is wrong unless the group
+// began with clocks that were ahead.
+func (term *Term) isTimeReliable(backwardStep time.Duration) bool {
+	c, settleTime := term.set.clock, clock.SettleTime
+	if min(backwardStep, time.Duration(term.getElapsed()-c.GetTrustedTime())) > clock.SettleTime {
+		settleTime = rewindSettleTime
+	}
+	return c.GetConfirmedDuration() >= settleTime
+}
+
 // takeReading reads the clocks for the commands that follow, and adds the reading to the next entry.
 func (term *Term) takeReading() {
 	s, c := term.set, &term.clock
@@ -72,21 +88,42 @@ func (t *tenant) resumeClock(log *groupstate.Log) {
 }
 
 // assignCommitTime returns the commit time of the tenant's next command, which is above those of earlier entries.
-// It is the cluster's time, unless the log is ahead of that. One log's commit times never affect another's.
+// Its date is the cluster's time, unless the log is ahead of that. One log's commit times never affect another's.
 func (t *tenant) assignCommitTime() int64 {
 	reading := &t.term.clock
 	if !reading.isCurrent {
 		t.term.takeReading()
 	}
 	if t.clock.readingCount != reading.readingCount {
-		var interval int64
-		if t.clock.commitTime != 0 {
-			interval = reading.elapsed - t.clock.elapsed
-		}
-		commitTime := max(reading.clusterTime, t.clock.commitTime+max(interval-interval/slewDivisor, 1))
+		commitTime := t.getApplied().Timeline.Cuts.FindCommitTime(reading.clusterTime)
+		commitTime = max(commitTime, t.clock.continueTo(reading.elapsed))
 		t.clock = logClock{commitTime: commitTime, elapsed: reading.elapsed, readingCount: reading.readingCount}
 	}
 	return t.clock.commitTime
+}
+
+// continueTo returns the lowest next commit time when the group's elapsed clock shows elapsed.
+func (c *logClock) continueTo(elapsed int64) int64 {
+	var interval int64
+	if c.commitTime != 0 {
+		interval = elapsed - c.elapsed
+	}
+	return c.commitTime + max(interval-interval/slewDivisor, 1)
+}
+
+// cutFutureTimes gives the appends of log that are dated in the future the current date, and makes later dates right.
+func (t *tenant) cutFutureTimes(log *groupstate.Log) {
+	if log.Timeline.IsEmpty() || t.phase != groupstate.Active {
+		return
+	}
+	startTime := log.Timeline.Cuts.FindCommitTime(t.set.clock.GetTrustedTime())
+	excess := time.Duration(t.clock.continueTo(t.term.getElapsed()) - startTime)
+	if excess <= maxSlewedTime || !t.term.isTimeReliable(excess) {
+		return
+	}
+	endTime := t.assignCommitTime()
+	t.term.clock.isCurrent = false
+	t.term.AddCommands(groupstate.Batch{}.CutTime(t.logID, startTime, endTime), nil)
 }
 
 // findCommitTimeOfAge returns a commit time below which the applied appends and fences are at least ageNs old.

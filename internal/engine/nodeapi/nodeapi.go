@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
@@ -173,6 +174,7 @@ type ReadResult struct {
 	StartOffset uint64
 	EndOffset   uint64
 	LogEpoch    uint64
+	TimeCuts    groupstate.TimeCuts // Gives the dates of Appends.
 }
 
 // TrimRequest asks to drop the whole appends below Offset.

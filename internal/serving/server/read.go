@@ -242,7 +242,8 @@ func buildReadResponse(result nodeapi.ReadResult, offset uint64) *fairlogv1.Read
 	commitTimes := make([]timestamppb.Timestamp, len(appends))
 	for index := range appends {
 		stored, commitTime := &appends[index], &commitTimes[index]
-		commitTime.Seconds, commitTime.Nanos = stored.CommitTime/int64(time.Second), int32(stored.CommitTime%int64(time.Second))
+		date := result.TimeCuts.FindDate(stored.CommitTime)
+		commitTime.Seconds, commitTime.Nanos = date/int64(time.Second), int32(date%int64(time.Second))
 		textKey, binaryKey := "", stored.Key
 		if utf8.Valid(stored.Key) {
 			textKey, binaryKey = string(stored.Key), nil

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -112,6 +113,14 @@ func identifyPayload(record *fairlogv1.Record) uint64 {
 	return payload
 }
 
+// getFinalCommitTime returns 0 for a commit time in the future, which the cluster corrects later.
+func getFinalCommitTime(record *fairlogv1.Record) int64 {
+	if commitTime := record.CommitTime.AsTime(); time.Until(commitTime) < time.Minute {
+		return commitTime.UnixNano()
+	}
+	return 0
+}
+
 // summarizeRecords compares every byte of records with the payloads, and returns their runs.
 func summarizeRecords(records []*fairlogv1.Record) []history.RecordRun {
 	var runs []history.RecordRun
@@ -119,7 +128,7 @@ func summarizeRecords(records []*fairlogv1.Record) []history.RecordRun {
 		run := history.RecordRun{
 			Offset: record.Offset, Count: 1, DataBytes: len(record.Data),
 			Key: parseKey(record.IdempotencyKey + string(record.BinaryIdempotencyKey)), Payload: identifyPayload(record),
-			CommitTime:        record.CommitTime.AsTime().UnixNano(),
+			CommitTime:        getFinalCommitTime(record),
 			AppendFirstOffset: record.AppendFirstOffset, AppendRecordCount: record.AppendRecordCount,
 		}
 		if len(runs) > 0 {

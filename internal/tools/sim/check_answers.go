@@ -118,8 +118,8 @@ func (s *simulation) checkReadResult(t *tenant, request nodeapi.ReadRequest, flo
 // checkSinceOffset verifies that a read starts at the first retained append with at least sinceTime.
 func (s *simulation) checkSinceOffset(t *tenant, sinceTime int64, floor logBounds, result nodeapi.ReadResult) {
 	index := t.findAppendIndex(result.Offset)
-	isTooLate := result.Offset > result.StartOffset && t.appends[index-1].CommitTime >= sinceTime
-	isTooEarly := result.Offset < floor.endOffset && t.appends[index].CommitTime < sinceTime
+	isTooLate := result.Offset > result.StartOffset && result.TimeCuts.FindDate(t.appends[index-1].CommitTime) >= sinceTime
+	isTooEarly := result.Offset < floor.endOffset && result.TimeCuts.FindDate(t.appends[index].CommitTime) < sinceTime
 	if isTooLate || isTooEarly {
 		s.fail(checkRead, "a read of tenant %d since %d starts at offset %d", t.id, sinceTime, result.Offset)
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
 const clockTestRetention = time.Hour
@@ -151,6 +152,107 @@ func TestRunningClusterKeepsItsTimeAndReportsEachSkew(t *testing.T) {
 				}
 			}
 			s.setAllClocks(0)
+		}
+	})
+}
+
+// skipWithWrongClocks is skipIdleTime without the end of the skews.
+func (s *script) skipWithWrongClocks(duration time.Duration) {
+	s.advance(time.Second)
+	s.idleTime += duration
+	s.advance(3 * time.Second)
+}
+
+func (s *script) expectOnlyOldKeyExpired(old *write) {
+	leader := s.getTenantLeader()
+	s.submitTo(leader, old).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+	s.submitTo(leader, s.newPayment()).expectSuccess()
+}
+
+func (s *script) useTenantWithRetention() {
+	request := &fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(clockTestRetention), GroupId: scriptGroupID}
+	s.tenant = s.addTenant(request)
+}
+
+func TestKeyExpiryIsRightAfterClocksWereWrongForAKeysWholeLife(t *testing.T) {
+	for _, offset := range []time.Duration{-10 * yearDuration, -2 * dayDuration, 2 * dayDuration, 10 * yearDuration} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.useTenantWithRetention()
+				s.setAllClocks(offset)
+				s.skipWithWrongClocks(time.Hour)
+				old := s.newPayment()
+				s.store(old)
+				s.skipWithWrongClocks(26 * time.Hour)
+				s.expectStartOffset(1)
+				s.skipIdleTime(11 * time.Minute)
+				s.expectOnlyOldKeyExpired(old)
+				s.restartAllNodes()
+				s.expectOnlyOldKeyExpired(old)
+			})
+		})
+	}
+}
+
+func TestRepeatedClockFaultsExpireNoNewKey(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.useTenantWithRetention()
+		s.setAllClocks(10 * yearDuration)
+		s.restartAllNodes()
+		old := s.newPayment()
+		s.store(old)
+		s.skipIdleTime(26 * time.Hour)
+		s.expectStartOffset(1)
+		s.setAllClocks(8 * yearDuration)
+		s.restartAllNodes()
+		s.expectOnlyOldKeyExpired(old)
+	})
+}
+
+func TestClocksThatAreBehindForHoursReviveNoKey(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.useTenantWithRetention()
+		old := s.newPayment()
+		s.store(old)
+		s.skipIdleTime(20 * time.Hour)
+		s.setAllClocks(-2 * dayDuration)
+		s.skipWithWrongClocks(6 * time.Hour)
+		s.submitTo(s.getTenantLeader(), old).expectSuccess() // The idempotency check fails a second copy.
+	})
+}
+
+// readLog returns the answer of the tenant's leader to request.
+func (s *script) readLog(request nodeapi.ReadRequest) (result nodeapi.ReadResult) {
+	isAnswered := false
+	request.MaxBytes = 1 << 20
+	s.sendRead(routeTo(s.getTenantLeader()), s.tenant, request, func(answer nodeapi.ReadResult, failure *fairlogv1.Failure) {
+		s.assertTrue(failure == nil, "read failure = %v, expected none", failure)
+		result, isAnswered = answer, true
+	})
+	s.waitFor("the read", func() bool { return isAnswered })
+	return result
+}
+
+func TestFutureCommitTimesAreCorrected(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 2
+	runScriptWith(t, sizes, func(s *script) {
+		firstDate := s.tenant.appends[0].CommitTime
+		s.setAllClocks(10 * yearDuration)
+		s.restartAllNodes()
+		s.appendRecords(1)
+		s.skipIdleTime(11 * time.Minute)
+		for _, disturb := range []func(){func() {}, s.restartAllNodes, func() { s.moveTenantTo(2) }} {
+			s.advance(3 * time.Second)
+			disturb()
+			s.skipIdleTime(time.Hour)
+			offset, sentTime := s.tenant.endOffset, s.getWallTime()
+			s.appendRecords(1)
+			result := s.readLog(nodeapi.ReadRequest{SinceTime: sentTime - int64(time.Second)})
+			s.assertTrue(result.Offset == offset, "a read since the last append starts at %d, expected %d", result.Offset, offset)
+			actual := time.Duration(result.TimeCuts.FindDate(result.Appends[0].CommitTime) - sentTime)
+			s.assertTrue(actual.Abs() < time.Second, "error of the date = %v, expected under a second", actual)
+			s.assertTrue(result.TimeCuts.FindDate(firstDate) == firstDate, "the date of the first append has changed")
 		}
 	})
 }
