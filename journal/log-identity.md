@@ -38,3 +38,18 @@ the tenant has forgotten any key would refuse every new named import. A marker f
 At first a `log_epoch` of 0 selected the current epoch, so after a recovery a saved offset silently named other records. It now counts as the first
 epoch. The cost is that a reader of the first release stops at the cut, also after a recovery that lost nothing, which the survivor cannot know.
 A reader that starts at a trimmed log's start learns that offset from a failure, so failures now carry the epoch too.
+
+## Bare offsets in a recreated tenant
+
+Positions protected only the readers that had adopted them. The first release's SDK sends the ID of whichever tenant has the name now, so a missing `log_epoch`
+is the only sign of a bare offset. No stateless rule separates a reader that saved offset 150 of the deleted log from one that has paged to 150 in the new log.
+
+| Option | Result |
+|---|---|
+| Continue the deleted log's offsets | Stateless, but breaks "offsets from 0" for every program, also for those with positions |
+| Refuse every bare offset of a reused name | Deleting and recreating an empty tenant would stop old readers for good |
+| Accept offsets that the leader has returned to anyone, or to the same host and token | One tail returns nearly every offset, so the stale reader passes |
+| Refuse up to the deleted log's end, unless the connection's last read ended there | Chosen. The metadata keeps 16 bytes for each deleted name that had records |
+
+An old reader that loses its connection within that range gets an error, not other records. The deleted log is now dropped only after its group has reported its end.
+A conditional append is not checked: like any append by name, it is about the tenant that has the name now.

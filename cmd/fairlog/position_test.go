@@ -44,3 +44,34 @@ func TestPositionResumesOnlyInItsOwnLog(t *testing.T) {
 	}
 	runner.checkStdout("read payments", "c\nd\n")
 }
+
+func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
+	cluster := startLocalCluster(t)
+	runner := newClusterRunner(t, cluster)
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "a\nb\n", 0, "")
+	runner.checkCommand("tenant delete payments --yes", "", 0, "")
+	runner.checkCommand("tenant create payments", "", 0, "")
+	for _, text := range []string{"c", "d", "e", "f"} {
+		runner.checkCommand("append payments", text, 0, "")
+	}
+	for _, commandLine := range []string{"read payments --offset 2", "tail payments -n 1 --offset 1", "trim payments 2 --yes"} {
+		runner.checkCommand(commandLine, "", exitFailure, "deleted and created again")
+	}
+	runner.checkStdout("read payments --offset 2 --log-epoch 1", "e\nf\n")
+	runner.checkStdout("read payments --offset 3", "f\n")
+
+	for nodeID := range uint32(3) { // Two of the nodes forward.
+		service, err := cluster.GetLogService(nodeID + 1)
+		runner.requireNoError(err)
+		request := &fairlogv1.ReadRequest{Tenant: "payments", MaxBytes: 1}
+		for _, expected := range []string{"c", "d", "e", "f"} {
+			page, err := service.Read(runner.newContext(), request)
+			runner.requireNoError(err)
+			if actual := string(page.Records[0].Data); actual != expected {
+				t.Fatalf("record at offset %d = %q, expected %q", request.Offset, actual, expected)
+			}
+			request.Offset = page.NextOffset
+		}
+	}
+}

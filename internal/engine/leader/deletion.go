@@ -29,3 +29,13 @@ func (s *Set) CheckDeletion(
 		})
 	})
 }
+
+// FindEndOffset implements metasync.GroupLeader.
+func (term *Term) FindEndOffset(tenantID uint64) (endOffset uint64) {
+	for _, log := range term.state.Logs {
+		if log.TenantID == tenantID {
+			endOffset = max(endOffset, log.EndOffset)
+		}
+	}
+	return endOffset
+}

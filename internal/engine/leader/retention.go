@@ -124,7 +124,8 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 		}
 		term.removeTenant(t, failure)
 	}
-	if term.state.Logs[logID] != nil {
+	awaitsEndOffset := slices.Contains(s.metadata.ListUnconfirmedDeletions(term.groupID), tenantID)
+	if term.state.Logs[logID] != nil && !awaitsEndOffset {
 		term.next.batch = term.next.batch.DropLog(logID).RequireMetadata(s.metadata.GetVersion())
 	}
 }

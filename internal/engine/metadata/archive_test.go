@@ -38,7 +38,7 @@ func TestRestoredTenantKeepsAnIDThatNoTenantHasHad(t *testing.T) {
 		}
 		deleted := s.GetTenantByName("restored")
 		applyAndReload(t, s, newDelete("restored"))
-		s.completeDeletions([]uint64{deleted.Id})
+		s.completeDeletions(&metadatapb.CompleteDeletions{TenantIds: []uint64{deleted.Id}, EndOffsets: []uint64{0}})
 	}
 }
 

@@ -131,6 +131,7 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	for index, logID := range request.LogIds {
 		endOffsets[logID] = request.EndOffsets[index]
 	}
+	s.invalidateDeletedEndOffsets(request.GroupId)
 	epochID := s.allocateID()
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)

@@ -47,8 +47,9 @@ type State struct {
 	tenantsByID        map[uint64]*metadatapb.Tenant
 	tenantsByName      map[string]*metadatapb.Tenant
 	tenantsByLog       map[uint64]*metadatapb.Tenant
-	movingTenants      []*metadatapb.Tenant    // Sorted by ID. Copied on write.
-	tombstones         []*metadatapb.Tombstone // Copied on write.
+	movingTenants      []*metadatapb.Tenant      // Sorted by ID. Copied on write.
+	tombstones         []*metadatapb.Tombstone   // Copied on write.
+	deletedNames       []*metadatapb.DeletedName // Copied on write.
 	revokedTokenIDs    *btree.BTreeG[string]
 	shares             shareTable
 	archiveState
@@ -79,6 +80,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.movingTenants, s.shares = nil, shareTable{}
 	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
 	s.archiveState = archiveState{cluster.ArchiveId, cluster.IdReservation, cluster.Erasures, cluster.ArchiveNodeIds}
+	s.deletedNames = cluster.DeletedNames
 	s.setGroups(cluster.Groups)
 	for _, tenant := range cluster.Tenants {
 		s.insertTenant(tenant)
@@ -100,7 +102,8 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(), BalancingPaused: s.IsBalancingPaused(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
-		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
+		DeletedNames: slices.Clip(s.deletedNames),
+		Tenants:      make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
 		cluster.Tenants = append(cluster.Tenants, tenant)
@@ -130,7 +133,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_DeleteTenant:
 		return s.deleteTenant(operation.DeleteTenant, version, command.Time)
 	case *metadatapb.Command_CompleteDeletions:
-		s.completeDeletions(operation.CompleteDeletions.TenantIds)
+		s.completeDeletions(operation.CompleteDeletions)
 		return nil
 	case *metadatapb.Command_MoveTenant:
 		return s.moveTenant(operation.MoveTenant, "")

@@ -139,6 +139,8 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 		RetentionAgeNs: int64(request.RetentionAge.AsDuration()),
 		KeyRetentionNs: int64(max(request.KeyRetention.AsDuration(), MinKeyRetention)),
 		MaxKeyAgeNs:    int64(request.MaxKeyAge.AsDuration()),
+
+		AmbiguousEndOffset: s.getDeletedEndOffset(request.Name),
 	})
 	return nil
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,13 +19,28 @@ func (s *State) addTombstone(tenant *metadatapb.Tenant) {
 	if s.HasFormatVersion(FormatVersion2) {
 		tombstone := &metadatapb.Tombstone{TenantId: tenant.Id, Name: tenant.Name, GroupId: tenant.GroupId}
 		s.tombstones = append(slices.Clip(s.tombstones), tombstone)
+		if len(tenant.Epochs) > 0 {
+			s.raiseDeletedEndOffset(tenant.Name, unknownEndOffset)
+		}
 	}
 }
 
-func (s *State) completeDeletions(tenantIDs []uint64) {
-	s.tombstones = slices.DeleteFunc(slices.Clone(s.tombstones), func(tombstone *metadatapb.Tombstone) bool {
-		return slices.Contains(tenantIDs, tombstone.TenantId)
-	})
+func validateCompleteDeletions(request *metadatapb.CompleteDeletions) *fairlogv1.Failure {
+	tenantCount := len(request.GetTenantIds())
+	return cmp.Or(validateNonzero("tenant count", uint64(tenantCount)),
+		validateRange("length of end_offsets", len(request.GetEndOffsets()), tenantCount, tenantCount))
+}
+
+func (s *State) completeDeletions(request *metadatapb.CompleteDeletions) {
+	var remaining []*metadatapb.Tombstone
+	for _, tombstone := range s.tombstones {
+		if index := slices.Index(request.TenantIds, tombstone.TenantId); index >= 0 {
+			s.raiseDeletedEndOffset(tombstone.Name, request.EndOffsets[index])
+		} else {
+			remaining = append(remaining, tombstone)
+		}
+	}
+	s.tombstones = remaining
 }
 
 func (s *State) findTombstone(name string) *metadatapb.Tombstone {

@@ -53,7 +53,7 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 	case *metadatapb.Command_DeleteTenant:
 		return validateName("tenant name", operation.DeleteTenant.GetName())
 	case *metadatapb.Command_CompleteDeletions:
-		return validateNonzero("tenant count", uint64(len(operation.CompleteDeletions.GetTenantIds())))
+		return validateCompleteDeletions(operation.CompleteDeletions)
 	case *metadatapb.Command_MoveTenant:
 		return cmp.Or(validateName("tenant name", operation.MoveTenant.GetName()),
 			validateRange("group_id", operation.MoveTenant.GetGroupId(), 1, MaxGroupCount))

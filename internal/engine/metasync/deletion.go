@@ -11,6 +11,8 @@ import (
 type GroupLeader interface {
 	// CommitMetadata calls done with nil once no leader of the group can act on metadata older than this node's.
 	CommitMetadata(done func(*fairlogv1.Failure))
+	// FindEndOffset returns the applied end offset of the tenant's log, or 0 if it has none.
+	FindEndOffset(tenantID uint64) uint64
 }
 
 // ConfirmDeletions removes the tombstones of a group that l leads. Call it regularly: it does not retry.
@@ -26,7 +28,11 @@ func (c *Cache) ConfirmDeletions(groupID uint32, l GroupLeader) {
 			finish(failure)
 			return
 		}
-		completion := &metadatapb.Command_CompleteDeletions{CompleteDeletions: &metadatapb.CompleteDeletions{TenantIds: tenantIDs}}
+		request := &metadatapb.CompleteDeletions{TenantIds: tenantIDs}
+		for _, tenantID := range tenantIDs {
+			request.EndOffsets = append(request.EndOffsets, l.FindEndOffset(tenantID))
+		}
+		completion := &metadatapb.Command_CompleteDeletions{CompleteDeletions: request}
 		c.loop.Post(func() { c.ProposeMetadata(&metadatapb.Command{Operation: completion}, finish) })
 	})
 }

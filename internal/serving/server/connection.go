@@ -102,6 +102,8 @@ type connection struct {
 	// payer is charged for each read, and delays it while it is in debt. It is nil before a valid token.
 	payer atomic.Pointer[gate.Account]
 
+	lastPages lastPages
+
 	// Protected by table.mutex.
 	list      *list.List // Nil once the connection cannot be replaced.
 	element   *list.Element

@@ -221,7 +221,7 @@ func (e *mockEngine) ProposeMetadata(command *metadatapb.Command, done func(*fai
 	e.commands = append(e.commands, command)
 	failure := e.applyCommands()
 	if tombstone := e.metadata.GetTombstone(command.GetDeleteTenant().GetName()); tombstone != nil {
-		completion := &metadatapb.CompleteDeletions{TenantIds: []uint64{tombstone.TenantId}}
+		completion := &metadatapb.CompleteDeletions{TenantIds: []uint64{tombstone.TenantId}, EndOffsets: []uint64{0}}
 		e.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CompleteDeletions{CompleteDeletions: completion}}, done)
 		return
 	}

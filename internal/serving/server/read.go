@@ -104,17 +104,24 @@ func limitReadBytes(maxBytes uint32) uint32 {
 // response is known only after the read, so one that does not fit is dropped, and read again once
 // its memory is reserved.
 func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (*page, *fairlogv1.Failure) {
+	if failure := s.checkBareOffset(ctx, request.TenantId, request.LogEpoch, request.Offset); failure != nil {
+		return nil, failure
+	}
 	result := &page{account: getCaller(ctx).account}
 	for {
 		sizeBytes, failure := s.readLocally(ctx, request, tailing, result)
 		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
 			sizeBytes, failure = s.readFromLeader(ctx, request, result)
 		}
+		if failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED {
+			s.recordPage(ctx, request.TenantId, pageBounds{nextOffset: failure.StartOffset})
+		}
 		if failure != nil {
 			result.release()
 			return nil, failure
 		}
 		if result.ReadResponse != nil {
+			s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
 			return result, nil
 		}
 		// The log can grow during the wait, so the reservation covers max_bytes.

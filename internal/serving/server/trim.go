@@ -20,6 +20,9 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 	if getCaller(ctx).NodeID != 0 { // The forwarding node has checked the hold, and writes the audit entry.
 		return s.runTrim(ctx, request)
 	}
+	if failure = s.checkBareOffset(ctx, tenant.Id, request.LogEpoch, request.Offset); failure != nil {
+		return nil, failure
+	}
 	// A hold must apply to every trim that starts after it, at any node.
 	if failure = s.syncMetadata(ctx); failure == nil {
 		failure = metadata.CheckHold(s.metadata.GetTenant(tenant.Id))

@@ -56,6 +56,15 @@ func (c *Cluster) GetClusterService(nodeID uint32) (fairlogv1.ClusterServiceClie
 	return fairlogv1.NewClusterServiceClient(n.connection), nil
 }
 
+// GetLogService is GetClusterService for the LogService.
+func (c *Cluster) GetLogService(nodeID uint32) (fairlogv1.LogServiceClient, error) {
+	n, err := c.getNode(nodeID)
+	if err != nil {
+		return nil, err
+	}
+	return fairlogv1.NewLogServiceClient(n.connection), nil
+}
+
 // getResponsiveService returns an admin client of a node that is neither down nor paused.
 func (c *Cluster) getResponsiveService() (fairlogv1.ClusterServiceClient, error) {
 	c.mutex.Lock()

@@ -93,6 +93,8 @@ type Cluster struct {
 	// The p99 commit latency that in-share appends are to meet. 0 selects the default.
 	LatencyTargetNs int64        `protobuf:"varint,9,opt,name=latency_target_ns,json=latencyTargetNs,proto3" json:"latency_target_ns,omitempty"`
 	Tombstones      []*Tombstone `protobuf:"bytes,30,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// Sorted by name_hash.
+	DeletedNames []*DeletedName `protobuf:"bytes,31,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`
 	// Names the cluster's objects in the bucket. Empty until the cluster has an archive.
 	ArchiveId     string         `protobuf:"bytes,40,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	IdReservation *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
@@ -214,6 +216,13 @@ func (x *Cluster) GetLatencyTargetNs() int64 {
 func (x *Cluster) GetTombstones() []*Tombstone {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *Cluster) GetDeletedNames() []*DeletedName {
+	if x != nil {
+		return x.DeletedNames
 	}
 	return nil
 }
@@ -516,6 +525,8 @@ type Tenant struct {
 	// From a recovery of the metadata group until the tenant's log is verified: the last version that survived.
 	SurvivingVersion uint64 `protobuf:"varint,60,opt,name=surviving_version,json=survivingVersion,proto3" json:"surviving_version,omitempty"`
 	MaxKeyAgeNs      int64  `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
+	// The highest end offset of the deleted tenants that had this name.
+	AmbiguousEndOffset uint64 `protobuf:"varint,31,opt,name=ambiguous_end_offset,json=ambiguousEndOffset,proto3" json:"ambiguous_end_offset,omitempty"`
 	// Set if a restore created the tenant.
 	Origin *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Set during a move that began in format version 2 or later.
@@ -673,6 +684,13 @@ func (x *Tenant) GetMaxKeyAgeNs() int64 {
 	return 0
 }
 
+func (x *Tenant) GetAmbiguousEndOffset() uint64 {
+	if x != nil {
+		return x.AmbiguousEndOffset
+	}
+	return 0
+}
+
 func (x *Tenant) GetOrigin() *Origin {
 	if x != nil {
 		return x.Origin
@@ -811,6 +829,59 @@ func (x *Tombstone) GetGroupId() uint32 {
 	return 0
 }
 
+// DeletedName has the highest end offset of the deleted tenants of one name.
+type DeletedName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NameHash      uint64                 `protobuf:"fixed64,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedName) Reset() {
+	*x = DeletedName{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedName) ProtoMessage() {}
+
+func (x *DeletedName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedName.ProtoReflect.Descriptor instead.
+func (*DeletedName) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeletedName) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *DeletedName) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
 // LogEpoch begins when a log may have lost its last records. Offsets from start_offset on can be assigned again.
 type LogEpoch struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +897,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +909,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +922,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -922,7 +993,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1005,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1018,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1384,7 +1455,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1467,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1480,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -1436,7 +1507,7 @@ type StartMoves struct {
 
 func (x *StartMoves) Reset() {
 	*x = StartMoves{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1519,7 @@ func (x *StartMoves) String() string {
 func (*StartMoves) ProtoMessage() {}
 
 func (x *StartMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1532,7 @@ func (x *StartMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves.ProtoReflect.Descriptor instead.
 func (*StartMoves) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartMoves) GetMoves() []*StartMoves_Move {
@@ -1487,7 +1558,7 @@ type UpdateMove struct {
 
 func (x *UpdateMove) Reset() {
 	*x = UpdateMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1570,7 @@ func (x *UpdateMove) String() string {
 func (*UpdateMove) ProtoMessage() {}
 
 func (x *UpdateMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1583,7 @@ func (x *UpdateMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMove.ProtoReflect.Descriptor instead.
 func (*UpdateMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateMove) GetTargetLogId() uint64 {
@@ -1581,15 +1652,17 @@ func (*UpdateMove_LimitRate) isUpdateMove_Change() {}
 
 // CompleteDeletions removes tombstones. Their group has committed a metadata version that lacks the tenants.
 type CompleteDeletions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TenantIds     []uint64               `protobuf:"varint,1,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TenantIds []uint64               `protobuf:"varint,1,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	// Of each tenant's log.
+	EndOffsets    []uint64 `protobuf:"varint,2,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1674,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,12 +1687,19 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
 	if x != nil {
 		return x.TenantIds
+	}
+	return nil
+}
+
+func (x *CompleteDeletions) GetEndOffsets() []uint64 {
+	if x != nil {
+		return x.EndOffsets
 	}
 	return nil
 }
@@ -1637,7 +1717,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1729,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1742,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -1697,7 +1777,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1789,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1802,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1751,7 +1831,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1843,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1856,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -1806,7 +1886,7 @@ type RecoverGroups struct {
 
 func (x *RecoverGroups) Reset() {
 	*x = RecoverGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1898,7 @@ func (x *RecoverGroups) String() string {
 func (*RecoverGroups) ProtoMessage() {}
 
 func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1911,7 @@ func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
 func (*RecoverGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverGroups) GetNodeId() uint32 {
@@ -1869,7 +1949,7 @@ type VerifyLogs struct {
 
 func (x *VerifyLogs) Reset() {
 	*x = VerifyLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1961,7 @@ func (x *VerifyLogs) String() string {
 func (*VerifyLogs) ProtoMessage() {}
 
 func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1974,7 @@ func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs.ProtoReflect.Descriptor instead.
 func (*VerifyLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerifyLogs) GetGroupId() uint32 {
@@ -1929,7 +2009,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2021,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2034,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -1981,7 +2061,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2073,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2086,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -2062,7 +2142,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2154,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2167,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -2123,7 +2203,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2215,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2228,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -2214,7 +2294,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2306,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2319,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -2283,7 +2363,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2375,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2388,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -2336,7 +2416,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2428,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2441,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -2392,7 +2472,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2484,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2497,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -2453,7 +2533,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2545,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2558,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -2507,7 +2587,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2599,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2612,7 @@ func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves_Move.ProtoReflect.Descriptor instead.
 func (*StartMoves_Move) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *StartMoves_Move) GetLogId() uint64 {
@@ -2567,7 +2647,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2659,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2672,7 @@ func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *RecoverGroups_LostNode) GetId() uint32 {
@@ -2621,7 +2701,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2713,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2726,7 @@ func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16, 1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *RecoverGroups_LostGroup) GetId() uint32 {
@@ -2681,7 +2761,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2773,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2786,7 @@ func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs_EndedLog.ProtoReflect.Descriptor instead.
 func (*VerifyLogs_EndedLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *VerifyLogs_EndedLog) GetId() uint64 {
@@ -2741,7 +2821,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2833,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2846,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -2805,7 +2885,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2897,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2910,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -2879,7 +2959,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xec\x05\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xb0\x06\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -2894,7 +2974,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x11latency_target_ns\x18\t \x01(\x03R\x0flatencyTargetNs\x12;\n" +
 	"\n" +
 	"tombstones\x18\x1e \x03(\v2\x1b.fairlog.metadata.TombstoneR\n" +
-	"tombstones\x12\x1d\n" +
+	"tombstones\x12B\n" +
+	"\rdeleted_names\x18\x1f \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18( \x01(\tR\tarchiveId\x12F\n" +
 	"\x0eid_reservation\x18) \x01(\v2\x1f.fairlog.metadata.IDReservationR\ridReservation\x126\n" +
@@ -2924,7 +3005,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bRecovery\x12*\n" +
 	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xa5\x05\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xd7\x05\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -2945,6 +3026,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x04hold\x18\x15 \x01(\bR\x04hold\x12+\n" +
 	"\x11surviving_version\x18< \x01(\x04R\x10survivingVersion\x12#\n" +
 	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
+	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
 	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"`\n" +
 	"\tMoveState\x12\x14\n" +
@@ -2957,7 +3039,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tTombstone\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"x\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"I\n" +
+	"\vDeletedName\x12\x1b\n" +
+	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\"x\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
@@ -3021,10 +3107,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06cancel\x18\x03 \x01(\bH\x00R\x06cancel\x12\x1f\n" +
 	"\n" +
 	"limit_rate\x18\x04 \x01(\x04H\x00R\tlimitRateB\b\n" +
-	"\x06change\"2\n" +
+	"\x06change\"S\n" +
 	"\x11CompleteDeletions\x12\x1d\n" +
 	"\n" +
-	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\"j\n" +
+	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\x12\x1f\n" +
+	"\vend_offsets\x18\x02 \x03(\x04R\n" +
+	"endOffsets\"j\n" +
 	"\fRegisterDisk\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12(\n" +
@@ -3132,7 +3220,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -3142,97 +3230,99 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*Tenant)(nil),                  // 5: fairlog.metadata.Tenant
 	(*MoveState)(nil),               // 6: fairlog.metadata.MoveState
 	(*Tombstone)(nil),               // 7: fairlog.metadata.Tombstone
-	(*LogEpoch)(nil),                // 8: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 9: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 10: fairlog.metadata.CompleteMove
-	(*StartMoves)(nil),              // 11: fairlog.metadata.StartMoves
-	(*UpdateMove)(nil),              // 12: fairlog.metadata.UpdateMove
-	(*CompleteDeletions)(nil),       // 13: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 14: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 15: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 16: fairlog.metadata.RaiseFormatVersion
-	(*RecoverGroups)(nil),           // 17: fairlog.metadata.RecoverGroups
-	(*VerifyLogs)(nil),              // 18: fairlog.metadata.VerifyLogs
-	(*AdoptLogs)(nil),               // 19: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 20: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 21: fairlog.metadata.StartArchive
-	(*Origin)(nil),                  // 22: fairlog.metadata.Origin
-	(*IDReservation)(nil),           // 23: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 24: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 25: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 26: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 27: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 28: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 29: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 30: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 31: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 32: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 33: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 34: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 35: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 36: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 37: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 38: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 39: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 40: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 41: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 42: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 43: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 44: fairlog.v1.CancelMoveRequest
+	(*DeletedName)(nil),             // 8: fairlog.metadata.DeletedName
+	(*LogEpoch)(nil),                // 9: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 10: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 11: fairlog.metadata.CompleteMove
+	(*StartMoves)(nil),              // 12: fairlog.metadata.StartMoves
+	(*UpdateMove)(nil),              // 13: fairlog.metadata.UpdateMove
+	(*CompleteDeletions)(nil),       // 14: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 15: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 16: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 17: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 18: fairlog.metadata.RecoverGroups
+	(*VerifyLogs)(nil),              // 19: fairlog.metadata.VerifyLogs
+	(*AdoptLogs)(nil),               // 20: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 21: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 22: fairlog.metadata.StartArchive
+	(*Origin)(nil),                  // 23: fairlog.metadata.Origin
+	(*IDReservation)(nil),           // 24: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 25: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 26: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 27: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 28: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 29: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 30: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 31: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 32: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 33: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 34: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 35: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 36: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 37: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 38: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 39: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 40: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 41: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 42: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 43: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 44: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 45: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	5,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	7,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	23, // 4: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	26, // 5: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	0,  // 6: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	4,  // 7: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	8,  // 8: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	22, // 9: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	6,  // 10: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	34, // 11: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	35, // 12: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	36, // 13: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	37, // 14: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	10, // 15: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	38, // 16: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	39, // 17: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	39, // 18: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	14, // 19: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	15, // 20: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	40, // 21: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	41, // 22: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	13, // 23: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	16, // 24: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	42, // 25: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	43, // 26: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	17, // 27: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	20, // 28: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	19, // 29: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	18, // 30: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	21, // 31: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	24, // 32: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	25, // 33: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	27, // 34: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	44, // 35: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	11, // 36: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	12, // 37: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	28, // 38: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	29, // 39: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	30, // 40: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	31, // 41: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	32, // 42: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	5,  // 43: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	33, // 44: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	33, // 45: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	27, // 46: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	8,  // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
+	24, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	27, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	0,  // 7: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	4,  // 8: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	9,  // 9: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	23, // 10: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	6,  // 11: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	35, // 12: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	36, // 13: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	37, // 14: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	38, // 15: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	11, // 16: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	39, // 17: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	40, // 18: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	40, // 19: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	15, // 20: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	16, // 21: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	41, // 22: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	42, // 23: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	14, // 24: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	17, // 25: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	43, // 26: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	44, // 27: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	18, // 28: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	21, // 29: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	20, // 30: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	19, // 31: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	22, // 32: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	25, // 33: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	26, // 34: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	28, // 35: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	45, // 36: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	12, // 37: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	13, // 38: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	29, // 39: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	30, // 40: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	31, // 41: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	32, // 42: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	33, // 43: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	5,  // 44: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	34, // 45: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	34, // 46: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	28, // 47: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -3240,7 +3330,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -3269,7 +3359,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_StartMoves)(nil),
 		(*Command_UpdateMove)(nil),
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12].OneofWrappers = []any{
 		(*UpdateMove_Commit)(nil),
 		(*UpdateMove_Cancel)(nil),
 		(*UpdateMove_LimitRate)(nil),
@@ -3280,7 +3370,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
