@@ -39,3 +39,8 @@ func (term *Term) FindEndOffset(tenantID uint64) (endOffset uint64) {
 	}
 	return endOffset
 }
+
+// HasOutlastedEarlierTails implements metasync.GroupLeader.
+func (term *Term) HasOutlastedEarlierTails() bool {
+	return term.set.loop.Now() >= term.startedAt+maxUnconfirmedTailTime
+}

@@ -76,8 +76,8 @@ func (t *tenant) refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Fai
 	return failure
 }
 
-// maxUnconfirmedTailTime is how long after the proposal of a committed entry a tail needs no read barrier. It bounds
-// the time for which a replaced leader serves the records of a tenant that has been deleted since.
+// maxUnconfirmedTailTime is how long after the proposal of a committed entry a tail needs no read barrier. A new leader
+// waits as long before it confirms a deletion.
 const maxUnconfirmedTailTime = 100 * time.Millisecond
 
 // Read implements nodeapi.Engine.

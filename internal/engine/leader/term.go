@@ -53,7 +53,7 @@ type Term struct {
 	// Both are in the order of their rounds, indexes and deadlines.
 	readBarriers, proposalBarriers barrierQueue
 
-	unconfirmedTailDeadline time.Duration // See maxUnconfirmedTailTime.
+	startedAt, unconfirmedTailDeadline time.Duration // See maxUnconfirmedTailTime.
 
 	isHeld     bool
 	spaceLevel storage.SpaceLevel
@@ -64,7 +64,7 @@ type Term struct {
 func (s *Set) StartTerm(groupID uint32, log Log, group Group, state *groupstate.State) *Term {
 	term := &Term{
 		set: s, groupID: groupID, log: log, group: group, state: state,
-		tenantsByLog: map[uint64]*tenant{}, locks: newLockTable(),
+		tenantsByLog: map[uint64]*tenant{}, locks: newLockTable(), startedAt: s.loop.Now(),
 	}
 	term.startClock()
 	term.next.proposal = s.allocateProposal()

@@ -11,6 +11,8 @@ import (
 type GroupLeader interface {
 	// CommitMetadata calls done with nil once no leader of the group can act on metadata older than this node's.
 	CommitMetadata(done func(*fairlogv1.Failure))
+	// HasOutlastedEarlierTails reports whether no earlier leader can still serve a tail without asking the group.
+	HasOutlastedEarlierTails() bool
 	// FindEndOffset returns the applied end offset of the tenant's log, or 0 if it has none.
 	FindEndOffset(tenantID uint64) uint64
 }
@@ -18,7 +20,7 @@ type GroupLeader interface {
 // ConfirmDeletions removes the tombstones of a group that l leads. Call it regularly: it does not retry.
 func (c *Cache) ConfirmDeletions(groupID uint32, l GroupLeader) {
 	tenantIDs := c.state.ListUnconfirmedDeletions(groupID)
-	if len(tenantIDs) == 0 || c.confirmingGroups[groupID] {
+	if len(tenantIDs) == 0 || c.confirmingGroups[groupID] || !l.HasOutlastedEarlierTails() {
 		return
 	}
 	c.confirmingGroups[groupID] = true
