@@ -71,6 +71,8 @@ waits 250 ms for it, and then takes the previous ranking. Probes start no scan.
 - Client windows broke the rule of the rate. A tenant that offered 380 kB/s against a `limit_rate` of 100 kB/s waited up to 15 s in its SDK, was never refused,
   and raised a critical `latency_target_missed`. Where the guaranteed rate equals the limit, its stored rate never exceeds it, so the alert would not have ended.
   Admission now marks the appends that waited for the limit. Retries after an outage do so too, so failures of the cluster now count whatever the share.
+- A flood of under 10 s that contention held at its guaranteed rate had a low `PEAK`, and read `within`, `missed`. The meter now has a token bucket of its own, by arrival time.
+- `PEAK` was the highest of each leader's part. A record now also lists the periods in which a leadership began or ended, and a query adds those up.
 
 ## Holds
 

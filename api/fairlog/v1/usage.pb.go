@@ -187,8 +187,8 @@ type UsageRow struct {
 	PeakPointRate uint64 `protobuf:"varint,11,opt,name=peak_point_rate,json=peakPointRate,proto3" json:"peak_point_rate,omitempty"`
 	// The lowest in the interval.
 	GuaranteedRate uint64 `protobuf:"varint,12,opt,name=guaranteed_rate,json=guaranteedRate,proto3" json:"guaranteed_rate,omitempty"`
-	// At most 1% of the appends were over the share or THROTTLED, or none was THROTTLED, at most 1% waited for the
-	// limit_rate, and peak_point_rate is at most guaranteed_rate.
+	// At most 1% of the appends were over the share or THROTTLED, or none was THROTTLED, at most 1% were sent faster than
+	// limit_rate or guaranteed_rate and waited for that, and peak_point_rate is at most guaranteed_rate.
 	WithinShare bool `protobuf:"varint,13,opt,name=within_share,json=withinShare,proto3" json:"within_share,omitempty"`
 	// Stored point appends that admission queued as over the share.
 	OverShareCount uint64 `protobuf:"varint,14,opt,name=over_share_count,json=overShareCount,proto3" json:"over_share_count,omitempty"`
@@ -730,10 +730,12 @@ type UsageRecord struct {
 	BucketCounts []uint64 `protobuf:"varint,13,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
 	// By Reason number.
 	RefusalCounts map[int32]uint64 `protobuf:"bytes,14,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Point appends that waited for the tenant's limit_rate. They are part of over_share_count.
+	// The part of over_share_count that was sent faster than the tenant's limit_rate or guaranteed_rate.
 	OverLimitCount uint64 `protobuf:"varint,15,opt,name=over_limit_count,json=overLimitCount,proto3" json:"over_limit_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The point bytes of each 10 s in which a leadership began or ended, by their start in Unix seconds.
+	PartialPeriodBytes map[int64]uint64 `protobuf:"bytes,16,rep,name=partial_period_bytes,json=partialPeriodBytes,proto3" json:"partial_period_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UsageRecord) Reset() {
@@ -871,6 +873,13 @@ func (x *UsageRecord) GetOverLimitCount() uint64 {
 	return 0
 }
 
+func (x *UsageRecord) GetPartialPeriodBytes() map[int64]uint64 {
+	if x != nil {
+		return x.PartialPeriodBytes
+	}
+	return nil
+}
+
 var File_api_fairlog_v1_usage_proto protoreflect.FileDescriptor
 
 const file_api_fairlog_v1_usage_proto_rawDesc = "" +
@@ -949,7 +958,7 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x19\n" +
 	"\bblock_id\x18\x04 \x01(\x04R\ablockId\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\x97\x05\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xc1\x06\n" +
 	"\vUsageRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06minute\x18\x02 \x01(\x03R\x06minute\x12\x1f\n" +
@@ -970,9 +979,13 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\ffirst_bucket\x18\f \x01(\rR\vfirstBucket\x12#\n" +
 	"\rbucket_counts\x18\r \x03(\x04R\fbucketCounts\x12Q\n" +
 	"\x0erefusal_counts\x18\x0e \x03(\v2*.fairlog.v1.UsageRecord.RefusalCountsEntryR\rrefusalCounts\x12(\n" +
-	"\x10over_limit_count\x18\x0f \x01(\x04R\x0eoverLimitCount\x1a@\n" +
+	"\x10over_limit_count\x18\x0f \x01(\x04R\x0eoverLimitCount\x12a\n" +
+	"\x14partial_period_bytes\x18\x10 \x03(\v2/.fairlog.v1.UsageRecord.PartialPeriodBytesEntryR\x12partialPeriodBytes\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
+	"\x17PartialPeriodBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
@@ -987,7 +1000,7 @@ func file_api_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_api_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
@@ -999,25 +1012,27 @@ var file_api_fairlog_v1_usage_proto_goTypes = []any{
 	(*UsageRecord)(nil),             // 7: fairlog.v1.UsageRecord
 	nil,                             // 8: fairlog.v1.UsageRow.RefusalCountsEntry
 	nil,                             // 9: fairlog.v1.UsageRecord.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil),   // 10: google.protobuf.Timestamp
+	nil,                             // 10: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	(*timestamppb.Timestamp)(nil),   // 11: google.protobuf.Timestamp
 }
 var file_api_fairlog_v1_usage_proto_depIdxs = []int32{
-	10, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	10, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	11, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	11, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	2,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
-	10, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	10, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	11, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	11, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
 	8,  // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
 	5,  // 6: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
 	7,  // 7: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
 	5,  // 8: fairlog.v1.GetNodeUsageResponse.source:type_name -> fairlog.v1.UsageSource
 	5,  // 9: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
 	9,  // 10: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 11: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_usage_proto_init() }
@@ -1031,7 +1046,7 @@ func file_api_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_usage_proto_rawDesc), len(file_api_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,9 +57,10 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 	}
 	isInShare := !op.item.IsOverShare()
 	t.usage.meter.CountPoint(cost, latency, isInShare)
-	if op.item.HasWaitedForLimit() {
+	if op.item.HasWaitedForLimit() || !isInShare && t.usage.meter.IsAheadOfGuarantee(op.arrivedAt) {
 		t.usage.meter.CountOverLimit()
 	}
+	t.usage.meter.RecordArrival(cost, op.arrivedAt)
 	t.usage.pointRate.Add(now, cost)
 	if isInShare {
 		t.term.pointRate.Add(now, cost)

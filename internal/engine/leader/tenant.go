@@ -114,6 +114,7 @@ func (t *tenant) close(failure *fairlogv1.Failure) {
 
 // markClosed is close, but leaves the pending operations to the caller.
 func (t *tenant) markClosed(failure *fairlogv1.Failure) {
+	t.usage.meter.Close()
 	t.closed = failure
 	t.set.screens.Delete(t.record.Id)
 	if routed := &t.set.routes.tenants; routed.Get(t.record.Id) == t {

@@ -2,6 +2,7 @@ package usage
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func exceedsOnePercent(count, totalCount uint64) bool { return 100*count > total
 
 // isWithinShare is the within_share of fairlogv1.UsageRow.
 func (v *verdictCounts) isWithinShare() bool {
-	// The stored rate of a tenant that was refused, or delayed by its limit_rate, is below the rate that it offered.
+	// The stored rate of a tenant that was refused, or delayed for its own rate, is below the rate that it offered.
 	isRateLimited := v.throttledCount > 0 || exceedsOnePercent(v.overLimitCount, v.pointCount)
 	isWithinGuarantee := !isRateLimited && v.peakPointRate <= v.guaranteedRate
 	return isWithinGuarantee || !exceedsOnePercent(v.overShareCount+v.throttledCount, v.pointCount+v.throttledCount)
@@ -76,6 +77,30 @@ type Counts struct {
 	bulkCount, bulkBytes uint64
 	refusals             RefusalCounts
 	latency              histogram
+	// partialStartTime is set in the Counts of a period in which its Meter began or ended.
+	partialStartTime int64
+	// partialPeriodBytes is as in fairlogv1.UsageRecord. Other leaders have the rest of these periods.
+	partialPeriodBytes map[int64]uint64
+}
+
+// maxPartialPeriodCount bounds Counts.partialPeriodBytes. At the bound, the smallest part is dropped.
+const maxPartialPeriodCount = 32
+
+func computePeriodRate(pointBytes uint64) uint64 {
+	return pointBytes / uint64(PeriodDuration/time.Second)
+}
+
+func (c *Counts) addPartialPeriod(startTime int64, pointBytes uint64) {
+	if c.partialPeriodBytes == nil {
+		c.partialPeriodBytes = map[int64]uint64{}
+	}
+	parts := c.partialPeriodBytes
+	parts[startTime] += pointBytes
+	c.peakPointRate = max(c.peakPointRate, computePeriodRate(parts[startTime]))
+	if len(parts) > maxPartialPeriodCount {
+		compareParts := func(a, b int64) int { return cmp.Or(cmp.Compare(parts[a], parts[b]), cmp.Compare(a, b)) }
+		delete(parts, slices.MinFunc(slices.Collect(maps.Keys(parts)), compareParts))
+	}
 }
 
 // GetTenantID returns the tenant that c measures.
@@ -107,6 +132,9 @@ func (c *Counts) AddRecord(record *fairlogv1.UsageRecord) {
 		c.latency[min(int(record.FirstBucket)+index, bucketCount-1)] += count
 		c.pointCount += count
 	}
+	for startTime, pointBytes := range record.PartialPeriodBytes {
+		c.addPartialPeriod(startTime, pointBytes)
+	}
 	for reason, count := range record.RefusalCounts {
 		c.addRefusals(fairlogv1.Reason(reason), count)
 	}
@@ -118,7 +146,8 @@ func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
 		TenantId: c.tenantID, PointBytes: c.pointBytes, BulkCount: c.bulkCount, BulkBytes: c.bulkBytes,
 		PeakPointRate: c.peakPointRate, GuaranteedRate: c.guaranteedRate, OverShareCount: c.overShareCount,
 		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, OverLimitCount: c.overLimitCount,
-		MaxLatencyUs: uint64((c.maxLatency + time.Microsecond - 1).Microseconds()),
+		MaxLatencyUs:       uint64((c.maxLatency + time.Microsecond - 1).Microseconds()),
+		PartialPeriodBytes: maps.Clone(c.partialPeriodBytes),
 	}
 	if first := slices.IndexFunc(c.latency[:], func(count uint64) bool { return count > 0 }); first >= 0 {
 		end := bucketCount
@@ -126,6 +155,9 @@ func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
 			end--
 		}
 		record.FirstBucket, record.BucketCounts = uint32(first), slices.Clone(c.latency[first:end])
+	}
+	if c.partialStartTime != 0 && c.pointBytes > 0 {
+		record.PartialPeriodBytes = map[int64]uint64{c.partialStartTime: c.pointBytes}
 	}
 	if len(c.refusals) > 0 {
 		record.RefusalCounts = make(map[int32]uint64, len(c.refusals))

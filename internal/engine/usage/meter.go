@@ -10,12 +10,18 @@ import (
 // The history has every late append.
 const minRecentLateCount = 3
 
+// burstTargetCount is the lead over its guaranteed rate that a tenant may have, in latency targets.
+const burstTargetCount = 12
+
 // Meter measures one tenant during one leadership. What it has measured outlives it.
 type Meter struct {
 	recorder     *Recorder
 	periodNumber uint64 // Of latest.
 	latest       *Counts
 	previous     *Counts // Of periodNumber-1, or nil.
+
+	// coveredAt is when the guaranteed rate has covered the appends that have arrived.
+	coveredAt time.Duration
 
 	tenantID uint64
 	refusals RefusalCounts
@@ -35,9 +41,20 @@ func (m *Meter) openPeriod() *Counts {
 }
 
 func (m *Meter) startPeriod() {
+	isFirst := m.latest == nil
 	m.previous = m.listRecent()[1]
 	m.latest, m.periodNumber = m.recorder.addCounts(m.tenantID), m.recorder.periodNumber
 	m.latest.guaranteedRate = m.GuaranteedRate
+	if isFirst {
+		m.latest.partialStartTime = m.recorder.getStartSeconds()
+	}
+}
+
+// Close records that another leader measures the rest of the current period.
+func (m *Meter) Close() {
+	if current := m.listRecent()[0]; current != nil {
+		current.partialStartTime = m.recorder.getStartSeconds()
+	}
 }
 
 // listRecent returns the Counts of the current and of the previous period. Each is nil if it had no append.
@@ -61,7 +78,18 @@ func (m *Meter) CountPoint(cost int, latency time.Duration, isInShare bool) {
 	}
 }
 
-// CountOverLimit records that the last point append has waited for its tenant's limit_rate.
+// RecordArrival adds a stored point append to the tenant's lead over its guaranteed rate.
+func (m *Meter) RecordArrival(cost int, arrivedAt time.Duration) {
+	m.coveredAt = max(m.coveredAt, arrivedAt) + time.Duration(float64(cost)*float64(time.Second)/float64(max(m.GuaranteedRate, 1)))
+	m.coveredAt = min(m.coveredAt, arrivedAt+PeriodDuration) // Spare capacity leaves no lasting debt.
+}
+
+// IsAheadOfGuarantee reports whether an append that arrived at arrivedAt exceeds the guaranteed rate and its burst.
+func (m *Meter) IsAheadOfGuarantee(arrivedAt time.Duration) bool {
+	return m.coveredAt-arrivedAt > burstTargetCount*m.recorder.latencyTarget
+}
+
+// CountOverLimit records that the last point append has waited because of its tenant's own rate.
 func (m *Meter) CountOverLimit() { m.openPeriod().overLimitCount++ }
 
 // CountBulk counts a stored bulk append.

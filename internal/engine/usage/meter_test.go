@@ -169,3 +169,41 @@ func BenchmarkCountPoint(b *testing.B) {
 		meters[state>>32%1000].CountPoint(1300, 2*time.Millisecond+time.Duration(state>>41), true)
 	}
 }
+
+func TestPeakAddsUpThePartsOfEachLeader(t *testing.T) {
+	oldRecorder, oldPeriods := startRecorder()
+	newRecorder, newPeriods := startRecorder()
+	oldMeter, newMeter := oldRecorder.NewMeter(1), newRecorder.NewMeter(1)
+	countPoints(&oldMeter, 70, time.Millisecond, true)
+	for _, meter := range []*Meter{&oldMeter, &newMeter} {
+		meter.recorder.Tick(int64(time.Hour+PeriodDuration), testTarget)
+		countPoints(meter, 50, time.Millisecond, true)
+		oldMeter.Close()
+		meter.recorder.EndPeriod()
+	}
+	var sum Counts
+	for _, periods := range [][]Period{*oldPeriods, *newPeriods} {
+		var nodeSum Counts
+		for _, period := range periods {
+			nodeSum.AddRecord(period.Tenants[0].BuildRecord())
+		}
+		sum.AddRecord(nodeSum.BuildRecord())
+	}
+	if actual := sum.BuildRow(time.Minute).PeakPointRate; actual != 10_000 {
+		t.Errorf("peak_point_rate = %d, expected 10000", actual)
+	}
+}
+
+func TestShortFloodIsAheadOfItsGuaranteeAndASteadyRateIsNot(t *testing.T) {
+	for interval, expected := range map[time.Duration]bool{10 * time.Millisecond: true, 100 * time.Millisecond: false} {
+		recorder, _ := startRecorder()
+		meter := recorder.NewMeter(1)
+		meter.GuaranteedRate = 10_000
+		for index := range time.Duration(50) { // Half of the guaranteed rate over a period.
+			meter.RecordArrival(1000, index*interval)
+		}
+		if actual := meter.IsAheadOfGuarantee(50 * interval); actual != expected {
+			t.Errorf("IsAheadOfGuarantee with an append every %v = %t, expected %t", interval, actual, expected)
+		}
+	}
+}

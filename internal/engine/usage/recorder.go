@@ -93,6 +93,8 @@ func (r *Recorder) CountTenantRefusals(tenantID uint64, reason fairlogv1.Reason,
 	r.refusals.add(reason, count)
 }
 
+func (r *Recorder) getStartSeconds() int64 { return r.period.StartUnixNano / int64(time.Second) }
+
 // addCounts adds empty Counts to the current period.
 func (r *Recorder) addCounts(tenantID uint64) *Counts {
 	counts := &Counts{tenantID: tenantID}

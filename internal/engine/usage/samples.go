@@ -32,7 +32,7 @@ func (r *Recorder) applySample(s sample) {
 	counts, bucket := s.counts, findBucket(s.latency)
 	counts.pointCount++
 	counts.pointBytes += uint64(s.cost)
-	counts.peakPointRate = counts.pointBytes / uint64(PeriodDuration/time.Second)
+	counts.peakPointRate = computePeriodRate(counts.pointBytes)
 	counts.maxLatency = max(counts.maxLatency, s.latency)
 	counts.latency[bucket]++
 	band := &r.inShare
