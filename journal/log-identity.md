@@ -53,3 +53,11 @@ is the only sign of a bare offset. No stateless rule separates a reader that sav
 
 An old reader that loses its connection within that range gets an error, not other records. The deleted log is now dropped only after its group has reported its end.
 A conditional append is not checked: like any append by name, it is about the tenant that has the name now.
+
+## Keys after a recovery
+
+A copy fetched a log's records and then its keys. A survivor that had skipped trimmed appends therefore had their offsets without their keys, and stored their retries again.
+The first fix recorded the time of the recovery, and refused unknown keys with an earlier `first_sent_time`. It missed requests without that field, and also a restarted program,
+whose SDK sets the field to the current time. Refusing those too would have stopped such writers for a day.
+
+Copies now fetch the keys first, and never skip beyond the state whose keys they have. The recorded time is gone. The cost is that a snapshot's records start later.

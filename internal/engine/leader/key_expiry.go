@@ -6,7 +6,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 const (
@@ -80,15 +79,8 @@ func (t *tenant) estimateDate(horizon int64) int64 {
 }
 
 // isKeyExpired reports whether a key that was first sent at firstSentTime may have been forgotten.
-// It reads no clock for that, so a brief clock fault cannot change the answer.
+// It reads no clock, so a brief clock fault cannot change the answer.
 func (t *tenant) isKeyExpired(firstSentTime int64) bool {
 	date := t.getApplied().GetKeyHorizonDate()
-	isBelowHorizon := firstSentTime != 0 && date != 0 && firstSentTime-int64(clockSkewMargin) < date
-	return isBelowHorizon || t.mayHaveLostKey(firstSentTime)
-}
-
-// mayHaveLostKey reports whether a recovery can have kept an append of firstSentTime without its key.
-func (t *tenant) mayHaveLostKey(firstSentTime int64) bool {
-	return firstSentTime != 0 && len(t.record.Epochs) > 0 &&
-		firstSentTime < metadata.GetLostKeyTime(t.record, t.set.clock.UnixNano())
+	return firstSentTime != 0 && date != 0 && firstSentTime-int64(clockSkewMargin) < date
 }

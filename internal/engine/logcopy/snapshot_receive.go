@@ -163,6 +163,8 @@ func (s *incomingSnapshot) copyNextLog() {
 			switch {
 			case !isStored || !isCopied && !isDropped:
 				s.abandon()
+			case isDropped && g.Metadata.GetTenantByLog(part.LogID) != nil: // A recovery would keep it without its keys.
+				s.abandon()
 			case isDropped: // An entry after the snapshot drops the log here too.
 				if s.hasKeys {
 					g.Store.Logs.Trim(part.LogID, part.Target.EndOffset)

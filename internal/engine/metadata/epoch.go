@@ -34,14 +34,3 @@ func GetEpochEndOffset(tenant *metadatapb.Tenant, epoch uint64) uint64 {
 	}
 	return endOffset
 }
-
-// GetLostKeyTime returns the time before which every key was sent that a recovery may have lost without its
-// append, or 0. It ignores times after now, which come from a wrong clock.
-func GetLostKeyTime(tenant *metadatapb.Tenant, now int64) (lostKeyTime int64) {
-	for _, epoch := range tenant.GetEpochs() {
-		if epoch.LostKeyTime <= now {
-			lostKeyTime = max(lostKeyTime, epoch.LostKeyTime)
-		}
-	}
-	return lostKeyTime
-}

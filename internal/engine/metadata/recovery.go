@@ -136,9 +136,6 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)
 		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId}
-		if slices.Contains(request.IncompleteLogIds, tenant.LogId) {
-			epoch.LostKeyTime = request.LostKeyTime
-		}
 		updated.Epochs, updated.SurvivingVersion = append(updated.Epochs, epoch), 0
 		s.replaceTenant(tenant, updated)
 	}

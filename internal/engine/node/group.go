@@ -31,8 +31,6 @@ type group struct {
 	copies *logcopy.Group
 	// recoveredReplicaID is that of the last recovery that this boot has worked on.
 	recoveredReplicaID uint64
-	// completeLogIDs are the logs that its salvage found to have every key. After a restart, none is known to.
-	completeLogIDs []uint64
 }
 
 func (n *Node) addGroup(groupID uint32) *group {

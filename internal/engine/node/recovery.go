@@ -133,7 +133,6 @@ func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 		}
 		g.copies.SetCopiedLogs(nil)
 		g.restoreHorizons()
-		g.completeLogIDs = salvage.CompleteLogIDs
 		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{Term: g.replica.GetTerm(), Index: g.replica.GetLastIndex()})
 	})
 }
@@ -160,9 +159,6 @@ func (g *group) finishRecovery() {
 	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
 	for _, logID := range report.LogIds {
 		report.EndOffsets = append(report.EndOffsets, g.state.Logs[logID].EndOffset)
-		if g.state.Logs[logID].GetLocalStart().Offset > 0 && !slices.Contains(g.completeLogIDs, logID) {
-			report.IncompleteLogIds, report.LostKeyTime = append(report.IncompleteLogIds, logID), n.clock.UnixNano()
-		}
 	}
 	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
 	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })

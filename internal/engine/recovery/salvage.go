@@ -42,9 +42,7 @@ type Salvage struct {
 	CopiedLogIDs []uint64
 	Archive      Archive // Nil if the cluster has none.
 
-	// CompleteLogIDs is set by Run to the logs that have the key of every append below their end offset.
-	CompleteLogIDs []uint64
-	// results replaces State.Logs only at the end, so that a repeated Salvage finds the same CompleteLogIDs.
+	// results replaces State.Logs only at the end, so that a repeated Salvage starts from the same state.
 	results map[uint64]*groupstate.Log
 }
 
@@ -149,9 +147,6 @@ func (l *logSalvage) adoptRecords() {
 func (l *logSalvage) adoptTrim() {
 	if l.localStart.Offset > l.log.GetLocalStart().Offset {
 		l.log.Start = l.localStart
-	}
-	if !l.lacksKeys {
-		l.CompleteLogIDs = append(l.CompleteLogIDs, l.id)
 	}
 	l.fenceLaterKeys(nil)
 }

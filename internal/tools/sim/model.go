@@ -170,21 +170,8 @@ func (s *simulation) mayBeTrimmed(t *tenant, a *storedAppend) bool {
 
 // mayBeExpired reports whether the tenant is allowed to have forgotten k.
 func (s *simulation) mayBeExpired(t *tenant, k *key) bool {
-	if t.hasLostAppends && k.firstSentTime < s.getLostKeyTime(t) {
-		return k.stored == nil || s.mayBeTrimmed(t, k.stored) || s.metadata.GetArchiveID() != "" // It may be evicted.
-	}
 	if age := t.request.MaxKeyAge.AsDuration(); age > 0 {
 		return k.firstSentTime < s.getWallTime()-int64(age)
 	}
 	return k.firstSentTime < s.getWallTime()-int64(metadata.MinKeyRetention) && (k.stored == nil || s.mayBeTrimmed(t, k.stored))
-}
-
-// getLostKeyTime asks every node, because s.metadata can lag behind the one that has finished a recovery.
-func (s *simulation) getLostKeyTime(t *tenant) (lostKeyTime int64) {
-	for _, m := range s.machines {
-		if m.process.isServing() {
-			lostKeyTime = max(lostKeyTime, metadata.GetLostKeyTime(m.process.metadata.GetTenant(t.id), s.getWallTime()))
-		}
-	}
-	return lostKeyTime
 }

@@ -206,7 +206,7 @@ func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
 	}
 }
 
-func TestRecoveryRefusesTheRetryOfATrimmedAppendWhoseKeyWasNotCopied(t *testing.T) {
+func TestRecoveryFromAPartialCopyKeepsTheKeysOfTrimmedAppends(t *testing.T) {
 	runScript(t, func(s *script) {
 		trimmed := s.tenant.appends[0].attempt.write
 		s.c.eraseDisk()
@@ -214,7 +214,7 @@ func TestRecoveryRefusesTheRetryOfATrimmedAppendWhoseKeyWasNotCopied(t *testing.
 		for range 4 {
 			s.store(s.newWrite(s.tenant, 12, 60000))
 		}
-		for _, source := range []*machine{s.a, s.b} { // The keys must follow the records by more than waitFor's interval.
+		for _, source := range []*machine{s.a, s.b} { // Each fetch must outlast waitFor's interval.
 			s.getLink(s.c.id, source.id).extraDelay = 5 * time.Millisecond
 		}
 		s.c.restartNode()
@@ -225,11 +225,11 @@ func TestRecoveryRefusesTheRetryOfATrimmedAppendWhoseKeyWasNotCopied(t *testing.
 			m.restartNode()
 		}
 		s.advance(2 * time.Second)
-		s.assertTrue(s.c.getDiskReport().KeyCount == 0, "node C has copied keys, expected none")
 		s.recoverLostGroups()
 		s.advance(time.Second)
 		s.appendRecords(1)
-		s.submitTo(s.waitForLeader(), trimmed).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+		trimmed.key.firstSentTime = 0
+		s.submitTo(s.waitForLeader(), trimmed).expectSuccess() // The idempotency check fails a second copy.
 	})
 }
 

@@ -888,9 +888,7 @@ type LogEpoch struct {
 	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	StartOffset uint64                 `protobuf:"varint,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	// The log in which the epoch began.
-	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// If not 0, the keys of appends below start_offset may be lost. All were sent before this time.
-	LostKeyTime   int64 `protobuf:"varint,4,opt,name=lost_key_time,json=lostKeyTime,proto3" json:"lost_key_time,omitempty"`
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,13 +940,6 @@ func (x *LogEpoch) GetStartOffset() uint64 {
 func (x *LogEpoch) GetLogId() uint64 {
 	if x != nil {
 		return x.LogId
-	}
-	return 0
-}
-
-func (x *LogEpoch) GetLostKeyTime() int64 {
-	if x != nil {
-		return x.LostKeyTime
 	}
 	return 0
 }
@@ -2050,13 +2041,10 @@ type FinishRecovery struct {
 	GroupId   uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The logs that the replica has, and the end offset of each.
-	LogIds     []uint64 `protobuf:"varint,3,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
-	EndOffsets []uint64 `protobuf:"varint,4,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
-	// The logs that may lack the keys of trimmed or evicted appends, and their lost_key_time.
-	IncompleteLogIds []uint64 `protobuf:"varint,5,rep,packed,name=incomplete_log_ids,json=incompleteLogIds,proto3" json:"incomplete_log_ids,omitempty"`
-	LostKeyTime      int64    `protobuf:"varint,6,opt,name=lost_key_time,json=lostKeyTime,proto3" json:"lost_key_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	LogIds        []uint64 `protobuf:"varint,3,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
+	EndOffsets    []uint64 `protobuf:"varint,4,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishRecovery) Reset() {
@@ -2115,20 +2103,6 @@ func (x *FinishRecovery) GetEndOffsets() []uint64 {
 		return x.EndOffsets
 	}
 	return nil
-}
-
-func (x *FinishRecovery) GetIncompleteLogIds() []uint64 {
-	if x != nil {
-		return x.IncompleteLogIds
-	}
-	return nil
-}
-
-func (x *FinishRecovery) GetLostKeyTime() int64 {
-	if x != nil {
-		return x.LostKeyTime
-	}
-	return 0
 }
 
 // StartArchive sets the cluster's archive_id, unless it has one, and records that node_id can reach that archive.
@@ -3043,12 +3017,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vDeletedName\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\"x\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\"T\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\"\n" +
-	"\rlost_key_time\x18\x04 \x01(\x03R\vlostKeyTime\"\x88\x0f\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x88\x0f\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -3151,16 +3124,14 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bAdoption\x12$\n" +
 	"\x0ecurrent_log_id\x18\x01 \x01(\x04R\fcurrentLogId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\xd6\x01\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x84\x01\n" +
 	"\x0eFinishRecovery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
-	"endOffsets\x12,\n" +
-	"\x12incomplete_log_ids\x18\x05 \x03(\x04R\x10incompleteLogIds\x12\"\n" +
-	"\rlost_key_time\x18\x06 \x01(\x03R\vlostKeyTime\"F\n" +
+	"endOffsets\"F\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
