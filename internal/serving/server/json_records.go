@@ -114,8 +114,7 @@ func writeReadJSON(writer io.Writer, response *fairlogv1.ReadResponse) (err erro
 		if previous != nil {
 			piece = append(piece, ',')
 		}
-		// The records of an append have all of its headers or none.
-		if previous == nil || record.AppendFirstOffset != previous.AppendFirstOffset || len(record.Headers) != len(previous.Headers) {
+		if !repeatsAppendFields(record, previous) {
 			appendFields = encodeAppendFields(appendFields[:0], record)
 		}
 		piece = append(strconv.AppendUint(append(piece, `{"offset":"`...), record.Offset, 10), `","data":"`...)

@@ -10,16 +10,21 @@ import (
 )
 
 const (
-	// Field numbers of ReadResponse.records, TailResponse.records and Record.data.
-	readRecordsField = 1
-	tailRecordsField = 2
-	recordDataField  = 2
+	// Field numbers of ReadResponse.records, TailResponse.records, Record.offset and Record.data.
+	readRecordsField  = 1
+	tailRecordsField  = 2
+	recordOffsetField = 1
+	recordDataField   = 2
 
 	// minAliasedBytes is the size from which a record's data is sent without a copy. The runtime cannot
 	// preempt a copy, so one of 16 MiB would prolong a stop of all goroutines for garbage collection.
 	minAliasedBytes = 4 << 10
 	// pageBufferBytes bounds one allocation for the same reason. A page can have hundreds.
 	pageBufferBytes = 256 << 10
+	// maxRecordMemoryBytes bounds the memory of an encoded record without its data. Records whose key and headers
+	// would exceed it refer to one encoding of those.
+	maxRecordMemoryBytes = 128
+	maxRecordHeaderBytes = 24 // The encoding that precedes a record's data.
 	// minTrackedBytes is above the capacity up to which gRPC does not report that it has written a buffer.
 	minTrackedBytes = 2 << 10
 )
@@ -40,35 +45,73 @@ func appendFieldHeader(buffer []byte, field protowire.Number, sizeBytes int) []b
 	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(sizeBytes))
 }
 
-// encodePage returns the encoding of envelope with records in recordsField. It takes the data out of large records.
+// repeatsAppendFields reports whether record differs from previous, which may be nil, only in its offset and data.
+// A record has all of its append's headers or none.
+func repeatsAppendFields(record, previous *fairlogv1.Record) bool {
+	isSameAppend := previous != nil && record.AppendFirstOffset == previous.AppendFirstOffset
+	return isSameAppend && len(record.Headers) == len(previous.Headers)
+}
+
+// pageEncoder builds a message from copied and aliased parts.
+type pageEncoder struct {
+	parts       mem.BufferSlice
+	buffer      []byte // The copies since the last part.
+	bufferBytes int    // The size of each new buffer.
+}
+
+func (e *pageEncoder) copyBytes(data []byte) {
+	if len(e.buffer)+len(data) > cap(e.buffer) {
+		e.parts, e.buffer = append(e.parts, mem.SliceBuffer(e.buffer)), make([]byte, 0, e.bufferBytes)
+	}
+	e.buffer = append(e.buffer, data...)
+}
+
+func (e *pageEncoder) aliasBuffer(data mem.Buffer) {
+	e.parts, e.buffer = append(e.parts, mem.SliceBuffer(e.buffer), data), e.buffer[len(e.buffer):]
+}
+
+// encodePage returns the encoding of envelope with records in recordsField. It clears fields of the records.
 func encodePage(records []*fairlogv1.Record, recordsField protowire.Number, envelope sizedMessage) *trackedMessage {
 	copiedBytes := minTrackedBytes
 	for _, record := range records {
-		copiedBytes += recordOverheadBytes + len(record.IdempotencyKey)
+		copiedBytes += min(recordOverheadBytes+len(record.IdempotencyKey), maxRecordMemoryBytes)
 		if len(record.Data) < minAliasedBytes {
 			copiedBytes += len(record.Data)
 		}
 	}
-	encoded, buffer := &trackedMessage{written: make(chan struct{}, 1)}, make([]byte, 0, min(copiedBytes, pageBufferBytes))
+	bufferBytes := min(copiedBytes, pageBufferBytes)
+	encoder := pageEncoder{buffer: make([]byte, 0, bufferBytes), bufferBytes: bufferBytes}
+	var (
+		previous      *fairlogv1.Record
+		appendFields  []byte
+		aliasedFields mem.Buffer // A copy of appendFields, or nil if each record gets its own.
+		headerBuffer  [maxRecordHeaderBytes]byte
+	)
 	for _, record := range records {
-		var aliased []byte
-		if len(record.Data) >= minAliasedBytes {
-			aliased, record.Data = record.Data, nil
+		offset, data := record.Offset, record.Data
+		if !repeatsAppendFields(record, previous) {
+			record.Offset, record.Data, previous = 0, nil, record
+			appendFields, aliasedFields = appendMessage(appendFields[:0], record, record.SizeVT()), nil
+			if maxRecordHeaderBytes+len(appendFields) > maxRecordMemoryBytes {
+				aliasedFields = mem.SliceBuffer(slices.Clone(appendFields))
+			}
 		}
-		sizeBytes := record.SizeVT()
-		if len(buffer)+sizeBytes+recordOverheadBytes > cap(buffer) {
-			encoded.prefix = append(encoded.prefix, mem.SliceBuffer(buffer))
-			buffer = make([]byte, 0, min(2*copiedBytes, pageBufferBytes))
+		sizeBytes := protowire.SizeTag(recordOffsetField) + protowire.SizeVarint(offset) +
+			protowire.SizeTag(recordDataField) + protowire.SizeBytes(len(data)) + len(appendFields)
+		header := appendFieldHeader(headerBuffer[:0], recordsField, sizeBytes)
+		header = protowire.AppendVarint(protowire.AppendTag(header, recordOffsetField, protowire.VarintType), offset)
+		encoder.copyBytes(appendFieldHeader(header, recordDataField, len(data)))
+		if len(data) < minAliasedBytes {
+			encoder.copyBytes(data)
+		} else {
+			encoder.aliasBuffer(mem.SliceBuffer(data))
 		}
-		if aliased == nil {
-			buffer = appendMessage(appendFieldHeader(buffer, recordsField, sizeBytes), record, sizeBytes)
-			continue
+		if aliasedFields == nil {
+			encoder.copyBytes(appendFields)
+		} else {
+			encoder.aliasBuffer(aliasedFields)
 		}
-		dataFieldBytes := protowire.SizeTag(recordDataField) + protowire.SizeBytes(len(aliased))
-		buffer = appendFieldHeader(buffer, recordsField, sizeBytes+dataFieldBytes)
-		buffer = appendFieldHeader(appendMessage(buffer, record, sizeBytes), recordDataField, len(aliased))
-		encoded.prefix, buffer = append(encoded.prefix, mem.SliceBuffer(buffer), mem.SliceBuffer(aliased)), buffer[len(buffer):]
 	}
-	encoded.data = appendMessage(slices.Grow(buffer, minTrackedBytes), envelope, envelope.SizeVT())
-	return encoded
+	end := appendMessage(slices.Grow(encoder.buffer, minTrackedBytes), envelope, envelope.SizeVT())
+	return &trackedMessage{prefix: encoder.parts, data: end, written: make(chan struct{}, 1)}
 }

@@ -14,7 +14,7 @@ func TestEncodedPageEqualsItsMessage(t *testing.T) {
 	for offset, dataBytes := range []int{minAliasedBytes, 0, minAliasedBytes - 1, 1 << 20, 1, minAliasedBytes} {
 		expected.Records = append(expected.Records, &fairlogv1.Record{
 			Offset: uint64(offset), Data: makeRandomBytes(dataBytes), BinaryIdempotencyKey: makeRandomBytes(255),
-			Headers: map[string]string{"name": string(make([]byte, 3000))},
+			Headers: map[string]string{"name": string(make([]byte, 3000))}, AppendFirstOffset: uint64(offset),
 		})
 	}
 	envelope, actual := expected.CloneVT(), new(fairlogv1.TailResponse)

@@ -133,7 +133,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, t
 	}
 }
 
-// readLocally returns the size of the engine's response, and puts it in target if it fits.
+// readLocally returns the memory of the engine's response, and puts it in target if it fits.
 func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool, target *page) (int, *fairlogv1.Failure) {
 	query := nodeapi.ReadRequest{
 		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
@@ -152,7 +152,7 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	paidBytes := sumBodyBytes(result.Appends)
 	sizeBytes := limitResponse(&result, query.MaxBytes)
 	target.account.ChargeWork(time.Duration(max(min(sizeBytes, maxResponseBytes)-paidBytes, 0)) * gate.ByteWork)
-	if target.tryReserve(sizeBytes) {
+	if sizeBytes = min(sizeBytes, estimateAppendsMemory(result.Appends)); target.tryReserve(sizeBytes) {
 		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
 		target.TenantId, target.LogEpoch = query.TenantID, result.LogEpoch
 	}
@@ -203,10 +203,13 @@ func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequ
 	response, failure := forwardRequest(ctx, s, (*clientcore.Client).ForwardRead, request)
 	sizeBytes := response.SizeVT()
 	target.account.ChargeWork(time.Duration(sizeBytes) * gate.ByteWork)
-	if failure == nil && target.tryReserve(sizeBytes) {
-		target.ReadResponse = response
+	memoryBytes := min(sizeBytes, estimateRecordsMemory(response.GetRecords()))
+	if failure == nil && target.tryReserve(memoryBytes) {
+		if target.ReadResponse = response; memoryBytes < sizeBytes {
+			compactRecords(response.Records)
+		}
 	}
-	return sizeBytes, failure
+	return memoryBytes, failure
 }
 
 // startRead acquires one of resource, and then waits until the account has paid for its earlier reads.
