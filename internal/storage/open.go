@@ -156,6 +156,7 @@ func (s *Store) openWAL() (err error) {
 func (s *Store) openIndexes() (err error) {
 	logs, keys := s.options.Logs, s.options.Keys
 	logs.WAL, logs.Random, logs.Logger = s.WAL, s.options.Random, s.options.Logger
+	keys.IsSpaceReserved = s.isSpaceReserved
 	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
 	if s.Logs, err = logstore.Open(s.loop, s.pacer, s.directory.fs, s.directory.getPath(logsName), s.durable.logsManifest, logs); err != nil {
 		return err

@@ -85,6 +85,9 @@ func (s *Store) restoreReserve() {
 	}
 }
 
+// isSpaceReserved reports whether the free space is for the checkpoint that ends a full disk.
+func (s *Store) isSpaceReserved() bool { return s.space.Level == SpaceFull && s.Logs.CanFreeSpace() }
+
 // releaseReserve frees space for a WAL flush or a checkpoint that cannot proceed.
 func (s *Store) releaseReserve() {
 	switch sizes := s.space.reserves.sizes; {

@@ -24,7 +24,15 @@ func (x *Index) startBuild(b *build, source entrySource) {
 	x.nextRunID++
 	b.writer = runWriter{filesystem: x.filesystem, source: source, totalKeyCount: x.GetStats().KeyCount, run: output}
 	x.builds = append(x.builds, b)
-	x.submitBuildStep(b)
+	x.scheduleBuildStep(b)
+}
+
+func (x *Index) scheduleBuildStep(b *build) {
+	if b.scheduleStep == nil {
+		x.submitBuildStep(b)
+	} else {
+		b.scheduleStep(func() { x.submitBuildStep(b) })
+	}
 }
 
 func (x *Index) submitBuildStep(b *build) {
@@ -51,10 +59,8 @@ func (x *Index) submitBuildStep(b *build) {
 			} else {
 				b.done(b.writer.run, nil)
 			}
-		case b.scheduleStep != nil:
-			b.scheduleStep(func() { x.submitBuildStep(b) })
 		default:
-			x.submitBuildStep(b)
+			x.scheduleBuildStep(b)
 		}
 	})
 }

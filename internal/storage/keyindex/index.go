@@ -48,6 +48,8 @@ type Options struct {
 	// error wraps vfs.ErrCorrupt for damage. Load, Export and Flush return their errors instead.
 	// By default the index panics.
 	OnFatal func(error)
+	// IsSpaceReserved, if set, pauses merges while it reports that a checkpoint needs the last free space.
+	IsSpaceReserved func() bool
 }
 
 func (o Options) applyDefaults() Options {

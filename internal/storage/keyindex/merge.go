@@ -115,7 +115,8 @@ func (x *Index) startMerge(inputs []*run) {
 		if b.priority = pacer.Maintenance; len(x.runs) > overdueRunCount {
 			b.priority = pacer.OverdueMerge
 		}
-		if float64(b.writer.readKeyCount) <= allowedKeyCount || x.closed || x.delaysErasure(inputs) {
+		isDue := float64(b.writer.readKeyCount) <= allowedKeyCount || x.delaysErasure(inputs)
+		if isPaused := x.options.IsSpaceReserved != nil && x.options.IsSpaceReserved(); isDue && !isPaused || x.closed {
 			step()
 		} else {
 			x.loop.After(mergePollInterval, func() { b.scheduleStep(step) })
