@@ -13,7 +13,6 @@ import (
 // An interleaved fetch is a FETCH_RECORDS without a log ID. Its data is the log ID, offset and end offset of
 // each range, and the response's cursor is the size of each range's part of the data, all as unsigned
 // varints.
-const fetchInterleavedBytes = 4 << 20
 
 // interleavedCopy copies the records of a snapshot's logs together, in the order in which the source stored
 // them, so that its reads are sequential in any layout. It fetches a page while it writes the previous one.

@@ -1,13 +1,14 @@
 package logcopy
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
 )
 
 const (
@@ -21,9 +22,10 @@ const (
 
 // outgoingSnapshot is a leader's progress in preparing a snapshot.
 type outgoingSnapshot struct {
-	isFlushing  bool // The snapshot is captured, and waits for a checkpoint.
-	offeredAt   time.Duration
-	replayUntil time.Duration // Until when a replay counts as the end of a snapshot.
+	isFlushing bool // The snapshot is captured, and waits for a checkpoint.
+	offeredAt  time.Duration
+	// abandonedEntryCounts has, by replica ID, the last scattered replay of each follower that has not caught up since.
+	abandonedEntryCounts map[uint64]int
 }
 
 // AbandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries are
@@ -42,27 +44,32 @@ func (g *Group) AbandonLongReplays() {
 }
 
 // AbandonScatteredReplays chooses a snapshot for each follower whose entries would take many small disk reads. A
-// snapshot reads the same records in log order. The replay that follows a snapshot is exempt, so that it can end.
-func (g *Group) AbandonScatteredReplays(now time.Duration) {
-	leader := g.member.GetReplica()
+// snapshot reads the same records in log order. It is repeated only while each halves the lag, so that a replay ends it.
+func (g *Group) AbandonScatteredReplays() {
+	leader, abandonedCounts := g.member.GetReplica(), g.outgoing.abandonedEntryCounts
+	maps.DeleteFunc(abandonedCounts, func(replicaID uint64, _ int) bool {
+		follower := leader.GetFollower(replicaID)
+		return follower == nil || follower.IsLive() || !follower.IsReachable()
+	})
 	for _, follower := range leader.GetFollowers() {
-		if follower.IsAwaitingSnapshot() {
-			g.outgoing.replayUntil = now + repeatWindow
+		entryCount := g.countScatteredEntries(follower)
+		previousCount, isRepeat := abandonedCounts[follower.ID]
+		if entryCount <= maxScatteredEntryCount || isRepeat && entryCount > previousCount/2 || g.member.NeedsCatchUpForQuorum() {
+			continue
 		}
-		if now >= g.outgoing.replayUntil && g.isReplayScattered(follower) && !g.member.NeedsCatchUpForQuorum() {
-			leader.RequireSnapshot(follower)
-			g.Logger.Info("a follower's entries are scattered on disk, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
-		}
+		abandonedCounts[follower.ID] = entryCount
+		leader.RequireSnapshot(follower)
+		g.Logger.Info("a follower's entries are scattered on disk, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 	}
 }
 
-func (g *Group) isReplayScattered(follower *replica.Follower) bool {
-	entryCount, sizeBytes, first := g.member.GetReplica().DescribeReplay(follower)
-	if entryCount <= maxScatteredEntryCount || sizeBytes/entryCount >= logstore.OperationCostBytes {
-		return false
+// countScatteredEntries returns the number of follower's unsent entries that would each take a small disk read.
+func (g *Group) countScatteredEntries(follower *replica.Follower) int {
+	entryCount, sizeBytes := g.member.GetReplica().DescribeReplay(follower, g.Store.WAL.GetCacheStart())
+	if sizeBytes >= entryCount*pacer.OperationCostBytes {
+		return 0
 	}
-	_, isCached := g.Store.WAL.GetCached(first)
-	return !isCached
+	return entryCount
 }
 
 // RefreshFullFollowers gives a snapshot to each lagging follower with a full disk, unless the last one is recent.

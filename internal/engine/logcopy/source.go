@@ -88,7 +88,7 @@ func (g *Group) serveInterleaved(request *peerpb.Request, respond Responder) {
 			ranges[index].EndOffset = 0
 		}
 	}
-	g.Store.Logs.ReadInterleaved(ranges, fetchInterleavedBytes, func(data []byte, sizes []int, err error) {
+	g.Store.Logs.ReadInterleaved(ranges, fetchRecordBytes, func(data []byte, sizes []int, err error) {
 		if g.Host.CheckStorageError(err) != nil {
 			respond(nil, g.refuseAsUnavailable("could not read the logs of group %d: %v", g.id, err))
 			return

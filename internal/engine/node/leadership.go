@@ -101,7 +101,7 @@ func (l *leadership) tick(now time.Duration) {
 	l.archiver.Tick(now)
 	if n.isTickDue(2, l.group.id) {
 		l.moves.StartListed()
-		l.group.copies.AbandonScatteredReplays(n.loop.Now())
+		l.group.copies.AbandonScatteredReplays()
 	}
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {
 		l.MaintainLogs(n.findLargeLogBytes())

@@ -3,11 +3,11 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
-	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 // Snapshot is a group's state at one index. State is small: it names the records and keys, which
@@ -88,14 +88,17 @@ func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {
 	return true
 }
 
-// DescribeReplay returns the number and payload size of the entries that follower is still to be sent,
-// and the WAL record of the first.
-func (r *Replica) DescribeReplay(follower *Follower) (entryCount, sizeBytes int, first wal.Location) {
+// DescribeReplay returns the number and payload size of the entries below the WAL position endPosition that follower
+// is still to be sent.
+func (r *Replica) DescribeReplay(follower *Follower, endPosition uint64) (entryCount, sizeBytes int) {
 	if follower.state != streaming || follower.nextIndex <= r.log.baseIndex || follower.nextIndex > r.log.getLastIndex() {
-		return 0, 0, first
+		return 0, 0
 	}
 	sentIndex := follower.nextIndex - 1
-	return int(r.log.getLastIndex() - sentIndex), r.CountBytesAfter(sentIndex), r.log.getRecordLocation(follower.nextIndex)
+	entryCount = sort.Search(int(r.log.getLastIndex()-sentIndex), func(count int) bool {
+		return r.log.getRecordLocation(follower.nextIndex+uint64(count)).Position >= endPosition
+	})
+	return entryCount, r.log.countBytes(sentIndex, sentIndex+uint64(entryCount))
 }
 
 func (r *Replica) sendSnapshot(follower *Follower) {

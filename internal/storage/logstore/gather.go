@@ -16,8 +16,6 @@ import (
 const (
 	// maxGapBytes is the largest gap between two fragments that one read spans.
 	maxGapBytes = 16 << 10
-	// OperationCostBytes is the transfer size that costs a cloud volume about as much as one more operation.
-	OperationCostBytes = 32 << 10
 	// maxFragmentBytes leaves room for alignment in a step.
 	maxFragmentBytes = stepBytes - 2*vfs.BlockBytes
 )
@@ -63,7 +61,7 @@ type batch struct {
 }
 
 // weighCost converts cost to bytes, the unit in which reads are compared.
-func weighCost(cost pacer.Cost) int { return cost.Bytes + cost.OperationCount*OperationCostBytes }
+func weighCost(cost pacer.Cost) int { return cost.Bytes + cost.OperationCount*pacer.OperationCostBytes }
 
 // findCached returns the bytes of piece if it is in the WAL and in view.
 func findCached(view wal.CacheView, piece wal.Location) ([]byte, bool) {

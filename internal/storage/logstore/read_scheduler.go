@@ -133,12 +133,19 @@ func (r *readRequest) isSmall() bool {
 	return r.ranges == nil && !r.isScrub && (r.endOffset-r.offset <= minReadOperationCount || r.maxBytes <= maxSmallReadBytes)
 }
 
+func (r *readScheduler) getPriority(request *readRequest) pacer.Priority {
+	if request.isSmall() && request.plan.getSizeBytes() <= smallReservationBytes {
+		return pacer.SmallRead
+	}
+	return r.priority
+}
+
 // planRead pays for its reads of the index afterwards, because most of them are cached.
 func (r *readScheduler) planRead(request *readRequest) {
 	s := r.store
 	files := fileCache{directory: s.directory}
 	var batches []batch
-	s.pacer.Submit(r.priority, pacer.Job{IsUrgent: request.isSmall(), Prepare: func() {
+	s.pacer.Submit(r.getPriority(request), pacer.Job{Prepare: func() {
 		if request.isScrub {
 			files.directory.pages = nil
 		} else {
@@ -151,7 +158,7 @@ func (r *readScheduler) planRead(request *readRequest) {
 		}
 	}, Done: func() {
 		s.options.WAL.ReleaseView(&request.view)
-		s.pacer.Charge(r.priority, files.indexCost)
+		s.pacer.Charge(r.getPriority(request), files.indexCost)
 		request.chargeFlow(files.indexCost)
 		request.batches = batches
 		s.recordUnsortedRead(batches)
@@ -168,7 +175,7 @@ func (r *readScheduler) startPlannedRead(request *readRequest) {
 		r.finishRead(request)
 		return
 	}
-	if request.data == nil { // One append exceeds maxBytes. It waits for a larger reservation.
+	if request.data == nil { // The appends exceed the reservation. The read waits for a larger reservation.
 		r.deactivateRead(request)
 		request.reservedBytes, request.plan = sizeBytes, readPlan{}
 		request.flow.queuedCount++
@@ -208,7 +215,7 @@ func (r *readScheduler) readNextBatch(request *readRequest) {
 	walReader := s.options.WAL.NewReader()
 	var hasUnreadable bool
 	var err error
-	s.pacer.Submit(r.priority, pacer.Job{Cost: next.cost, IsUrgent: request.isSmall(), Work: func() {
+	s.pacer.Submit(r.getPriority(request), pacer.Job{Cost: next.cost, Work: func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
 		hasUnreadable, err = readAroundBadSectors(walReader, &files, next.fragments, request.data)

@@ -112,7 +112,7 @@ func (s *Store) joinScan(request *readRequest, resume func()) bool {
 func (s *Store) isWorthLoading(window *scanWindow) bool {
 	return slices.ContainsFunc(s.scan.windows, func(other *scanWindow) bool {
 		isPredecessor := other.data != nil && other.Position+s.getScanWindowBytes() == window.Position
-		return (other == window || isPredecessor) && other.seekCount*OperationCostBytes >= max(int(other.Length), 4*stepBytes)
+		return (other == window || isPredecessor) && other.seekCount*pacer.OperationCostBytes >= max(int(other.Length), 4*stepBytes)
 	})
 }
 

@@ -64,7 +64,7 @@ func TestCongestedDiskPostponesSortingAndLaterCatchesUp(t *testing.T) {
 	var delayFlush func()
 	delayFlush = func() {
 		if isCongested {
-			h.store.pacer.RecordFlush(100*time.Millisecond, time.Millisecond)
+			h.store.pacer.RecordFlush(0, 100*time.Millisecond, time.Millisecond)
 			h.loop.After(5*time.Millisecond, delayFlush)
 		}
 	}

@@ -15,14 +15,14 @@ type steppedTask interface {
 func (s *Store) runSteps(priority pacer.Priority, task steppedTask, done func(error)) {
 	var isDone bool
 	var err error
-	s.pacer.GoWithCost(priority, task.prepareStep(s), func() {
+	s.pacer.Submit(priority, pacer.Job{Cost: task.prepareStep(s), Work: func() {
 		if isDone, err = task.runStep(); isDone || err != nil {
 			task.closeFiles()
 		}
 		if isDone && err == nil {
 			err = s.directory.syncNames()
 		}
-	}, func() {
+	}, Done: func() {
 		switch {
 		case isDone || err != nil:
 			done(err)
@@ -31,5 +31,5 @@ func (s *Store) runSteps(priority pacer.Priority, task steppedTask, done func(er
 		default:
 			s.runSteps(priority, task, done)
 		}
-	})
+	}})
 }

@@ -1,9 +1,11 @@
-// Package pacer limits the bytes and operations of background I/O and cold reads, so that they do not
-// delay WAL flushes.
+// Package pacer schedules background I/O and cold reads so that they do not delay WAL flushes.
 //
-// Each of the two resources has a budget, which grows while WAL flushes stay near their baseline and
-// shrinks while they do not. A job takes the time of the budget that it uses more of, and the priorities
-// share that time by fair queuing. While the WAL is idle, only maxJobCount applies.
+// A flush waits for the operations that are in the device's queue, so the pacer limits those, by a window that
+// shrinks while flushes are delayed (window.go). The rate follows from the device's own speed. Work that something
+// waits for always keeps one large operation in the queue, so delay of another cause cannot stop it.
+//
+// A volume that refills a token bucket in slices stalls without any queue. Only there does the pacer learn and limit
+// rates (token_bucket.go). While the WAL is idle, only maxJobCount applies. See journal/disk-budget.md.
 package pacer
 
 import (
@@ -17,30 +19,42 @@ import (
 type Priority int
 
 const (
-	// Checkpoint is for index flushes, which bound memory and restart time.
-	Checkpoint Priority = iota
-	// Read is for the cold reads of tenants.
+	// SmallRead is for the cold reads of a few records, which should not queue behind large transfers.
+	SmallRead Priority = iota
+	// Read is for the other cold reads of tenants.
 	Read
 	// CatchUp is for entries, snapshots and moves, at their source and at their receiver.
 	CatchUp
-	// Removal is for freeing the blocks of files.
-	Removal
 	// OverdueMerge is for merges and compactions that have fallen behind, which slows appends or reads.
 	OverdueMerge
-	// Sort is for writing recent appends in log order. It and the priorities after it can be postponed.
+	// Checkpoint is for index flushes, which bound memory and restart time.
+	Checkpoint
+	// Removal is for freeing the blocks of files.
+	Removal
+	// Sort is for writing recent appends in log order.
 	Sort
 	// Maintenance is for merges, compaction and erasure.
 	Maintenance
 	priorityCount
 )
 
+// isProportional reports whether the work only has to keep up with the WAL, so that a burst gains nothing.
+func (p Priority) isProportional() bool { return p >= Checkpoint }
+
+// isPostponable reports whether nothing waits for the work.
+func (p Priority) isPostponable() bool { return p >= Sort }
+
 const (
 	// OperationBytes is the largest transfer that cloud volumes count as one operation.
 	OperationBytes = 256 << 10
+	// OperationCostBytes is the transfer size that costs a cloud volume about as much as one more operation.
+	OperationCostBytes = 32 << 10
+	// minOperationBytes is the size that a smaller operation counts as.
+	minOperationBytes = OperationBytes / 4
 	// maxJobCount bounds the running jobs of one priority.
 	maxJobCount = 8
-	// maintenanceDivisor is the share of any other priority over that of Maintenance.
-	maintenanceDivisor = 4
+	// minReferenceRate replaces a lower write rate of the WAL, in bytes per second.
+	minReferenceRate = 32e6
 )
 
 // Cost is the I/O of a job, which performs one operation at a time.
@@ -51,11 +65,12 @@ func GetSequentialCost(sizeBytes int) Cost {
 	return Cost{sizeBytes, (sizeBytes + OperationBytes - 1) / OperationBytes}
 }
 
+// getQueuedBytes returns what a running job adds to the device's queue.
+func (c Cost) getQueuedBytes() int { return max(c.Bytes/max(c.OperationCount, 1), minOperationBytes) }
+
 // Job is the argument of Submit.
 type Job struct {
 	Cost Cost
-	// IsUrgent starts a small job at once, ahead of the queued jobs, while such jobs take under half of the budgets.
-	IsUrgent bool
 	// Prepare, if set, runs on the loop when the job starts. It takes what the job must not hold while it is queued.
 	Prepare    func()
 	Work, Done func()
@@ -64,52 +79,41 @@ type Job struct {
 type class struct {
 	queue        []Job
 	runningCount int
-	virtualTime  time.Duration // The weighted budget time that its jobs have taken.
-	nextStart    time.Duration // Used only by Sort.
+	queuedBytes  int           // The sum of Cost.getQueuedBytes over the running jobs.
+	nextStart    time.Duration // When the class's rate has paid for the jobs that have started.
 }
 
 // Pacer schedules the background jobs of one disk. All methods run on the loop.
 type Pacer struct {
 	loop    eventloop.Loop
 	classes [priorityCount]class
-	budgets
+	window  window
+	bucket  tokenBucket
 
-	virtualTime time.Duration // Of the job that started last.
-	nextStart   time.Duration // When the budgets have paid for the jobs that have started.
-	queuedTime  time.Duration // The budget time of one operation of each running job, which a flush can wait for.
+	queuedBytes int           // Of all classes.
+	writeRate   float64       // Of the WAL, in bytes per second over about a second.
+	lastFlush   time.Duration // When it ended.
+	wasDelayed  bool          // The last flush.
+	busyUntil   time.Duration // The WAL is idle from this time on.
 	timerEnd    time.Duration // Of the earliest pending timer, if that is in the future.
-
-	nextUrgentStart time.Duration // When half of the budgets have paid for the urgent jobs.
 }
 
 // New returns a Pacer that runs its jobs on loop.
 func New(loop eventloop.Loop) *Pacer {
-	p := &Pacer{loop: loop, budgets: newBudgets()}
+	p := &Pacer{loop: loop, window: window{size: 1}, bucket: newTokenBucket()}
 	p.SetLatencyTarget(diskmonitor.DefaultLatencyTarget)
 	return p
 }
 
-// Go is like eventloop.Loop.Go, but starts work when the budgets allow. costBytes estimates the
+// Go is like eventloop.Loop.Go, but starts work when the disk has room. costBytes estimates the
 // bytes that work reads and writes sequentially. The caller bounds the number of its jobs.
 func (p *Pacer) Go(priority Priority, costBytes int, work, done func()) {
-	p.GoWithCost(priority, GetSequentialCost(costBytes), work, done)
+	p.Submit(priority, Job{Cost: GetSequentialCost(costBytes), Work: work, Done: done})
 }
 
-// GoWithCost is Go for work whose I/O is not sequential.
-func (p *Pacer) GoWithCost(priority Priority, cost Cost, work, done func()) {
-	p.Submit(priority, Job{Cost: cost, Work: work, Done: done})
-}
-
-// Submit is GoWithCost with the options of Job.
+// Submit is Go with the options of Job.
 func (p *Pacer) Submit(priority Priority, job Job) {
-	class, now := &p.classes[priority], p.loop.Now()
-	hasAllowance := p.nextUrgentStart <= now+adjustInterval && class.runningCount < 2*maxJobCount
-	if job.IsUrgent && job.Cost.Bytes <= OperationBytes && hasAllowance {
-		p.nextUrgentStart = max(p.nextUrgentStart, now) + 2*p.getCostTime(priority, job.Cost)
-		p.runJob(priority, job)
-		return
-	}
-	class.queue = append(class.queue, job)
+	p.classes[priority].queue = append(p.classes[priority].queue, job)
 	p.startJobs()
 }
 
@@ -118,33 +122,59 @@ func (p *Pacer) Charge(priority Priority, cost Cost) {
 	if p.IsIdle() {
 		return
 	}
-	class, costTime := &p.classes[priority], p.getCostTime(priority, cost)
-	earliest := p.loop.Now() - p.delayTarget // The unused budget that is kept absorbs late timers.
-	p.nextStart = max(p.nextStart, earliest) + costTime
-	if priority == Sort {
-		class.nextStart = max(class.nextStart, earliest) + divideByRate(cost.Bytes, p.getSortRate())
+	class, now := &p.classes[priority], p.loop.Now()
+	earliest := now - p.window.delayTarget // The unused time that is kept absorbs late timers.
+	class.nextStart = max(class.nextStart, earliest) + p.getCostTime(priority, cost)
+	p.bucket.recordUsage(now, cost)
+}
+
+func divideByRate(amount int, rate float64) time.Duration {
+	return time.Duration(float64(amount) / rate * float64(time.Second))
+}
+
+// getCostTime returns the time in which the rate of priority pays for cost. It is 0 if only the window limits priority.
+func (p *Pacer) getCostTime(priority Priority, cost Cost) time.Duration {
+	// Twice the WAL's rate keeps up with it, and ends a backlog in the time that it took to form.
+	sizeBytes, rate := max(cost.Bytes, cost.OperationCount*minOperationBytes), 2*max(p.writeRate, minReferenceRate)
+	costTime := time.Duration(p.countActiveClasses()) * p.bucket.getCostTime(cost, p.writeRate)
+	costTime = min(costTime, divideByRate(sizeBytes, minWindowSize*rate))
+	if priority.isPostponable() {
+		rate *= min(p.window.size, 1)
 	}
-	if priority == Maintenance {
-		costTime *= maintenanceDivisor
+	if priority.isProportional() {
+		costTime = max(costTime, divideByRate(sizeBytes, rate))
 	}
-	class.virtualTime = max(class.virtualTime, p.virtualTime) + costTime
-	p.bytes.intervalUsage += cost.Bytes
-	p.operations.intervalUsage += cost.OperationCount
-	p.bytes.limit.usage += cost.Bytes
-	p.operations.limit.usage += cost.OperationCount
+	return costTime
+}
+
+// countActiveClasses returns the number of priorities that have jobs, and at least 1.
+func (p *Pacer) countActiveClasses() (count int) {
+	for index := range p.classes {
+		if class := &p.classes[index]; class.runningCount+len(class.queue) > 0 {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
+// isBlockedByWindow reports whether the next job of class would exceed both the window and the class's own minimum.
+func (p *Pacer) isBlockedByWindow(class *class) bool {
+	if len(class.queue) == 0 || class.runningCount == 0 || p.IsIdle() {
+		return false
+	}
+	addedBytes := class.queue[0].Cost.getQueuedBytes()
+	return class.queuedBytes+addedBytes > OperationBytes && float64(p.queuedBytes+addedBytes) > p.window.size*OperationBytes
 }
 
 // selectPriority returns the priority whose job is next, and when that job may start.
 func (p *Pacer) selectPriority(now time.Duration) (selected Priority, start time.Duration, found bool) {
-	isIdle := now >= p.busyUntil
 	for priority := range priorityCount {
 		class := &p.classes[priority]
-		isDeviceQueueFull := !isIdle && class.runningCount > 0 && p.queuedTime >= p.delayTarget/2
-		if len(class.queue) == 0 || class.runningCount >= maxJobCount || isDeviceQueueFull {
+		if len(class.queue) == 0 || class.runningCount >= maxJobCount || p.isBlockedByWindow(class) {
 			continue
 		}
-		classStart := max(now, min(max(p.nextStart, class.nextStart), p.busyUntil))
-		if !found || classStart < start || classStart == start && class.virtualTime < p.classes[selected].virtualTime {
+		classStart := max(now, min(class.nextStart, p.busyUntil))
+		if !found || classStart < start || classStart == start && class.queuedBytes < p.classes[selected].queuedBytes {
 			selected, start, found = priority, classStart, true
 		}
 	}
@@ -173,22 +203,18 @@ func (p *Pacer) startJob(priority Priority) {
 	next := class.queue[0]
 	class.queue[0] = Job{}
 	class.queue = class.queue[1:]
-	p.virtualTime = max(p.virtualTime, class.virtualTime)
-	p.runJob(priority, next)
-}
-
-func (p *Pacer) runJob(priority Priority, next Job) {
-	class := &p.classes[priority]
+	queuedBytes := next.Cost.getQueuedBytes()
 	class.runningCount++
+	class.queuedBytes += queuedBytes
+	p.queuedBytes += queuedBytes
 	p.Charge(priority, next.Cost)
-	operationTime := p.getCostTime(priority, next.Cost) / time.Duration(max(next.Cost.OperationCount, 1))
-	p.queuedTime += operationTime
 	if next.Prepare != nil {
 		next.Prepare()
 	}
 	p.loop.Go(next.Work, func() {
 		class.runningCount--
-		p.queuedTime -= operationTime
+		class.queuedBytes -= queuedBytes
+		p.queuedBytes -= queuedBytes
 		next.Done()
 		p.startJobs()
 	})

@@ -56,8 +56,7 @@ func (d *modelDisk) startFlush(sizeBytes int) {
 		d.After(baseline+d.addedDelay, func() {
 			flushTime := d.Now() - start
 			d.flushTimes = append(d.flushTimes, flushTime)
-			d.pacer.RecordWrite(uint64(sizeBytes))
-			d.pacer.RecordFlush(flushTime, baseline)
+			d.pacer.RecordFlush(sizeBytes, flushTime, baseline)
 			d.startFlush(int(d.writeRate * flushTime.Seconds()))
 		})
 	})
@@ -81,11 +80,11 @@ func (d *modelDisk) Go(work, done func()) {
 func (d *modelDisk) keepBusy(priority Priority, cost Cost) {
 	var submitJob func()
 	submitJob = func() {
-		d.pacer.GoWithCost(priority, cost, func() { d.jobCost = cost }, func() {
+		d.pacer.Submit(priority, Job{Cost: cost, Work: func() { d.jobCost = cost }, Done: func() {
 			d.completed[priority].Bytes += cost.Bytes
 			d.completed[priority].OperationCount += cost.OperationCount
 			submitJob()
-		})
+		}})
 	}
 	for range maxJobCount {
 		submitJob()
@@ -131,16 +130,59 @@ func TestBackgroundWorkUsesTheScarceResourceWithoutDelayingFlushes(t *testing.T)
 	}
 }
 
-func TestDelayedFlushesLeaveTheRequiredRates(t *testing.T) {
-	for _, test := range []struct {
-		priority            Priority
-		writeRate, expected float64
-	}{{Checkpoint, 1e6, requiredByteRate}, {CatchUp, 80e6, 80e6}, {Sort, 80e6, requiredByteRate / maxUnusedFactor}} {
-		d := newModelDisk(2000e6, 100_000, test.writeRate)
+func TestDelayOfAnotherCauseSlowsOnlyPostponableWork(t *testing.T) {
+	const byteRate, writeRate = 500e6, 80e6
+	for priority, expected := range map[Priority]float64{
+		Read: byteRate - writeRate, CatchUp: byteRate - writeRate, OverdueMerge: byteRate - writeRate,
+		Checkpoint: 160e6, Removal: 160e6, Sort: 10e6, Maintenance: 10e6,
+	} {
+		d := newModelDisk(byteRate, 100_000, writeRate)
 		d.addedDelay = 10 * time.Millisecond
-		d.keepBusy(test.priority, GetSequentialCost(stepBytes))
+		d.keepBusy(priority, GetSequentialCost(stepBytes))
 		rates, _ := d.measure()
-		checkRate(t, fmt.Sprintf("rate of priority %d", test.priority), rates[test.priority].Bytes, test.expected)
+		checkRate(t, fmt.Sprintf("rate of priority %d", priority), rates[priority].Bytes, expected)
+	}
+}
+
+// slowJobLoop gives each job a fixed duration, as a device does that serves operations in parallel.
+type slowJobLoop struct {
+	*eventloop.Manual
+	runningCount, peakCount int
+}
+
+func (l *slowJobLoop) Go(work, done func()) {
+	l.runningCount++
+	l.peakCount = max(l.peakCount, l.runningCount)
+	l.After(8*time.Millisecond, func() {
+		l.runningCount--
+		work()
+		done()
+	})
+}
+
+func TestDelayedTailOfFlushesLimitsConcurrentReads(t *testing.T) {
+	for tailTime, expected := range map[time.Duration]int{baseline: maxJobCount, 10 * time.Millisecond: 1} {
+		loop := &slowJobLoop{Manual: eventloop.NewManual()}
+		pacer := New(loop)
+		var submitJob func()
+		submitJob = func() { pacer.Go(Read, stepBytes, func() {}, submitJob) }
+		for range 2 * maxJobCount {
+			submitJob()
+		}
+		for index := range 10_000 {
+			flushTime := baseline
+			if index >= 2000 && index%50 == 0 {
+				flushTime = tailTime
+			}
+			if index == 9000 {
+				loop.peakCount = 0
+			}
+			loop.Advance(flushTime)
+			pacer.RecordFlush(0, flushTime, baseline)
+		}
+		if loop.peakCount != expected {
+			t.Errorf("concurrent reads with 2%% of the flushes at %v = %d, expected %d", tailTime, loop.peakCount, expected)
+		}
 	}
 }
 
@@ -153,13 +195,20 @@ func TestScatteredReadsDoNotStarveACopy(t *testing.T) {
 	}
 }
 
-func TestMaintenanceGetsASmallerShare(t *testing.T) {
-	d := newModelDisk(2000e6, 100_000, 1e6)
-	d.addedDelay = 10 * time.Millisecond
+func TestReadsNeitherStarveASortNorWaitForMaintenance(t *testing.T) {
+	d := newModelDisk(500e6, 3000, 80e6)
+	d.keepBusy(Read, GetSequentialCost(stepBytes))
 	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	if rates, _ := d.measure(); rates[Sort].Bytes < 80e6 || rates[Read].Bytes < 160e6 {
+		t.Errorf("sort = %+v/s and reads = %+v/s, expected at least 80 and 160 MB", rates[Sort], rates[Read])
+	}
+	d = newModelDisk(125e6, 3000, 20e6)
+	d.addedDelay = 10 * time.Millisecond
+	d.keepBusy(Read, GetSequentialCost(stepBytes))
 	d.keepBusy(Maintenance, GetSequentialCost(stepBytes))
-	rates, _ := d.measure()
-	checkRate(t, "rate of Sort", rates[Sort].Bytes, float64(maintenanceDivisor*rates[Maintenance].Bytes))
+	if rates, _ := d.measure(); rates[Read].Bytes < 4*rates[Maintenance].Bytes {
+		t.Errorf("reads = %+v/s, expected at least 4 times the maintenance of %+v/s", rates[Read], rates[Maintenance])
+	}
 }
 
 func TestSortIsNoBurst(t *testing.T) {
@@ -172,7 +221,7 @@ func TestSortIsNoBurst(t *testing.T) {
 func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
 	loop := eventloop.NewManual()
 	pacer := New(loop)
-	pacer.RecordFlush(baseline, baseline)
+	pacer.RecordFlush(0, baseline, baseline)
 	loop.Advance(time.Second)
 	runningCount, peakCount, doneCount := 0, 0, 0
 	for range 100 {
@@ -197,26 +246,21 @@ func TestOnlyDelayedFlushesAreCongestion(t *testing.T) {
 	}
 }
 
-func TestUrgentJobsStartAtOnceWithoutStarvingOthers(t *testing.T) {
-	for interval, isWithinAllowance := range map[time.Duration]bool{5 * time.Millisecond: true, time.Millisecond: false} {
-		d := newModelDisk(2000e6, 100_000, 10e6)
-		d.addedDelay = 20 * time.Millisecond // It holds the budgets at their minimum.
-		d.keepBusy(Checkpoint, GetSequentialCost(stepBytes))
-		delayedCount := 0
-		var submitJob func()
-		submitJob = func() {
-			delayedCount++
-			submitTime, cost := d.Now(), GetSequentialCost(4096)
-			d.pacer.Submit(Read, Job{Cost: cost, IsUrgent: true, Work: func() {
-				if d.jobCost = cost; d.Now() == submitTime {
-					delayedCount--
-				}
-			}, Done: func() {}})
-			d.After(interval, submitJob)
+func TestSmallReadsStartAtOnceBesideLargeOnes(t *testing.T) {
+	d := newModelDisk(125e6, 3000, 10e6)
+	d.addedDelay = 20 * time.Millisecond // It holds the window at its minimum.
+	d.Advance(time.Second)
+	d.keepBusy(Read, GetSequentialCost(stepBytes))
+	for range 1000 {
+		d.Advance(2 * time.Millisecond)
+		isStarted, cost := false, GetSequentialCost(4096)
+		d.pacer.Submit(SmallRead, Job{Cost: cost, Work: func() { d.jobCost, isStarted = cost, true }, Done: func() {}})
+		if !isStarted {
+			t.Fatalf("a small read was queued at %v, expected it to start", d.Now())
 		}
-		submitJob()
-		if rates, _ := d.measure(); (delayedCount == 0) != isWithinAllowance || rates[Checkpoint].Bytes < 0.4*requiredByteRate {
-			t.Errorf("with an urgent job every %v, delayedCount = %d and checkpoints = %+v/s", interval, delayedCount, rates[Checkpoint])
-		}
+	}
+	d.keepBusy(SmallRead, GetSequentialCost(4096))
+	if rates, _ := d.measure(); rates[Read].Bytes < 50e6 {
+		t.Fatalf("large reads beside a flood of small ones = %+v/s, expected at least 50 MB", rates[Read])
 	}
 }

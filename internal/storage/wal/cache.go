@@ -229,6 +229,14 @@ func (v CacheView) FindBytes(location Location) ([]byte, bool) { return v.buffer
 // returns after a few seconds catches up without disk reads. math.MaxUint64 pins nothing.
 func (w *WAL) PinCache(position uint64) { w.cache.pinnedPosition = position }
 
+// GetCacheStart returns the position from which all records are in memory.
+func (w *WAL) GetCacheStart() uint64 {
+	if len(w.cache.buffers) == 0 {
+		return w.endPosition
+	}
+	return w.cache.buffers[0].position
+}
+
 // GetCached returns the bytes of location if they are in memory, which includes all that is not
 // durable. The result is read-only and valid until the current loop event ends.
 func (w *WAL) GetCached(location Location) ([]byte, bool) {

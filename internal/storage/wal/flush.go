@@ -182,10 +182,10 @@ func (w *WAL) finishEndedFlushes() {
 func (w *WAL) finishFlush() {
 	position, deviceTime := w.flushes[0].position, w.flushes[0].deviceTime
 	w.lastFlushTime = w.loop.Now() - w.flushes[0].start
-	w.options.Pacer.RecordWrite(position - w.durablePosition)
+	sizeBytes := int(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.rewrite.discardFrames(position)
-	w.recordFlushEnd(deviceTime)
+	w.recordFlushEnd(sizeBytes, deviceTime)
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)
 	}

@@ -71,7 +71,7 @@ func (w *WAL) recordFlushStart(start time.Duration, writeBytes uint64, isProbe b
 	w.scheduleHealthCheck()
 }
 
-func (w *WAL) recordFlushEnd(deviceTime time.Duration) {
+func (w *WAL) recordFlushEnd(sizeBytes int, deviceTime time.Duration) {
 	health := &w.health
 	flushTime := health.monitor.RecordFlushEnd(w.loop.Now(), !health.isProbe)
 	w.scheduleHealthCheck()
@@ -80,7 +80,7 @@ func (w *WAL) recordFlushEnd(deviceTime time.Duration) {
 	}
 	health.samples[health.flushCount%flushSampleCount] = flushTime
 	health.flushCount++
-	w.options.Pacer.RecordFlush(deviceTime, health.monitor.GetBaseline())
+	w.options.Pacer.RecordFlush(sizeBytes, deviceTime, health.monitor.GetBaseline())
 }
 
 // scheduleHealthCheck wakes the loop when the running flush becomes slow, and probes a slow disk

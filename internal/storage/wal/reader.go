@@ -172,8 +172,21 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 	if isUrgent {
 		w.loop.Go(read, finish)
 	} else {
-		w.options.Pacer.Go(pacer.CatchUp, totalBytes, read, finish)
+		w.options.Pacer.Submit(pacer.CatchUp, pacer.Job{Cost: w.getReadCost(coldRanges), Work: read, Done: finish})
 	}
+}
+
+// getReadCost returns the disk reads that a Reader takes for the ascending locations.
+func (w *WAL) getReadCost(locations []Location) (cost pacer.Cost) {
+	var start, end uint64
+	for index, location := range locations {
+		for position := max(location.Position, end); position < location.End(); position = end {
+			start, end = planRead(position, locations[index:], w.layout.getNextStart(position))
+			cost.Bytes += int(end - start)
+			cost.OperationCount++
+		}
+	}
+	return cost
 }
 
 // readStoredRecords reads and verifies records together with their headers.

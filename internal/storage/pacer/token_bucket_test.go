@@ -1,6 +1,7 @@
 package pacer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ func runFlushes(getStall func(now time.Duration) time.Duration) (stalledShare, s
 	for pacer := New(loop); loop.Now() < warmup+duration; {
 		stall, interval := getStall(loop.Now()), pacer.GetFlushInterval()
 		loop.Advance(flushTime + stall)
-		pacer.RecordFlush(flushTime+stall, flushTime)
+		pacer.RecordFlush(0, flushTime+stall, flushTime)
 		loop.Advance(max(interval-flushTime-stall, 0))
 		if loop.Now() > warmup {
 			stalledShare += float64(stall) / float64(duration)
@@ -26,35 +27,45 @@ func runFlushes(getStall func(now time.Duration) time.Duration) (stalledShare, s
 	return stalledShare, spacedShare
 }
 
-func TestFlushesStayWithinATokenBucketOfOperations(t *testing.T) {
+// newOperationBucket returns the stalls of a disk that gets its operations in slices of 100 ms.
+func newOperationBucket(operationRate int) func(now time.Duration) time.Duration {
 	const refillPeriod = 100 * time.Millisecond
+	var refillTime time.Duration
+	tokenCount := 0
+	return func(now time.Duration) (stall time.Duration) {
+		if tokenCount <= 0 || now >= refillTime {
+			stall = max(refillTime-now, 0)
+			refillTime, tokenCount = now+stall+refillPeriod, operationRate/int(time.Second/refillPeriod)
+		}
+		tokenCount -= operationsPerFlush
+		return stall
+	}
+}
+
+// newPeriodicStalls returns stalls that do not depend on the load.
+func newPeriodicStalls(period time.Duration) func(now time.Duration) time.Duration {
+	var nextStall time.Duration
+	return func(now time.Duration) time.Duration {
+		if now < nextStall {
+			return 0
+		}
+		nextStall = now + period
+		return 20 * time.Millisecond
+	}
+}
+
+func TestFlushesStayWithinATokenBucketOfOperations(t *testing.T) {
 	for _, operationRate := range []int{1200, 3000, 6000} {
-		var refillTime time.Duration
-		tokenCount := 0
-		stalledShare, _ := runFlushes(func(now time.Duration) (stall time.Duration) {
-			if tokenCount <= 0 || now >= refillTime {
-				stall = max(refillTime-now, 0)
-				refillTime, tokenCount = now+stall+refillPeriod, operationRate/int(time.Second/refillPeriod)
-			}
-			tokenCount -= operationsPerFlush
-			return stall
-		})
-		if stalledShare > maxStalledShare {
-			t.Errorf("stalled share at %d operations/s = %.4f, expected at most %v", operationRate, stalledShare, maxStalledShare)
+		stalledShare, _ := runFlushes(newOperationBucket(operationRate))
+		if stalledShare > 0.005 {
+			t.Errorf("stalled share at %d operations/s = %.4f, expected at most 0.005", operationRate, stalledShare)
 		}
 	}
 }
 
 func TestStallsOfAnotherCauseRarelySpaceFlushes(t *testing.T) {
 	for _, period := range []time.Duration{100 * time.Millisecond, 1100 * time.Millisecond} {
-		var nextStall time.Duration
-		_, spacedShare := runFlushes(func(now time.Duration) time.Duration {
-			if now < nextStall {
-				return 0
-			}
-			nextStall = now + period
-			return 20 * time.Millisecond
-		})
+		_, spacedShare := runFlushes(newPeriodicStalls(period))
 		if spacedShare > 0.2 {
 			t.Errorf("spaced share with a stall every %v = %.2f, expected at most 0.2", period, spacedShare)
 		}
@@ -85,22 +96,43 @@ func TestSortKeepsUpDespiteOccasionalStallsOfAnotherCause(t *testing.T) {
 	}
 }
 
-func TestLimitReturnsAtOnceIfStallsGrowWithoutIt(t *testing.T) {
-	const minRate, threshold = 1000, time.Millisecond
-	var limit stallLimit
-	var now time.Duration
-	runSecond := func(usage int, stall time.Duration) {
-		limit.usage = usage
-		for range 10 {
-			now += time.Second / 10
-			limit.recordFlush(now, stall, threshold, minRate)
+func TestRandomStallsDoNotSpaceFlushes(t *testing.T) {
+	for _, meanInterval := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, time.Second} {
+		random := rand.New(rand.NewPCG(1, 1))
+		var nextStall time.Duration
+		_, spacedShare := runFlushes(func(now time.Duration) time.Duration {
+			if now < nextStall {
+				return 0
+			}
+			nextStall = now + time.Duration(random.ExpFloat64()*float64(meanInterval))
+			return time.Duration(random.ExpFloat64() * float64(10*time.Millisecond))
+		})
+		if spacedShare > 0.02 {
+			t.Errorf("spaced share with a mean interval of %v = %.2f, expected at most 0.02", meanInterval, spacedShare)
 		}
 	}
-	for runSecond(2*minRate, 5*threshold); limit.rate != 0; {
-		runSecond(int(limit.rate), 5*threshold)
+}
+
+func TestBucketIsRecognizedRightAfterPeriodicStallsOfAnotherCause(t *testing.T) {
+	getOtherStall, getBucketStall := newPeriodicStalls(100*time.Millisecond), newOperationBucket(3000)
+	stalledShare, _ := runFlushes(func(now time.Duration) time.Duration {
+		if now < 9*time.Second {
+			return getOtherStall(now)
+		}
+		return getBucketStall(now)
+	})
+	if stalledShare > 0.005 {
+		t.Fatalf("stalled share = %.4f, expected at most 0.005", stalledShare)
 	}
-	if runSecond(2*minRate, 25*threshold); limit.rate == 0 {
-		t.Fatal("rate = 0 (unlimited) after the stalls grew fivefold, expected a limit")
+}
+
+func TestReadsStayWithinATokenBucketOfBytes(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 70e6)
+	d.bucketByteRate = 125e6
+	d.keepBusy(Read, GetSequentialCost(stepBytes))
+	rates, _ := d.measure()
+	if actual := slices.Max(d.flushTimes); actual > 12*time.Millisecond || rates[Read].Bytes < 35e6 {
+		t.Fatalf("longest flush = %v with reads of %+v/s, expected at most 12ms and at least 35 MB", actual, rates[Read])
 	}
 }
 

@@ -1,0 +1,55 @@
+package pacer
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// idleTimeout is the time without a flush after which the WAL is idle, beyond twice the time of its last one.
+const idleTimeout = 100 * time.Millisecond
+
+// SetLatencyTarget sets the commit latency of which background jobs may take a part.
+func (p *Pacer) SetLatencyTarget(latencyTarget time.Duration) {
+	p.window.delayTarget = latencyTarget / delayTargetDivisor
+}
+
+// GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A
+// flush waits for a whole operation, and each job waits for a turn of the event loop.
+func (p *Pacer) GetJobBytes() int {
+	return (1 + int(p.writeRate*min(p.window.delayTarget, idleTimeout).Seconds())/minOperationBytes) * minOperationBytes
+}
+
+// GetFlushInterval returns the least time between the starts of two small WAL flushes. It is 0 unless operations are scarce.
+func (p *Pacer) GetFlushInterval() time.Duration { return p.bucket.getFlushInterval(p.loop.Now()) }
+
+// IsIdle reports whether the WAL has not flushed recently, so that jobs delay nothing.
+func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
+
+// IsCongested reports whether the disk has so little room that sorts do not keep up with the WAL.
+func (p *Pacer) IsCongested() bool {
+	writeTime := divideByRate(OperationBytes, max(p.writeRate, minReferenceRate))
+	return !p.IsIdle() && p.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
+}
+
+// RecordFlush reports a WAL flush of sizeBytes that took flushTime, on a disk whose unloaded flushes take baseline.
+func (p *Pacer) RecordFlush(sizeBytes int, flushTime, baseline time.Duration) {
+	now := p.loop.Now()
+	elapsed := now - p.lastFlush
+	p.lastFlush, p.busyUntil = now, now+idleTimeout+2*flushTime
+	p.writeRate = p.writeRate*math.Exp(-elapsed.Seconds()) + float64(sizeBytes)
+	isWindowFull := slices.ContainsFunc(p.classes[:], func(class class) bool { return p.isBlockedByWindow(&class) })
+	p.window.recordBaseline(elapsed, baseline)
+	p.bucket.recordFlush(now, elapsed, sizeBytes)
+	isDelayed := p.window.getExcess(flushTime) > 0
+	isStall := isDelayed && !p.wasDelayed && p.window.size <= 1 // Under a larger window, the cause can be a queue.
+	if p.wasDelayed = isDelayed; isStall {
+		p.bucket.recordStall(now, flushTime)
+	}
+	if !isStall || !p.bucket.areStallsPeriodic() { // A smaller window would end the series, and then cause the next one.
+		p.window.adjustSize(elapsed, flushTime, isWindowFull)
+	}
+	if isWindowFull {
+		p.startJobs()
+	}
+}

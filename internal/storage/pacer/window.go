@@ -1,0 +1,52 @@
+package pacer
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// delayTargetDivisor is the latency target over window.delayTarget.
+	delayTargetDivisor = 5
+	// The window doubles in doublingTime without delay. It is steady while the mean excess of the delay over its
+	// target, weighted by time, is toleratedExcess of that target. Commits arrive evenly in time, so this bounds their tail.
+	doublingTime    = 500 * time.Millisecond
+	toleratedExcess = 0.1
+	minWindowSize   = 1.0 / 16
+	// baselineRiseTime is long, so that a standing queue does not pass for a slower disk.
+	baselineRiseTime = 40 * time.Second
+)
+
+// window is the room for background jobs in the device's queue.
+type window struct {
+	// size is in operations of OperationBytes. Below 1, it is the part of their rate that postponable jobs keep.
+	size        float64
+	delayTarget time.Duration // For the time of a flush above baseline.
+	baseline    time.Duration
+}
+
+func (w *window) recordBaseline(elapsed, baseline time.Duration) {
+	if w.baseline == 0 || baseline < w.baseline {
+		w.baseline = baseline
+	}
+	w.baseline += time.Duration(float64(baseline-w.baseline) * min(float64(elapsed)/float64(baselineRiseTime), 1))
+}
+
+// getExcess returns by how many times its target the delay of a flush exceeds that target.
+func (w *window) getExcess(flushTime time.Duration) float64 {
+	return max(float64(flushTime-w.baseline)/float64(max(w.delayTarget, w.baseline))-1, 0)
+}
+
+// adjustSize accounts for a flush that ended elapsed after the previous one. A size above 1 decays unless isFull.
+func (w *window) adjustSize(elapsed, flushTime time.Duration, isFull bool) {
+	growthTime := float64(elapsed)
+	limit := float64(maxJobCount)
+	if !isFull {
+		if limit = max(w.size, 1); w.size > 1 {
+			growthTime = -growthTime
+		}
+	}
+	growthTime -= float64(min(elapsed, flushTime)) * w.getExcess(flushTime) / toleratedExcess
+	// One flush at most halves the window, so that a single stall of another cause costs little.
+	w.size = min(max(w.size*math.Exp2(max(growthTime/float64(doublingTime), -1)), minWindowSize), limit)
+}
