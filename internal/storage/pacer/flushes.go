@@ -17,7 +17,11 @@ func (p *Pacer) SetLatencyTarget(latencyTarget time.Duration) {
 // GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A
 // flush waits for a whole operation, and each job waits for a turn of the event loop.
 func (p *Pacer) GetJobBytes() int {
-	return (1 + int(p.writeRate*min(p.window.delayTarget, idleTimeout).Seconds())/minOperationBytes) * minOperationBytes
+	sizeBytes := int(p.writeRate * min(p.window.delayTarget, idleTimeout).Seconds())
+	if sizeBytes >= OperationBytes {
+		return sizeBytes - sizeBytes%OperationBytes
+	}
+	return max(sizeBytes-sizeBytes%minOperationBytes, minOperationBytes)
 }
 
 // GetFlushInterval returns the least time between the starts of two small WAL flushes. It is 0 unless operations are scarce.
@@ -28,7 +32,7 @@ func (p *Pacer) IsIdle() bool { return p.loop.Now() >= p.busyUntil }
 
 // IsCongested reports whether the disk has so little room that sorts do not keep up with the WAL.
 func (p *Pacer) IsCongested() bool {
-	writeTime := divideByRate(OperationBytes, max(p.writeRate, minReferenceRate))
+	writeTime := divideByRate(OperationBytes, p.getReferenceRate())
 	return !p.IsIdle() && p.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
 }
 

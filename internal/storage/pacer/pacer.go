@@ -135,17 +135,21 @@ func divideByRate(amount int, rate float64) time.Duration {
 // getCostTime returns the time in which the rate of priority pays for cost. It is 0 if only the window limits priority.
 func (p *Pacer) getCostTime(priority Priority, cost Cost) time.Duration {
 	// Twice the WAL's rate keeps up with it, and ends a backlog in the time that it took to form.
-	sizeBytes, rate := max(cost.Bytes, cost.OperationCount*minOperationBytes), 2*max(p.writeRate, minReferenceRate)
+	sizeBytes, fullRate := max(cost.Bytes, cost.OperationCount*minOperationBytes), 2*p.getReferenceRate()
 	costTime := time.Duration(p.countActiveClasses()) * p.bucket.getCostTime(cost, p.writeRate)
-	costTime = min(costTime, divideByRate(sizeBytes, minWindowSize*rate))
-	if priority.isPostponable() {
-		rate *= min(p.window.size, 1)
+	costTime = min(costTime, divideByRate(sizeBytes, minWindowSize*fullRate))
+	if !priority.isProportional() {
+		return costTime
 	}
-	if priority.isProportional() {
-		costTime = max(costTime, divideByRate(sizeBytes, rate))
+	rate := min(p.window.size, 1) * fullRate
+	if !priority.isPostponable() {
+		rate = max(rate, p.getReferenceRate())
 	}
-	return costTime
+	return max(costTime, divideByRate(sizeBytes, rate))
 }
+
+// getReferenceRate returns the bytes per second with which a priority keeps up with the WAL.
+func (p *Pacer) getReferenceRate() float64 { return max(p.writeRate, minReferenceRate) }
 
 // countActiveClasses returns the number of priorities that have jobs, and at least 1.
 func (p *Pacer) countActiveClasses() (count int) {

@@ -134,7 +134,7 @@ func TestDelayOfAnotherCauseSlowsOnlyPostponableWork(t *testing.T) {
 	const byteRate, writeRate = 500e6, 80e6
 	for priority, expected := range map[Priority]float64{
 		Read: byteRate - writeRate, CatchUp: byteRate - writeRate, OverdueMerge: byteRate - writeRate,
-		Checkpoint: 160e6, Removal: 160e6, Sort: 10e6, Maintenance: 10e6,
+		Checkpoint: writeRate, Removal: writeRate, Sort: 10e6, Maintenance: 10e6,
 	} {
 		d := newModelDisk(byteRate, 100_000, writeRate)
 		d.addedDelay = 10 * time.Millisecond
