@@ -13,7 +13,7 @@ import (
 const (
 	// A node copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each. One source,
 	// whose disk limits the rate, serves at most half of them.
-	maxSnapshotCopies = 4
+	maxSnapshotCopies = 8
 	maxLogCopies      = 4
 	// A snapshot within repeatWindow of its group's previous one may use as many further slots. Were it to
 	// queue behind the other groups, a rebuild would have to outrun the writes of all groups together.

@@ -161,8 +161,8 @@ func (r *readScheduler) planRead(request *readRequest) {
 		s.pacer.Charge(r.getPriority(request), files.indexCost)
 		request.chargeFlow(files.indexCost)
 		request.batches = batches
-		s.recordUnsortedRead(batches)
 		if !s.joinScan(request, func() { r.planRead(request) }) {
+			s.recordUnsortedRead(batches)
 			r.startPlannedRead(request)
 			r.activateReads()
 		}

@@ -81,6 +81,7 @@ func (s *Store) joinScan(request *readRequest, resume func()) bool {
 	for index, window := range request.scan.loaded {
 		if hitCount := request.scan.hitCounts[index]; hitCount > 0 {
 			s.useScanWindow(window.Position, request.log).seekCount += hitCount
+			s.scanAhead(window)
 		}
 	}
 	request.scan = scanView{}
@@ -112,8 +113,47 @@ func (s *Store) joinScan(request *readRequest, resume func()) bool {
 func (s *Store) isWorthLoading(window *scanWindow) bool {
 	return slices.ContainsFunc(s.scan.windows, func(other *scanWindow) bool {
 		isPredecessor := other.data != nil && other.Position+s.getScanWindowBytes() == window.Position
-		return (other == window || isPredecessor) && other.seekCount*pacer.OperationCostBytes >= max(int(other.Length), 4*stepBytes)
+		return (other == window || isPredecessor) && other.areSeeksCostly()
 	})
+}
+
+// areSeeksCostly reports whether seekCount reads cost as much as loading the window.
+func (w *scanWindow) areSeeksCostly() bool {
+	return w.seekCount*pacer.OperationCostBytes >= max(int(w.Length), 4*stepBytes)
+}
+
+// scanAhead loads a window that follows used, so that the disk works while the readers are served. Slow readers then
+// find several windows, and take them in one read. Half of the scan's memory stays for those that lag.
+func (s *Store) scanAhead(used *scanWindow) {
+	if !used.areSeeksCostly() {
+		return
+	}
+	windowBytes := s.getScanWindowBytes()
+	endPosition := min(used.End()+uint64(s.getScanLimitBytes()/2), s.options.WAL.GetCacheStart())
+	for position := used.End(); position+windowBytes <= endPosition && s.hasUnsortedAppendsAt(position); position += windowBytes {
+		if next := s.findScanWindow(position); next == nil || next.data == nil && !next.isLoading {
+			s.loadScanWindow(s.useScanWindow(position, used.lastLog))
+			return
+		} else if next.isLoading {
+			return
+		}
+	}
+}
+
+func (s *Store) hasUnsortedAppendsAt(position uint64) bool {
+	return slices.ContainsFunc(s.tables.current, func(t *table) bool {
+		return slices.ContainsFunc(t.walRanges, func(r positionRange) bool { return r.start <= position && position < r.end })
+	})
+}
+
+func (s *Store) getScanLimitBytes() int { return s.options.CacheBytes / 8 }
+
+// findScanWindow returns the window that starts at position, or nil.
+func (s *Store) findScanWindow(position uint64) *scanWindow {
+	if index := slices.IndexFunc(s.scan.windows, func(w *scanWindow) bool { return w.Position == position }); index >= 0 {
+		return s.scan.windows[index]
+	}
+	return nil
 }
 
 // useScanWindow returns the window that contains position, as the most recently used.
@@ -121,9 +161,9 @@ func (s *Store) useScanWindow(position uint64, log *openLog) *scanWindow {
 	const maxWindowCount = 64
 	scan, windowBytes := &s.scan, s.getScanWindowBytes()
 	window := &scanWindow{Location: wal.Location{Position: position - position%windowBytes, Length: uint32(windowBytes)}, lastLog: log}
-	if index := slices.IndexFunc(scan.windows, func(w *scanWindow) bool { return w.Position == window.Position }); index >= 0 {
-		window = scan.windows[index]
-		scan.windows = slices.Delete(scan.windows, index, index+1)
+	if existing := s.findScanWindow(window.Position); existing != nil {
+		window = existing
+		scan.windows = slices.DeleteFunc(scan.windows, func(w *scanWindow) bool { return w == existing })
 	} else if len(scan.windows) >= maxWindowCount {
 		s.evictScanWindow(func(w *scanWindow) bool { return !w.isLoading })
 	}
@@ -166,7 +206,7 @@ func (s *Store) loadScanWindow(window *scanWindow) {
 			usedBytes += int(other.Length)
 		}
 	}
-	if usedBytes >= s.options.CacheBytes/8 && !s.evictScanWindow(func(w *scanWindow) bool { return w.data != nil }) {
+	if usedBytes >= s.getScanLimitBytes() && !s.evictScanWindow(func(w *scanWindow) bool { return w.data != nil }) {
 		return
 	}
 	window.isLoading = true

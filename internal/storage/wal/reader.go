@@ -29,15 +29,10 @@ func (w *WAL) NewReader() *Reader {
 		wal:         w,
 		generation:  w.segments.generations[len(w.segments.generations)-1],
 		numbers:     w.segments.numbers,
+		buffers:     w.AcquireView(w.durablePosition).buffers,
 		endPosition: w.endPosition,
 	}
 	reader.generation.readerCount++
-	for _, buffer := range w.cache.buffers {
-		if buffer.end > w.durablePosition {
-			buffer.pinCount++
-			reader.buffers = append(reader.buffers, buffer)
-		}
-	}
 	return reader
 }
 
