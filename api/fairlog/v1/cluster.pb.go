@@ -1876,6 +1876,8 @@ type SetFaultsRequest struct {
 	ArchiveOutage bool `protobuf:"varint,40,opt,name=archive_outage,json=archiveOutage,proto3" json:"archive_outage,omitempty"`
 	// Some of them fail or lose their response, and some uploads arrive late or twice.
 	ArchiveErrors bool `protobuf:"varint,41,opt,name=archive_errors,json=archiveErrors,proto3" json:"archive_errors,omitempty"`
+	// Adds this many random keys to the node's key index for each named tenant, in the background. They stay.
+	SyntheticKeys map[string]uint64 `protobuf:"bytes,42,rep,name=synthetic_keys,json=syntheticKeys,proto3" json:"synthetic_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1985,6 +1987,13 @@ func (x *SetFaultsRequest) GetArchiveErrors() bool {
 		return x.ArchiveErrors
 	}
 	return false
+}
+
+func (x *SetFaultsRequest) GetSyntheticKeys() map[string]uint64 {
+	if x != nil {
+		return x.SyntheticKeys
+	}
+	return nil
 }
 
 type GetRoutesResponse_Node struct {
@@ -2438,7 +2447,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"expireTime\"E\n" +
 	"\x12RevokeTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xcb\x03\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xe5\x04\n" +
 	"\x10SetFaultsRequest\x12:\n" +
 	"\vfsync_delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"fsyncDelay\x12\x1f\n" +
@@ -2454,7 +2463,11 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12<\n" +
 	"\fclock_offset\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\x12%\n" +
 	"\x0earchive_outage\x18( \x01(\bR\rarchiveOutage\x12%\n" +
-	"\x0earchive_errors\x18) \x01(\bR\rarchiveErrors2\xcd\x11\n" +
+	"\x0earchive_errors\x18) \x01(\bR\rarchiveErrors\x12V\n" +
+	"\x0esynthetic_keys\x18* \x03(\v2/.fairlog.v1.SetFaultsRequest.SyntheticKeysEntryR\rsyntheticKeys\x1a@\n" +
+	"\x12SyntheticKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xcd\x11\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2505,7 +2518,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
@@ -2542,116 +2555,118 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*GetRoutesResponse_Route)(nil),    // 32: fairlog.v1.GetRoutesResponse.Route
 	(*RecoverNodeResponse_Group)(nil),  // 33: fairlog.v1.RecoverNodeResponse.Group
 	(*RecoverNodeResponse_Tenant)(nil), // 34: fairlog.v1.RecoverNodeResponse.Tenant
-	(*durationpb.Duration)(nil),        // 35: google.protobuf.Duration
-	(*TenantUsage)(nil),                // 36: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),      // 37: google.protobuf.Timestamp
-	(*ListDeletionsRequest)(nil),       // 38: fairlog.v1.ListDeletionsRequest
-	(*RestoreTenantRequest)(nil),       // 39: fairlog.v1.RestoreTenantRequest
-	(*RestoreLogRequest)(nil),          // 40: fairlog.v1.RestoreLogRequest
-	(*GetUsageHistoryRequest)(nil),     // 41: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),        // 42: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),                 // 43: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),           // 44: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),       // 45: fairlog.v1.GetNodeReportRequest
-	(*ListDeletionsResponse)(nil),      // 46: fairlog.v1.ListDeletionsResponse
-	(*RestoreLogResponse)(nil),         // 47: fairlog.v1.RestoreLogResponse
-	(*GetUsageHistoryResponse)(nil),    // 48: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 49: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 50: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 51: fairlog.v1.NodeReport
+	nil,                                // 35: fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	(*durationpb.Duration)(nil),        // 36: google.protobuf.Duration
+	(*TenantUsage)(nil),                // 37: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),      // 38: google.protobuf.Timestamp
+	(*ListDeletionsRequest)(nil),       // 39: fairlog.v1.ListDeletionsRequest
+	(*RestoreTenantRequest)(nil),       // 40: fairlog.v1.RestoreTenantRequest
+	(*RestoreLogRequest)(nil),          // 41: fairlog.v1.RestoreLogRequest
+	(*GetUsageHistoryRequest)(nil),     // 42: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 43: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 44: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 45: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 46: fairlog.v1.GetNodeReportRequest
+	(*ListDeletionsResponse)(nil),      // 47: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 48: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 49: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 50: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 51: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 52: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	30, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
 	31, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
 	32, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	35, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	35, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	36, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	35, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
-	35, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	35, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	35, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	36, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	36, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	37, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	36, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	36, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	36, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	36, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	35, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	35, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	35, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
-	35, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	35, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	36, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	36, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	36, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	36, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	36, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
 	33, // 17: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
 	34, // 18: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
 	33, // 19: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	35, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	37, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	35, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	35, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	1,  // 24: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 25: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 26: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 27: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 28: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 29: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 30: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 31: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
-	12, // 32: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	38, // 33: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	39, // 34: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	40, // 35: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
-	13, // 36: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	41, // 37: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	42, // 38: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	43, // 39: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	44, // 40: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	45, // 41: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	15, // 42: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	18, // 43: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	18, // 44: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	18, // 45: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	19, // 46: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	21, // 47: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
-	16, // 48: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
-	17, // 49: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	24, // 50: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	25, // 51: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	26, // 52: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	28, // 53: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	29, // 54: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 55: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 56: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 57: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 58: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 59: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 60: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 61: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	3,  // 62: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
-	0,  // 63: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	46, // 64: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
-	3,  // 65: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	47, // 66: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
-	14, // 67: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	48, // 68: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	49, // 69: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 70: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	50, // 71: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	51, // 72: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 73: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 74: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 75: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	23, // 76: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	20, // 77: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
-	22, // 78: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 79: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 80: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 81: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 82: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	27, // 83: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 84: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 85: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	55, // [55:86] is the sub-list for method output_type
-	24, // [24:55] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	36, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	38, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	36, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	36, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	35, // 24: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	1,  // 25: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 26: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 27: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 28: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 29: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 30: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 31: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 32: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
+	12, // 33: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	39, // 34: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	40, // 35: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	41, // 36: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	13, // 37: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	42, // 38: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	43, // 39: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	44, // 40: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	45, // 41: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	46, // 42: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	15, // 43: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	18, // 44: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	18, // 45: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	18, // 46: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 47: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	21, // 48: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	16, // 49: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	17, // 50: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	24, // 51: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	25, // 52: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	26, // 53: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	28, // 54: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	29, // 55: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 56: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 57: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 58: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 59: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 60: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 61: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 62: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	3,  // 63: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
+	0,  // 64: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	47, // 65: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 66: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	48, // 67: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	14, // 68: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	49, // 69: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	50, // 70: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 71: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	51, // 72: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	52, // 73: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 74: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 75: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 76: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	23, // 77: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	20, // 78: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
+	22, // 79: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 80: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 81: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 82: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 83: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	27, // 84: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 85: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 86: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	56, // [56:87] is the sub-list for method output_type
+	25, // [25:56] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }
@@ -2671,7 +2686,7 @@ func file_api_fairlog_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

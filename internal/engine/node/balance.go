@@ -23,7 +23,8 @@ type balancer struct {
 
 // isUnfitToLead reports whether this node lets the other voters campaign first.
 func (n *Node) isUnfitToLead() bool {
-	return n.self.Status.Stopping || n.self.GetSpaceLevel() == storage.SpaceFull || n.balance.leaders.IsSlow(n.id)
+	isSlow := n.balance.leaders.IsSlow(n.id) || n.store.Keys.IsWarmingUp()
+	return n.self.Status.Stopping || n.self.GetSpaceLevel() == storage.SpaceFull || isSlow
 }
 
 func (n *Node) tickBalance(now time.Duration) {

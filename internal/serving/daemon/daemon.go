@@ -240,6 +240,15 @@ func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
 	d.bucketFaults.isUnreliable.Store(request.ArchiveErrors)
 	d.loop.InjectClockOffset(request.ClockOffset.AsDuration())
 	d.transport.SetPartition(request.Partition, request.PartitionNodeIds)
+	keyCounts := map[uint64]uint64{}
+	for name, keyCount := range request.SyntheticKeys {
+		if tenant := d.metadata.GetTenantByName(name); tenant != nil {
+			keyCounts[tenant.LogId] = keyCount
+		}
+	}
+	if len(keyCounts) > 0 {
+		d.loop.Post(func() { d.store.Keys.AddSyntheticKeys(keyCounts) })
+	}
 }
 
 // shutDown gives half of the shutdown timeout to the leadership handoff, and half to the requests in flight.

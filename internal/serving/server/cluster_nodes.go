@@ -149,6 +149,9 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 	return answerEmpty(failure)
 }
 
+// maxSyntheticKeyCount keys take about 2 TB.
+const maxSyntheticKeyCount = 1 << 36
+
 func (s clusterService) SetFaults(ctx context.Context, request *fairlogv1.SetFaultsRequest) (*fairlogv1.Empty, error) {
 	if failure := requireAdmin(ctx); failure != nil {
 		return answerEmpty(failure)
@@ -158,6 +161,12 @@ func (s clusterService) SetFaults(ctx context.Context, request *fairlogv1.SetFau
 	}
 	if delay := request.FsyncDelay.AsDuration(); delay < 0 {
 		return answerEmpty(newInvalidArgument("fsync_delay is %v: expected 0 or more", delay))
+	}
+	var keyCount uint64
+	for _, tenantKeyCount := range request.SyntheticKeys {
+		if keyCount += tenantKeyCount; max(keyCount, tenantKeyCount) > maxSyntheticKeyCount {
+			return answerEmpty(newInvalidArgument("synthetic_keys adds up to more than %d", uint64(maxSyntheticKeyCount)))
+		}
 	}
 	s.options.Logger.Warn("injected faults replaced", "faults", request.String(), "token_id", getCaller(ctx).TokenID)
 	s.options.SetFaults(request)

@@ -19,10 +19,14 @@ type build struct {
 	droppedLogs []uint64 // Logs dropped since the inputs were chosen.
 }
 
-func (x *Index) startBuild(b *build, source entrySource) {
+func (x *Index) newRunWriter(source entrySource) runWriter {
 	output := &run{runReference: runReference{id: x.nextRunID}, path: getRunPath(x.directory, x.nextRunID)}
 	x.nextRunID++
-	b.writer = runWriter{filesystem: x.filesystem, source: source, totalKeyCount: x.GetStats().KeyCount, run: output}
+	return runWriter{filesystem: x.filesystem, source: source, totalKeyCount: x.GetStats().KeyCount, run: output}
+}
+
+func (x *Index) startBuild(b *build, source entrySource) {
+	b.writer = x.newRunWriter(source)
 	x.builds = append(x.builds, b)
 	x.scheduleBuildStep(b)
 }

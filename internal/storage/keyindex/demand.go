@@ -38,6 +38,8 @@ func (x *Index) recordDemand(flushed *run) {
 		x.demands[logID] = d
 	}
 	now := x.loop.Now()
+	// A merged run counts as one flush, or it would outweigh the lookups for a long time.
+	keyWeight := putWeight * min(1, float64(x.options.MemtableKeys)/float64(max(flushed.liveKeyCount, 1)))
 	for index := range flushed.sections {
 		if flushed.deadSections[index] {
 			continue
@@ -49,7 +51,7 @@ func (x *Index) recordDemand(flushed *run) {
 		x.demands[s.logID] = demand{
 			prefixes: s.prefixes, maxTime: s.maxTime, flushedAt: now,
 			isAscending: isKnown && hasAdvanced && x.isAboveEarlierSections(s, log),
-			weight:      previous.weight + float64(log.lookupCount) + putWeight*float64(s.keyCount),
+			weight:      previous.weight + float64(log.lookupCount) + keyWeight*float64(s.keyCount),
 		}
 		log.lookupCount = 0
 	}

@@ -131,6 +131,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.cluster.waitUntilReady(ctx); err != nil {
 		return err
 	}
+	if err := r.addSyntheticKeys(ctx); err != nil {
+		return err
+	}
 	if err := r.connect(ctx, r.cluster.newWarmClient); err != nil {
 		return err
 	}

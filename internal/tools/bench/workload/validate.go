@@ -165,6 +165,9 @@ func (w *Workload) normalizePopulation(p *Population) error {
 	if p.Ramp > 0 && p.Rate == 0 {
 		return fmt.Errorf("ramp is %v, but the population has no rate", p.Ramp)
 	}
+	if p.SyntheticKeys != nil && (p.Rate == 0 || p.SyntheticKeys.Node == 0) {
+		return errors.New("synthetic_keys needs a node, and a population with a rate")
+	}
 	if p.Class == ClassTail {
 		if p.SameTenantsAs == "" || p.Rate > 0 || p.Concurrency > 0 {
 			return errors.New("class is tail, which needs same_tenants_as and has no rate or concurrency")

@@ -81,30 +81,37 @@ type Disk struct {
 
 // Population is a set of tenants and the load that they offer.
 type Population struct {
-	Name             string        `yaml:"name"`
-	Tenants          int           `yaml:"tenants"`
-	Weight           int           `yaml:"weight"`
-	ReservedRate     ByteRate      `yaml:"reserved_rate"`
-	LimitRate        ByteRate      `yaml:"limit_rate"`
-	OnNode           uint32        `yaml:"on_node"`         // If not 0, the tenants are created in this node's groups.
-	Retention        *Retention    `yaml:"retention"`       // Not nil after Parse.
-	SameTenantsAs    string        `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
-	Class            string        `yaml:"class"`
-	Rate             float64       `yaml:"rate"`
-	Ramp             time.Duration `yaml:"ramp"` // The time in which an open loop rises from 0 to Rate.
-	Concurrency      int           `yaml:"concurrency"`
-	MaxAppends       uint64        `yaml:"max_appends"` // Ends a closed loop early. 0 is no limit.
-	Skew             *Skew         `yaml:"skew"`
-	Arrival          Arrival       `yaml:"arrival"`
-	RecordBytes      *RecordSize   `yaml:"record_bytes"`
-	RecordsPerAppend int           `yaml:"records_per_append"`
-	Keys             string        `yaml:"keys"`
-	Clients          int           `yaml:"clients"`
-	Tokens           string        `yaml:"tokens"`
-	Active           Windows       `yaml:"active"` // After Parse: sorted, disjoint and within the run.
-	Retry            Retry         `yaml:"retry"`
-	Read             Read          `yaml:"read"`
-	InShare          bool          `yaml:"in_share"`
+	Name             string         `yaml:"name"`
+	Tenants          int            `yaml:"tenants"`
+	Weight           int            `yaml:"weight"`
+	ReservedRate     ByteRate       `yaml:"reserved_rate"`
+	LimitRate        ByteRate       `yaml:"limit_rate"`
+	OnNode           uint32         `yaml:"on_node"`         // If not 0, the tenants are created in this node's groups.
+	Retention        *Retention     `yaml:"retention"`       // Not nil after Parse.
+	SameTenantsAs    string         `yaml:"same_tenants_as"` // After Parse: the population that creates the tenants.
+	Class            string         `yaml:"class"`
+	Rate             float64        `yaml:"rate"`
+	Ramp             time.Duration  `yaml:"ramp"` // The time in which an open loop rises from 0 to Rate.
+	Concurrency      int            `yaml:"concurrency"`
+	MaxAppends       uint64         `yaml:"max_appends"` // Ends a closed loop early. 0 is no limit.
+	Skew             *Skew          `yaml:"skew"`
+	Arrival          Arrival        `yaml:"arrival"`
+	RecordBytes      *RecordSize    `yaml:"record_bytes"`
+	RecordsPerAppend int            `yaml:"records_per_append"`
+	Keys             string         `yaml:"keys"`
+	SyntheticKeys    *SyntheticKeys `yaml:"synthetic_keys"`
+	Clients          int            `yaml:"clients"`
+	Tokens           string         `yaml:"tokens"`
+	Active           Windows        `yaml:"active"` // After Parse: sorted, disjoint and within the run.
+	Retry            Retry          `yaml:"retry"`
+	Read             Read           `yaml:"read"`
+	InShare          bool           `yaml:"in_share"`
+}
+
+// SyntheticKeys is a history of random keys that one node gets before the load.
+type SyntheticKeys struct {
+	Count uint64 `yaml:"count"`
+	Node  uint32 `yaml:"node"`
 }
 
 // IsWriter reports whether the population appends.
