@@ -131,3 +131,17 @@ func TestOpenReadsNoFilterAndALookupAboutOneRangeOfBlocks(t *testing.T) {
 		t.Errorf("5000 lookups made %d reads, expected at most 5500", readCount)
 	}
 }
+
+func TestSyntheticKeysAreDurableAndHideNoRealKey(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.putKeys(1, 0, 1000)
+	f.AddSyntheticKeys(map[uint64]uint64{1: 100_000, 2: 3})
+	f.manual.Advance(time.Second)
+	f.checkpointAndMerge()
+	f.crashAndReopen()
+	f.manual.Advance(time.Second)
+	f.checkKeys(1, 0, 1000, true)
+	if actual, rate := f.GetStats().KeyCount, getDiskLookupRate(f, 1, 10_000); actual != 101_003 || rate > 0.001 {
+		t.Errorf("KeyCount = %d and disk lookup rate = %v, expected 101003 and at most 0.001", actual, rate)
+	}
+}

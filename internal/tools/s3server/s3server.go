@@ -96,7 +96,7 @@ func startSeaweedFS(t *testing.T) (*url.URL, error) {
 	directory := t.TempDir()
 	arguments := []string{
 		"server", "-s3", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0",
-		"-master.volumeSizeLimitMB=100", "-volume.max=32", "-volume.minFreeSpace=0",
+		"-master.peers=none", "-master.volumeSizeLimitMB=100", "-volume.max=32", "-volume.minFreeSpace=0",
 		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
 	for index, service := range services {
