@@ -62,6 +62,12 @@ rebuilt group, so it got no epoch and was not listed, and the offsets that the t
 
 The comparison errs toward an epoch: a move that ended in a healthy target can get one although it lost nothing.
 
+## Where an epoch starts
+
+The epoch used to start at the end of the survivor's whole log. But a replaced leader's last entries are uncommitted, and the lost members can have committed others
+at those offsets, so a reader continued in another history. Dropping the entries would lose appends that a follower had acknowledged. They are kept, and the epoch starts before them.
+The recovery's metadata command holds those offsets, because after a crash the applied state no longer shows them. The cost: a reader of the last acknowledged append can be refused although it survived.
+
 ## Disputed disks
 
 Seed 2003488 at 0a0e337 ended with three current disks that each counted as old. A disk remembered the last lost mark that it had been *shown*, and wrote that

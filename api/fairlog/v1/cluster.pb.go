@@ -2226,7 +2226,7 @@ type RecoverNodeResponse_Tenant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	GroupId uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// Set once the group is rebuilt. Acknowledged records from this offset on are lost.
+	// Set once the group is rebuilt. Acknowledged records from this offset on may be lost.
 	EndOffset     *uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3,oneof" json:"end_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -67,6 +67,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	groups := s.buildGroups(s.buildLayout())
 	for _, lost := range request.Groups {
 		groups[lost.Id] = s.buildRecoveringGroup(groups[lost.Id], request.NodeId, lost.SourceReplicaId)
+		groups[lost.Id].Recovery.CommittedEnds = lost.CommittedEnds
 	}
 	s.setGroups(groups)
 	// The command that made a move final can be lost with the metadata group's quorum.

@@ -28,6 +28,11 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 				"node %d does not answer at its grpc_address, but is running on its disk", lost.Id).WithRetryAfter(recoveryRetryDelay)
 		}
 	}
+	for _, lost := range request.Groups {
+		if g := n.groupsByID[lost.Id]; g != nil {
+			lost.CommittedEnds = recovery.ListCommittedEnds(n.store.Logs, append(g.state.ListLogIDs(), g.copies.ListCopiedLogs()...))
+		}
+	}
 	switch command := (&metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}}); {
 	case failure != nil:
 		done(failure)
@@ -157,9 +162,7 @@ func (g *group) finishRecovery() {
 		return
 	}
 	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
-	for _, logID := range report.LogIds {
-		report.EndOffsets = append(report.EndOffsets, g.state.Logs[logID].EndOffset)
-	}
+	report.EndOffsets = recovery.ListEpochStarts(g.state, n.metadata.GetGroup(g.id).Recovery)
 	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
 	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })
 }

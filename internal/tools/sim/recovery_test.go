@@ -129,8 +129,8 @@ func TestRecoveryKeepsEntriesThatTheSurvivorHasNotApplied(t *testing.T) {
 		s.assertTrue(s.c.process.store.Logs.GetEndOffset(logID) < acknowledgedOffset, "node C has applied the last append")
 		s.recoverLostGroups()
 		s.appendRecords(1)
-		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
-		s.assertTrue(actual == acknowledgedOffset, "the first epoch ends at offset %d, expected %d", actual, acknowledgedOffset)
+		actual := s.c.process.store.Logs.GetEndOffset(logID)
+		s.assertTrue(actual == acknowledgedOffset+1, "the log ends at offset %d, expected %d", actual, acknowledgedOffset+1)
 	})
 }
 

@@ -453,8 +453,10 @@ type Recovery struct {
 	// The surviving replica; 0 if there is none.
 	SourceReplicaId uint64 `protobuf:"varint,1,opt,name=source_replica_id,json=sourceReplicaId,proto3" json:"source_replica_id,omitempty"`
 	ReplicaId       uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How far the surviving replica knew its logs to be committed, before it applied the rest.
+	CommittedEnds []*LogEnd `protobuf:"bytes,60,rep,name=committed_ends,json=committedEnds,proto3" json:"committed_ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -501,6 +503,65 @@ func (x *Recovery) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *Recovery) GetCommittedEnds() []*LogEnd {
+	if x != nil {
+		return x.CommittedEnds
+	}
+	return nil
+}
+
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LogId         uint64                 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogEnd) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *LogEnd) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type Tenant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -537,7 +598,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +610,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +623,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tenant) GetId() uint64 {
@@ -719,7 +780,7 @@ type MoveState struct {
 
 func (x *MoveState) Reset() {
 	*x = MoveState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +792,7 @@ func (x *MoveState) String() string {
 func (*MoveState) ProtoMessage() {}
 
 func (x *MoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +805,7 @@ func (x *MoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveState.ProtoReflect.Descriptor instead.
 func (*MoveState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveState) GetCause() string {
@@ -780,7 +841,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +853,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +866,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstone) GetTenantId() uint64 {
@@ -840,7 +901,7 @@ type DeletedName struct {
 
 func (x *DeletedName) Reset() {
 	*x = DeletedName{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +913,7 @@ func (x *DeletedName) String() string {
 func (*DeletedName) ProtoMessage() {}
 
 func (x *DeletedName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +926,7 @@ func (x *DeletedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedName.ProtoReflect.Descriptor instead.
 func (*DeletedName) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeletedName) GetNameHash() uint64 {
@@ -895,7 +956,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +968,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +981,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -984,7 +1045,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1057,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1070,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1446,7 +1507,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1519,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1532,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -1498,7 +1559,7 @@ type StartMoves struct {
 
 func (x *StartMoves) Reset() {
 	*x = StartMoves{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1571,7 @@ func (x *StartMoves) String() string {
 func (*StartMoves) ProtoMessage() {}
 
 func (x *StartMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1584,7 @@ func (x *StartMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves.ProtoReflect.Descriptor instead.
 func (*StartMoves) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartMoves) GetMoves() []*StartMoves_Move {
@@ -1549,7 +1610,7 @@ type UpdateMove struct {
 
 func (x *UpdateMove) Reset() {
 	*x = UpdateMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1622,7 @@ func (x *UpdateMove) String() string {
 func (*UpdateMove) ProtoMessage() {}
 
 func (x *UpdateMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1635,7 @@ func (x *UpdateMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMove.ProtoReflect.Descriptor instead.
 func (*UpdateMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateMove) GetTargetLogId() uint64 {
@@ -1653,7 +1714,7 @@ type CompleteDeletions struct {
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1726,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1739,7 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
@@ -1708,7 +1769,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1781,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1794,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -1768,7 +1829,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1841,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1854,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1822,7 +1883,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1895,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1908,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -1877,7 +1938,7 @@ type RecoverGroups struct {
 
 func (x *RecoverGroups) Reset() {
 	*x = RecoverGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1950,7 @@ func (x *RecoverGroups) String() string {
 func (*RecoverGroups) ProtoMessage() {}
 
 func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1963,7 @@ func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
 func (*RecoverGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverGroups) GetNodeId() uint32 {
@@ -1940,7 +2001,7 @@ type VerifyLogs struct {
 
 func (x *VerifyLogs) Reset() {
 	*x = VerifyLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2013,7 @@ func (x *VerifyLogs) String() string {
 func (*VerifyLogs) ProtoMessage() {}
 
 func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2026,7 @@ func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs.ProtoReflect.Descriptor instead.
 func (*VerifyLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyLogs) GetGroupId() uint32 {
@@ -2000,7 +2061,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2073,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2086,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -2040,7 +2101,7 @@ type FinishRecovery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GroupId   uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// The logs that the replica has, and the end offset of each.
+	// The logs that the replica has, and the offset at which the current epoch of each ends.
 	LogIds        []uint64 `protobuf:"varint,3,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
 	EndOffsets    []uint64 `protobuf:"varint,4,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2049,7 +2110,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2122,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2135,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -2116,7 +2177,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2189,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2202,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -2177,7 +2238,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2250,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2263,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -2268,7 +2329,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2341,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2354,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -2337,7 +2398,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2410,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2423,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -2390,7 +2451,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2463,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2476,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -2446,7 +2507,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2519,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2532,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -2507,7 +2568,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2580,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2593,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -2561,7 +2622,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2634,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2647,7 @@ func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves_Move.ProtoReflect.Descriptor instead.
 func (*StartMoves_Move) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *StartMoves_Move) GetLogId() uint64 {
@@ -2621,7 +2682,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2694,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2707,7 @@ func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *RecoverGroups_LostNode) GetId() uint32 {
@@ -2669,13 +2730,15 @@ type RecoverGroups_LostGroup struct {
 	SourceReplicaId uint64                 `protobuf:"varint,2,opt,name=source_replica_id,json=sourceReplicaId,proto3" json:"source_replica_id,omitempty"`
 	// The command is refused if these are no longer the group's members.
 	MemberReplicas []uint64 `protobuf:"varint,3,rep,packed,name=member_replicas,json=memberReplicas,proto3" json:"member_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Recovery.
+	CommittedEnds []*LogEnd `protobuf:"bytes,4,rep,name=committed_ends,json=committedEnds,proto3" json:"committed_ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2750,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2763,7 @@ func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *RecoverGroups_LostGroup) GetId() uint32 {
@@ -2724,6 +2787,13 @@ func (x *RecoverGroups_LostGroup) GetMemberReplicas() []uint64 {
 	return nil
 }
 
+func (x *RecoverGroups_LostGroup) GetCommittedEnds() []*LogEnd {
+	if x != nil {
+		return x.CommittedEnds
+	}
+	return nil
+}
+
 type VerifyLogs_EndedLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2735,7 +2805,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2817,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2830,7 @@ func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs_EndedLog.ProtoReflect.Descriptor instead.
 func (*VerifyLogs_EndedLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *VerifyLogs_EndedLog) GetId() uint64 {
@@ -2795,7 +2865,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2877,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2890,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -2859,7 +2929,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2941,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2954,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -2975,11 +3045,15 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10initial_replicas\x18\x02 \x03(\x04R\x0finitialReplicas\x12)\n" +
 	"\x10desired_replicas\x18\x03 \x03(\x04R\x0fdesiredReplicas\x12'\n" +
 	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\x126\n" +
-	"\brecovery\x18\x05 \x01(\v2\x1a.fairlog.metadata.RecoveryR\brecovery\"U\n" +
+	"\brecovery\x18\x05 \x01(\v2\x1a.fairlog.metadata.RecoveryR\brecovery\"\x96\x01\n" +
 	"\bRecovery\x12*\n" +
 	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xd7\x05\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12?\n" +
+	"\x0ecommitted_ends\x18< \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\"7\n" +
+	"\x06LogEnd\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd7\x05\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3095,7 +3169,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xdb\x02\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\x9d\x03\n" +
 	"\rRecoverGroups\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\n" +
@@ -3103,11 +3177,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2).fairlog.metadata.RecoverGroups.LostGroupR\x06groups\x1a3\n" +
 	"\bLostNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1ap\n" +
+	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1a\xb1\x01\n" +
 	"\tLostGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12*\n" +
 	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12'\n" +
-	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\"\xeb\x01\n" +
+	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\x12?\n" +
+	"\x0ecommitted_ends\x18\x04 \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\"\xeb\x01\n" +
 	"\n" +
 	"VerifyLogs\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12)\n" +
@@ -3191,109 +3266,112 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
 	(*Node)(nil),                    // 2: fairlog.metadata.Node
 	(*Group)(nil),                   // 3: fairlog.metadata.Group
 	(*Recovery)(nil),                // 4: fairlog.metadata.Recovery
-	(*Tenant)(nil),                  // 5: fairlog.metadata.Tenant
-	(*MoveState)(nil),               // 6: fairlog.metadata.MoveState
-	(*Tombstone)(nil),               // 7: fairlog.metadata.Tombstone
-	(*DeletedName)(nil),             // 8: fairlog.metadata.DeletedName
-	(*LogEpoch)(nil),                // 9: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 10: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 11: fairlog.metadata.CompleteMove
-	(*StartMoves)(nil),              // 12: fairlog.metadata.StartMoves
-	(*UpdateMove)(nil),              // 13: fairlog.metadata.UpdateMove
-	(*CompleteDeletions)(nil),       // 14: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 15: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 16: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 17: fairlog.metadata.RaiseFormatVersion
-	(*RecoverGroups)(nil),           // 18: fairlog.metadata.RecoverGroups
-	(*VerifyLogs)(nil),              // 19: fairlog.metadata.VerifyLogs
-	(*AdoptLogs)(nil),               // 20: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 21: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 22: fairlog.metadata.StartArchive
-	(*Origin)(nil),                  // 23: fairlog.metadata.Origin
-	(*IDReservation)(nil),           // 24: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 25: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 26: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 27: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 28: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 29: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 30: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 31: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 32: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 33: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 34: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 35: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 36: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 37: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 38: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 39: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 40: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 41: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 42: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 43: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 44: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 45: fairlog.v1.CancelMoveRequest
+	(*LogEnd)(nil),                  // 5: fairlog.metadata.LogEnd
+	(*Tenant)(nil),                  // 6: fairlog.metadata.Tenant
+	(*MoveState)(nil),               // 7: fairlog.metadata.MoveState
+	(*Tombstone)(nil),               // 8: fairlog.metadata.Tombstone
+	(*DeletedName)(nil),             // 9: fairlog.metadata.DeletedName
+	(*LogEpoch)(nil),                // 10: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 11: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 12: fairlog.metadata.CompleteMove
+	(*StartMoves)(nil),              // 13: fairlog.metadata.StartMoves
+	(*UpdateMove)(nil),              // 14: fairlog.metadata.UpdateMove
+	(*CompleteDeletions)(nil),       // 15: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 16: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 17: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 18: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 19: fairlog.metadata.RecoverGroups
+	(*VerifyLogs)(nil),              // 20: fairlog.metadata.VerifyLogs
+	(*AdoptLogs)(nil),               // 21: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 22: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 23: fairlog.metadata.StartArchive
+	(*Origin)(nil),                  // 24: fairlog.metadata.Origin
+	(*IDReservation)(nil),           // 25: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 26: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 27: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 28: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 29: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 30: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 31: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 32: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 33: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 34: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 35: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 36: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 37: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 38: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 39: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 40: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 41: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 42: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 43: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 44: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 45: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 46: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	3,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
-	5,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
-	7,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	8,  // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	24, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	27, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	6,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
+	8,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
+	9,  // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
+	25, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	28, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
 	0,  // 7: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
 	4,  // 8: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	9,  // 9: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	23, // 10: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	6,  // 11: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	35, // 12: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	36, // 13: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	37, // 14: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	38, // 15: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	11, // 16: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	39, // 17: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	40, // 18: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	40, // 19: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	15, // 20: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	16, // 21: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	41, // 22: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	42, // 23: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	14, // 24: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	17, // 25: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	43, // 26: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	44, // 27: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	18, // 28: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	21, // 29: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	20, // 30: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	19, // 31: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	22, // 32: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	25, // 33: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	26, // 34: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	28, // 35: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	45, // 36: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	12, // 37: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	13, // 38: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	29, // 39: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	30, // 40: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	31, // 41: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	32, // 42: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	33, // 43: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	5,  // 44: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	34, // 45: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	34, // 46: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	28, // 47: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	5,  // 9: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
+	10, // 10: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	24, // 11: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	7,  // 12: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	36, // 13: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	37, // 14: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	38, // 15: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	39, // 16: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	12, // 17: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	40, // 18: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	41, // 19: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	41, // 20: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	16, // 21: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	17, // 22: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	42, // 23: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	43, // 24: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	15, // 25: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	18, // 26: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	44, // 27: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	45, // 28: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	19, // 29: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	22, // 30: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	21, // 31: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	20, // 32: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	23, // 33: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	26, // 34: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	27, // 35: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	29, // 36: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	46, // 37: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	13, // 38: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	14, // 39: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	30, // 40: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	31, // 41: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	32, // 42: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	33, // 43: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	34, // 44: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	6,  // 45: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	35, // 46: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	35, // 47: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	29, // 48: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	5,  // 49: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -3301,7 +3379,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -3330,7 +3408,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_StartMoves)(nil),
 		(*Command_UpdateMove)(nil),
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13].OneofWrappers = []any{
 		(*UpdateMove_Commit)(nil),
 		(*UpdateMove_Cancel)(nil),
 		(*UpdateMove_LimitRate)(nil),
@@ -3341,7 +3419,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,30 @@
+package recovery
+
+import (
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// ListCommittedEnds returns how far logs are stored. Until the recovery applies its whole log, all of that is committed.
+func ListCommittedEnds(logs *logstore.Store, logIDs []uint64) (ends []*metadatapb.LogEnd) {
+	for _, logID := range logIDs {
+		ends = append(ends, &metadatapb.LogEnd{LogId: logID, Offset: logs.GetEndOffset(logID)})
+	}
+	return ends
+}
+
+// ListEpochStarts returns, for each of state.ListLogIDs, the offset below which the salvaged log is known to be what
+// readers have seen. Later records are kept, but the lost members can have committed others at their offsets.
+func ListEpochStarts(state *groupstate.State, recovery *metadatapb.Recovery) (offsets []uint64) {
+	committedOffsets := map[uint64]uint64{}
+	for _, end := range recovery.CommittedEnds {
+		committedOffsets[end.LogId] = end.Offset
+	}
+	for _, logID := range state.ListLogIDs() {
+		log := state.Logs[logID]
+		committedOffset := max(committedOffsets[logID], log.GetLocalStart().Offset, log.GetArchive().Uploaded.End.Offset)
+		offsets = append(offsets, min(committedOffset, log.EndOffset))
+	}
+	return offsets
+}

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
+
+// The survivor is a replaced leader. The lost members have committed other records than its last entries hold.
+func TestRecoveryRefusesAPositionAmongTheSurvivorsUncommittedRecords(t *testing.T) {
+	t.Parallel()
+	for _, crashDelay := range []time.Duration{0, 50 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second} {
+		t.Run(crashDelay.String(), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				position := nodeapi.ReadRequest{Offset: s.tenant.endOffset, LogEpoch: metadata.FirstLogEpoch, MaxBytes: 1}
+				s.a.setIsolated(true)
+				uncommitted := s.newPayment()
+				s.submitTo(s.a, uncommitted)
+				s.submitTo(s.waitForLeader(s.a), s.newPayment()).expectSuccess()
+				s.b.stopForGood()
+				s.c.stopForGood()
+				s.advance(2 * time.Second)
+				s.recoverLostGroups()
+				s.advance(crashDelay)
+				s.a.process.crash(false)
+				s.appendRecords(1)
+				s.assertTrue(uncommitted.key.stored != nil, "the recovery has dropped the survivor's last entry")
+				s.readFrom(s.a, position).expectSuccess()
+				position.Offset++
+				s.readFrom(s.a, position).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
+			})
+		})
+	}
+}
