@@ -223,6 +223,7 @@ func (n *Node) runTick() {
 	for _, g := range n.groups {
 		g.tick(now)
 	}
+	n.peers.DetectSilence(n.handleSilence)
 	n.TickUploads(now)
 	n.copies.Tick()
 	n.archiver.Tick(now)

@@ -41,6 +41,9 @@ func (n *Node) forEachFollower(visit func(g *group, follower *replica.Follower, 
 // what its link window allows. What does not fit stays an index range,
 // and is read from the WAL later, so memory does not depend on the lag.
 func (n *Node) sendEntries() {
+	// Pages and spare entries share a link equally, and each gets what the other leaves.
+	n.peers.SendPages(0.5)
+	defer n.peers.SendPages(1)
 	for _, p := range n.peers.ListPeers() {
 		p.InFlightBytes, p.CatchUpBytes, p.DiskReaderCount = 0, 0, 0
 	}

@@ -27,12 +27,16 @@ type callTable struct {
 }
 
 type call struct {
-	deadline time.Duration
-	done     func(*peerpb.Response)
+	timeout, deadline time.Duration
+	done              func(*peerpb.Response)
 
 	callee       *Peer
 	calleeBootID uint64 // 0 if it was unknown when the call started.
 	isRepeatable bool
+
+	// The parts of the response that have arrived.
+	pageID       uint64
+	receivedData []byte
 }
 
 // isLost reports whether the call should end before its deadline, which allows for a slow disk. A
@@ -43,10 +47,10 @@ func (c *call) isLost(now time.Duration) bool {
 }
 
 func getTransportClass(method peerpb.Request_Method) transport.Class {
-	switch method {
-	case peerpb.Request_GET_METADATA, peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
+	switch {
+	case method == peerpb.Request_GET_METADATA || isFetch(method):
 		return transport.Bulk
-	case peerpb.Request_PING:
+	case method == peerpb.Request_PING:
 		return transport.Live
 	default:
 		return transport.Control
@@ -57,10 +61,10 @@ func getTransportClass(method peerpb.Request_Method) transport.Class {
 func (s *Set) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
 	s.calls.nextID++
 	request = request.CloneVT()
-	request.Id = s.calls.nextID
+	request.Id, request.AcceptsParts = s.calls.nextID, isFetch(request.Method) && nodeID != s.config.NodeID
 	callee := s.GetPeer(nodeID)
 	s.calls.pending[request.Id] = &call{
-		deadline: s.config.Loop.Now() + timeout, done: done, callee: callee, calleeBootID: callee.Status.BootId,
+		timeout: timeout, deadline: s.config.Loop.Now() + timeout, done: done, callee: callee, calleeBootID: callee.Status.BootId,
 		isRepeatable: getTransportClass(request.Method) == transport.Bulk || request.Method == peerpb.Request_PREPARE_MOVE,
 	}
 	s.SendEnvelope(nodeID, getTransportClass(request.Method), &peerpb.Envelope{Request: request})
@@ -111,9 +115,13 @@ func (s *Set) chooseLeaderCandidate(groupID uint32, now time.Duration) uint32 {
 }
 
 func (s *Set) handleResponse(response *peerpb.Response) {
-	if pending := s.calls.pending[response.Id]; pending != nil {
+	pending := s.calls.pending[response.Id]
+	if pending == nil {
+		return
+	}
+	if whole := pending.addPart(s.config.Loop.Now(), response); whole != nil {
 		delete(s.calls.pending, response.Id)
-		pending.done(response)
+		pending.done(whole)
 	}
 }
 
@@ -132,6 +140,10 @@ func (s *Set) handleRequest(callerID uint32, request *peerpb.Request) {
 			response = &peerpb.Response{}
 		}
 		response.Id, response.Failure = request.Id, failure
+		if request.AcceptsParts && len(response.Data) > 0 {
+			s.queuePage(s.GetPeer(callerID), response)
+			return
+		}
 		s.SendEnvelope(callerID, getTransportClass(request.Method), &peerpb.Envelope{Response: response})
 	}
 	s.config.Host.HandleRequest(callerID, request, respond)

@@ -129,6 +129,7 @@ func (s *Set) HandleFrame(nodeID uint32, frame *bufferpool.Buffer) {
 }
 
 func (s *Set) decodeFrame(p *Peer, frame *bufferpool.Buffer) error {
+	p.arrivals.recordFrame()
 	reader := codec.NewReader(frame.Data)
 	switch kind := reader.ReadUvarint(); kind {
 	case frameEnvelope:

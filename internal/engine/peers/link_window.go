@@ -20,8 +20,8 @@ const (
 	baselineDrift = 0.001
 )
 
-// LinkWindow limits the spare bytes that are in the network to one peer. Spare bytes are entries for which no commit
-// waits. The quorum's traffic is not limited, so a window that shrinks under a standing queue gets what that leaves.
+// LinkWindow limits the spare bytes that are in the network to one peer. Spare bytes are pages, and entries for which no
+// commit waits. The quorum's traffic is not limited, so a window that shrinks under a standing queue gets what that leaves.
 //
 // A ping follows the bytes on their connection. The peer answers it on arrival, so its disk has no part in the delay.
 type LinkWindow struct {
@@ -98,7 +98,10 @@ func (s *Set) MeasureLinks(now time.Duration) {
 func (s *Set) sendPing(p *Peer) {
 	sentAt, coveredBytes := s.config.Loop.Now(), p.Link.unpingedBytes
 	p.Link.unpingedBytes = 0
-	s.Call(p.ID, &peerpb.Request{Method: peerpb.Request_PING}, calleeSilenceTimeout, func(*peerpb.Response) {
+	s.Call(p.ID, &peerpb.Request{Method: peerpb.Request_PING}, calleeSilenceTimeout, func(echo *peerpb.Response) {
+		if echo.Failure != nil {
+			p.dropExpiredPages(s.config.Loop.Now())
+		}
 		p.Link.inFlightBytes -= coveredBytes
 		p.Link.recordPing(s.config.Loop.Now(), sentAt, s.config.Metadata.GetLatencyTarget())
 	})

@@ -91,6 +91,8 @@ type Peer struct {
 	isSelf       bool
 	heardAt      time.Duration // 0 if never.
 	statusSentAt time.Duration
+	arrivals     arrivalHistory
+	pages        []outgoingPage // One for each of the peer's running fetches.
 	outboxes     [transport.ClassCount]outbox
 	// heartbeatResponses wait for this node's next heartbeat tick and share its frame, which halves an idle node's frames.
 	heartbeatResponses []replica.Message

@@ -161,3 +161,33 @@ func TestOnlyARepeatableCallEndsWhenItsCalleeRestarts(t *testing.T) {
 		}
 	}
 }
+
+func TestPageIsAssembledOnlyFromAllPartsOfOneResponse(t *testing.T) {
+	splitPage := func(pageID uint64, data string) (parts []*peerpb.Response) {
+		page := outgoingPage{response: &peerpb.Response{PageId: pageID, Data: []byte(data), Cursor: []byte(data)}}
+		for range len(data) {
+			parts = append(parts, page.takePart(1))
+		}
+		return parts
+	}
+	a, b := splitPage(1, "abc"), splitPage(2, "xyz")
+	for name, test := range map[string]struct {
+		parts    []*peerpb.Response
+		expected string // Empty for a failure.
+	}{
+		"in order":         {a, "abc"},
+		"repeated part":    {[]*peerpb.Response{a[0], a[1], a[0], a[1], a[2]}, "abc"},
+		"repeated request": {[]*peerpb.Response{a[0], b[0], b[1], a[1], b[2], a[2]}, "abc"},
+		"lost first part":  {a[1:], ""},
+		"lost middle part": {[]*peerpb.Response{a[0], a[2]}, ""},
+	} {
+		var pending call
+		var actual *peerpb.Response
+		for index := 0; actual == nil; index++ {
+			actual = pending.addPart(0, test.parts[index].CloneVT())
+		}
+		if string(actual.Data) != test.expected || string(actual.Cursor) != test.expected || (actual.Failure != nil) != (test.expected == "") {
+			t.Errorf("%s: response = %v, expected data and cursor %q", name, actual, test.expected)
+		}
+	}
+}

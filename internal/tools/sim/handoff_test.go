@@ -78,7 +78,7 @@ func TestHandoffFromASlowDiskLeavesNoUnknownOutcome(t *testing.T) {
 
 // The outage lasts from the power loss until a new leader has stored an append.
 func TestOutageAfterAPowerLoss(t *testing.T) {
-	for resetsConnections, maxOutage := range map[bool]time.Duration{true: 200 * time.Millisecond, false: 800 * time.Millisecond} {
+	for resetsConnections, maxOutage := range map[bool]time.Duration{true: 200 * time.Millisecond, false: 300 * time.Millisecond} {
 		t.Run(fmt.Sprint("resetsConnections=", resetsConnections), func(t *testing.T) {
 			sizes := makeScriptSettings()
 			sizes.networkDelay, sizes.syncTime = 2*time.Millisecond, 4*time.Millisecond
@@ -86,8 +86,11 @@ func TestOutageAfterAPowerLoss(t *testing.T) {
 				s.startPayments(10 * time.Millisecond)
 				var outages []time.Duration
 				for range 60 {
-					s.advance(s.drawDuration(time.Second, 2*time.Second))
-					leader := s.waitForLeader()
+					var leader *machine
+					for leader != s.waitForLeader() { // One that was idle in the last 1.6 s is given more time.
+						leader = s.waitForLeader()
+						s.advance(s.drawDuration(1700*time.Millisecond, 2*time.Second))
+					}
 					s.getLink(leader.id, drawElement(s.random, s.machines...).id).isCut = true // The logs may differ.
 					s.advance(15 * time.Millisecond)
 					leader.networkInterface = networkInterface{resetsConnections: resetsConnections}
@@ -147,6 +150,14 @@ func TestQuorumTrafficGoesFirstOnASaturatedLink(t *testing.T) {
 				s.assertTrue(!progress.Lagging, "node %d lags", progress.NodeId)
 			}
 		}
+	})
+	runCase("snapshot", func(s *script, payments *load) {
+		s.advance(time.Second)
+		s.a.egressBandwidth = 2 * egressBandwidth
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.expectLatency(payments, 3*time.Second)
+		s.waitFor("the refill", func() bool { return !s.c.hasLostData() })
 	})
 	runCase("catch-up", func(s *script, payments *load) {
 		s.c.stopNode(false)

@@ -638,8 +638,10 @@ type Request struct {
 	Seal      bool                   `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
 	TenantId  uint64                 `protobuf:"varint,12,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// Unless it is 0, only this boot of the node may answer a fetch.
-	BootId        uint64 `protobuf:"varint,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	ListsTenants  bool   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
+	BootId       uint64 `protobuf:"varint,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	ListsTenants bool   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
+	// The response's data may be split over several messages.
+	AcceptsParts  bool `protobuf:"varint,111,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +774,13 @@ func (x *Request) GetListsTenants() bool {
 	return false
 }
 
+func (x *Request) GetAcceptsParts() bool {
+	if x != nil {
+		return x.AcceptsParts
+	}
+	return false
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -788,8 +797,13 @@ type Response struct {
 	// PREPARE_MOVE: the boot_id of the fetches.
 	BootId uint64 `protobuf:"varint,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// PREPARE_MOVE: the groupstate.Timeline of log, relative to the time of the response.
-	Timeline      []byte    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Load          *NodeLoad `protobuf:"bytes,110,opt,name=load,proto3" json:"load,omitempty"`
+	Timeline []byte    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Load     *NodeLoad `protobuf:"bytes,110,opt,name=load,proto3" json:"load,omitempty"`
+	// In a part of a response: the bytes of data in the earlier and in the later parts. Only the last has other fields.
+	DataOffset     uint64 `protobuf:"varint,111,opt,name=data_offset,json=dataOffset,proto3" json:"data_offset,omitempty"`
+	RemainingBytes uint64 `protobuf:"varint,112,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// Equal in the parts of one response. A repeated request gets a second response, which can differ.
+	PageId        uint64 `protobuf:"varint,113,opt,name=page_id,json=pageId,proto3" json:"page_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +913,27 @@ func (x *Response) GetLoad() *NodeLoad {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *Response) GetDataOffset() uint64 {
+	if x != nil {
+		return x.DataOffset
+	}
+	return 0
+}
+
+func (x *Response) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *Response) GetPageId() uint64 {
+	if x != nil {
+		return x.PageId
+	}
+	return 0
 }
 
 type MetadataChange struct {
@@ -1241,7 +1276,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xd6\x04\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xfb\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1260,7 +1295,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12\x1b\n" +
 	"\ttenant_id\x18\f \x01(\x04R\btenantId\x12\x17\n" +
 	"\aboot_id\x18\r \x01(\x04R\x06bootId\x12#\n" +
-	"\rlists_tenants\x18n \x01(\bR\flistsTenants\"\xc0\x01\n" +
+	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xc0\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1272,7 +1308,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"FETCH_KEYS\x10\x06\x12\x10\n" +
 	"\fFETCH_CHUNKS\x10\a\x12\b\n" +
 	"\x04PING\x10n\x12\f\n" +
-	"\bGET_LOAD\x10o\"\xd9\x02\n" +
+	"\bGET_LOAD\x10o\"\xbc\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
@@ -1285,7 +1321,11 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x17\n" +
 	"\aboot_id\x18\t \x01(\x04R\x06bootId\x12\x1a\n" +
 	"\btimeline\x18\x14 \x01(\fR\btimeline\x12*\n" +
-	"\x04load\x18n \x01(\v2\x16.fairlog.peer.NodeLoadR\x04load\"\xa8\x01\n" +
+	"\x04load\x18n \x01(\v2\x16.fairlog.peer.NodeLoadR\x04load\x12\x1f\n" +
+	"\vdata_offset\x18o \x01(\x04R\n" +
+	"dataOffset\x12'\n" +
+	"\x0fremaining_bytes\x18p \x01(\x04R\x0eremainingBytes\x12\x17\n" +
+	"\apage_id\x18q \x01(\x04R\x06pageId\"\xa8\x01\n" +
 	"\x0eMetadataChange\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +

@@ -1,0 +1,88 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
+)
+
+// A page is the data of a response to a fetch. Its size suits the disks, and would occupy a slow link for longer than
+// the latency target. It is therefore sent in parts, as spare bytes of the LinkWindow.
+
+// pageTimeout is the age from which a page is dropped if its receiver answers no ping.
+const pageTimeout = 10 * time.Second
+
+type outgoingPage struct {
+	response  *peerpb.Response
+	sentBytes int
+	queuedAt  time.Duration
+}
+
+func isFetch(method peerpb.Request_Method) bool {
+	return method == peerpb.Request_FETCH_RECORDS || method == peerpb.Request_FETCH_KEYS || method == peerpb.Request_FETCH_CHUNKS
+}
+
+func (s *Set) queuePage(p *Peer, response *peerpb.Response) {
+	s.calls.nextID++
+	response.PageId = s.calls.nextID
+	p.pages = append(p.pages, outgoingPage{response: response, queuedAt: s.config.Loop.Now()})
+}
+
+// takePart returns the next part, of up to maxBytes. The last one has the other fields of the response.
+func (page *outgoingPage) takePart(maxBytes int) *peerpb.Response {
+	part, offset := page.response, page.sentBytes
+	unsent := part.Data[offset:]
+	if len(unsent) > maxBytes {
+		part = &peerpb.Response{Id: part.Id, PageId: part.PageId, RemainingBytes: uint64(len(unsent) - maxBytes)}
+		unsent = unsent[:maxBytes]
+	}
+	part.Data, part.DataOffset = unsent, uint64(offset)
+	page.sentBytes += len(unsent)
+	return part
+}
+
+// SendPages sends parts of the queued pages in turn, until they have used fraction of each link's free bytes.
+func (s *Set) SendPages(fraction float64) {
+	for _, p := range s.peers {
+		for budgetBytes := int(fraction * float64(p.Link.GetFreeBytes())); budgetBytes > 0 && len(p.pages) > 0; {
+			page := fifo.PopFirst(&p.pages)
+			part := page.takePart(max(budgetBytes, minLinkWindowBytes/2))
+			if part.RemainingBytes > 0 {
+				p.pages = append(p.pages, page)
+			}
+			budgetBytes -= len(part.Data)
+			p.Link.AddSentBytes(len(part.Data))
+			s.SendEnvelope(p.ID, transport.Bulk, &peerpb.Envelope{Response: part})
+		}
+	}
+}
+
+func (p *Peer) dropExpiredPages(now time.Duration) {
+	p.pages = slices.DeleteFunc(p.pages, func(page outgoingPage) bool { return now-page.queuedAt >= pageTimeout })
+}
+
+// addPart returns the whole response if part completes it, a failure if an earlier part is missing, and otherwise nil.
+func (c *call) addPart(now time.Duration, part *peerpb.Response) *peerpb.Response {
+	receivedBytes := uint64(len(c.receivedData))
+	switch {
+	case part.DataOffset == 0 && part.RemainingBytes == 0:
+		return part
+	case receivedBytes > 0 && part.PageId != c.pageID, part.DataOffset < receivedBytes: // A repeated request or frame.
+		return nil
+	case part.DataOffset > receivedBytes || part.RemainingBytes > transport.MaxFrameBytes:
+		return &peerpb.Response{Id: part.Id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST,
+			"a part of the response has data_offset=%d and remaining_bytes=%d, expected data_offset=%d",
+			part.DataOffset, part.RemainingBytes, receivedBytes)}
+	}
+	c.receivedData = append(slices.Grow(c.receivedData, len(part.Data)+int(part.RemainingBytes)), part.Data...)
+	if part.RemainingBytes > 0 {
+		c.pageID, c.deadline = part.PageId, now+c.timeout
+		return nil
+	}
+	part.Data = c.receivedData
+	return part
+}
