@@ -46,6 +46,7 @@ type Client struct {
 	openedWindows []*window     // Filled by unlockAndDeliver.
 	sweepTimer    *time.Timer
 	sweepTime     time.Duration // When sweepTimer fires, or never.
+	nextWatchTime time.Duration // Of watchIfSilent.
 	minSweepTime  time.Duration // Limits the share of time spent in sweeps.
 
 	anyTenant         tenant // The tenant of calls that any node can serve.
