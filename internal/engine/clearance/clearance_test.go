@@ -14,6 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -59,16 +60,16 @@ func (f *fixture) SendEnvelope(_ uint32, envelope *peerpb.Envelope) {
 	f.sentAnswerCount += len(envelope.ClearanceAnswer.GetReplicas())
 }
 
-func (f *fixture) AppendRecord(_, _ []byte) wal.Location        { return wal.Location{} }
-func (f *fixture) GetPeerMetadataVersion(uint32) uint64         { return f.peerMetadataVersion }
-func (f *fixture) IsMetadataCurrent() bool                      { return true }
-func (f *fixture) SyncMetadata(func(*fairlogv1.Failure))        {}
-func (f *fixture) WaitUntilDurable(done func())                 { f.durableWaiters = append(f.durableWaiters, done) }
-func (f *fixture) DismissEarlierBoots()                         {}
-func (f *fixture) HandleStart(uint32)                           {}
-func (f *fixture) GetOwnMark() witness.Mark                     { return witness.Mark{BootID: ownBootID} }
-func (f *fixture) GetTestimony(nodeID uint32) witness.Testimony { return f.testimonies[nodeID] }
-func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool      { return bootID == 1 }
+func (f *fixture) AppendRecord(_, _ []byte, _ *bufferpool.Buffer) wal.Location { return wal.Location{} }
+func (f *fixture) GetPeerMetadataVersion(uint32) uint64                        { return f.peerMetadataVersion }
+func (f *fixture) IsMetadataCurrent() bool                                     { return true }
+func (f *fixture) SyncMetadata(func(*fairlogv1.Failure))                       {}
+func (f *fixture) WaitUntilDurable(done func())                                { f.durableWaiters = append(f.durableWaiters, done) }
+func (f *fixture) DismissEarlierBoots()                                        {}
+func (f *fixture) HandleStart(uint32)                                          {}
+func (f *fixture) GetOwnMark() witness.Mark                                    { return witness.Mark{BootID: ownBootID} }
+func (f *fixture) GetTestimony(nodeID uint32) witness.Testimony                { return f.testimonies[nodeID] }
+func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool                     { return bootID == 1 }
 
 func (f *fixture) receiveAnswers(states ...*peerpb.ReplicaState) {
 	for _, state := range states {

@@ -12,7 +12,7 @@ import (
 )
 
 // Scan has what Apply needs of an entry's point appends, decoded and hashed. It is made where the payload is in the CPU
-// cache: by the leader as it encodes the entry, and at a follower by the goroutine that receives it. Apply then
+// cache: by the leader as part of the Draft, and at a follower by the goroutine that receives it. Apply then
 // reads this array instead of the payload, and itself scans the appends that the array lacks.
 type Scan struct {
 	appends []scannedAppend // In the order of the payload.
@@ -33,19 +33,19 @@ type scannedAppend struct {
 // Reset empties the scan, and keeps its memory.
 func (s *Scan) Reset() { s.appends = s.appends[:0] }
 
-// AppendRecords is Batch.AppendRecords, and adds the append to the scan. key is the hash of envelope.Key for tenantID.
-func (s *Scan) AppendRecords(b Batch, logID, tenantID uint64, key keyindex.Key, envelope *record.Append, records [][]byte) Batch {
-	extended := b.AppendRecords(logID, envelope, records)
-	s.addAppend(logID, tenantID, keyindex.Key{Hash: key.Hash, Prefix: key.Prefix}, envelope, len(b), len(extended))
-	return extended
+// getEnvelope returns the envelope without its key, headers and body size.
+func (a *scannedAppend) getEnvelope() record.Append {
+	return record.Append{
+		CommitTime: a.commitTime, Digest: a.digest, FirstOffset: a.firstOffset, FirstByte: a.firstByte, RecordCount: a.recordCount,
+	}
 }
 
-func (s *Scan) addAppend(logID, tenantID uint64, key keyindex.Key, envelope *record.Append, commandStart, end int) {
+func (s *Scan) addAppend(logID, tenantID uint64, key keyindex.Key, envelope *record.Append, commandStart, envelopeStart, end int) {
 	s.appends = append(s.appends, scannedAppend{
 		logID: logID, tenantID: tenantID, key: key,
 		commitTime: envelope.CommitTime, digest: envelope.Digest, recordCount: envelope.RecordCount,
 		firstOffset: envelope.FirstOffset, firstByte: envelope.FirstByte,
-		commandStart: uint32(commandStart), envelopeStart: uint32(end - envelope.GetStoredSize()), end: uint32(end),
+		commandStart: uint32(commandStart), envelopeStart: uint32(envelopeStart), end: uint32(end),
 	})
 }
 
@@ -68,13 +68,14 @@ func (x *Indexes) scanFrom(scan *Scan, payload []byte, start int) error {
 		case commandChunk:
 			reader.ReadBytes()
 		case commandAppend:
+			envelopeStart := len(payload) - reader.Len()
 			envelope, envelopeBytes, err := record.DecodeEnvelope(reader.PeekRest())
 			reader.ReadRaw(uint64(envelopeBytes) + uint64(envelope.BodyBytes))
 			if err = cmp.Or(err, reader.Err()); err != nil {
 				return err
 			}
 			tenantID := uint64(x.tenantHints.getSlot(subject).Load())
-			scan.addAppend(subject, tenantID, x.Hasher.MakeKey(tenantID, envelope.Key), &envelope, start, len(payload)-reader.Len())
+			scan.addAppend(subject, tenantID, x.Hasher.MakeKey(tenantID, envelope.Key), &envelope, start, envelopeStart, len(payload)-reader.Len())
 		default:
 			return nil
 		}
@@ -109,9 +110,7 @@ func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload 
 	for index := range appends {
 		a, log := &appends[index], logs[index]
 		key := a.key
-		envelope := record.Append{
-			CommitTime: a.commitTime, Digest: a.digest, FirstOffset: a.firstOffset, FirstByte: a.firstByte, RecordCount: a.recordCount,
-		}
+		envelope := a.getEnvelope()
 		isKeyValid := a.tenantID == log.TenantID && log.KeyHasher == nil
 		if !isKeyValid || indexes.ObserveAppend != nil {
 			reader := codec.NewReader(payload[a.envelopeStart:])

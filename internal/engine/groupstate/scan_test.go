@@ -12,8 +12,8 @@ func TestFollowerScansWhatTheLeaderEncoded(t *testing.T) {
 	const logID, tenantID = 7, 5
 	indexes := &Indexes{Hasher: keyindex.NewHasher([16]byte{1})}
 	indexes.tenantHints.getSlot(logID).Store(tenantID)
-	var expected, actual Scan
-	batch := Batch{}.SetElapsed(9)
+	var actual Scan
+	batch, draft := Batch{}.SetElapsed(9), Draft{Commands: Batch{}.SetElapsed(9)}
 	for index := range 3 {
 		records := [][]byte{make([]byte, 200*index)}
 		digest, bodyBytes := record.DigestRecords(records)
@@ -21,13 +21,19 @@ func TestFollowerScansWhatTheLeaderEncoded(t *testing.T) {
 			CommitTime: 3, Digest: digest, FirstOffset: uint64(index), FirstByte: 1 << (10 * index),
 			RecordCount: 1, BodyBytes: uint32(bodyBytes), Key: []byte{byte(index)},
 		}
-		batch = expected.AppendRecords(batch, logID, tenantID, indexes.Hasher.MakeKey(tenantID, envelope.Key), &envelope, records)
-		batch = batch.StageChunk(1, []byte("chunk"))
+		draft.AppendRecords(logID, tenantID, indexes.Hasher.MakeKey(tenantID, envelope.Key), &envelope, records)
+		draft.StageChunk(1, []byte("chunk"))
+		draft.Commands = draft.Commands.SetElapsed(10)
+		batch = batch.AppendRecords(logID, &envelope, records).StageChunk(1, []byte("chunk")).SetElapsed(10)
+	}
+	filled := make([]byte, draft.GetSizeBytes())
+	if draft.FillBuffer(filled); !slices.Equal(filled, batch) {
+		t.Fatalf("the draft encodes to %x, expected %x", filled, batch)
 	}
 	// A frame is scanned before anything validates its entries, so every truncation must be harmless.
 	for size := range len(batch) + 1 {
 		indexes.ScanEntry(&actual, batch[:size])
-		whole := slices.DeleteFunc(slices.Clone(expected.appends), func(a scannedAppend) bool { return int(a.end) > size })
+		whole := slices.DeleteFunc(slices.Clone(draft.Scan.appends), func(a scannedAppend) bool { return int(a.end) > size })
 		if !slices.Equal(actual.appends, whole) {
 			t.Fatalf("scan of %d bytes = %+v, expected %+v", size, actual.appends, whole)
 		}

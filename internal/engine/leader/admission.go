@@ -71,7 +71,7 @@ func (s *Set) admitItems() (hasSpentBudget bool) {
 		owner := item.Owner.(admittable)
 		if term := owner.getTerm(); owner.addToBatch() {
 			term.credits.RecordAdmission(item)
-			if len(term.next.batch) >= targetEntryBytes {
+			if term.next.draft.GetSizeBytes() >= targetEntryBytes {
 				term.ProposeEntry()
 			}
 		}

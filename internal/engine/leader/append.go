@@ -122,8 +122,7 @@ func (op *operation) addToBatch() bool {
 	}
 	t, term := op.tenant, op.tenant.term
 	envelope := op.assignOffsets()
-	term.next.reserveBytes(envelope.GetStoredSize())
-	term.next.batch = term.next.scan.AppendRecords(term.next.batch, t.logID, op.request.TenantID, op.key, &envelope, op.request.Records)
+	term.next.draft.AppendRecords(t.logID, op.request.TenantID, op.key, &envelope, op.request.Records)
 	op.finishProposal()
 	return true
 }

@@ -19,7 +19,7 @@ func (s *Set) Audit() Audit {
 		audit.RequestCount += len(requests)
 	}
 	for _, term := range s.terms {
-		audit.BatchBytes += len(term.next.batch)
+		audit.BatchBytes += term.next.draft.GetSizeBytes()
 		audit.RequestCount += term.countBarriers() + len(term.proposals) + term.locks.count + len(term.pending.list())
 		for _, t := range term.tenants {
 			audit.RequestCount += t.queryCount + t.share.CountUploads()

@@ -34,7 +34,7 @@ func (term *Term) ConfirmReads(done func(*fairlogv1.Failure)) {
 // ConfirmProposals is ConfirmReads, but also waits for all that has been proposed so far. An answer
 // that was derived from the leader's state before this call is then true.
 func (term *Term) ConfirmProposals(done func(*fairlogv1.Failure)) {
-	index := term.log.GetLastIndex() + uint64(min(len(term.next.batch), 1))
+	index := term.log.GetLastIndex() + uint64(min(term.next.draft.GetSizeBytes(), 1))
 	term.proposalBarriers = append(term.proposalBarriers, term.makeBarrier(index, done))
 }
 

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -15,6 +14,8 @@ import (
 const (
 	// targetEntryBytes is the size at which an entry is proposed without waiting for the end of the round.
 	targetEntryBytes = 256 << 10
+	// maxIdleCommandBytes keeps the draft of a copied page from being held for reuse.
+	maxIdleCommandBytes = 16 << 10
 	// commitTimeout is how long a proposal or barrier waits before its outcome is reported as unknown.
 	commitTimeout = 5 * time.Second
 )
@@ -24,13 +25,15 @@ type proposal struct {
 	index      uint64
 	round      uint64
 	proposedAt time.Duration
-	scan       *groupstate.Scan
+	draft      *groupstate.Draft
+	buffer     *bufferpool.Buffer // A reference to the payload, once the entry is proposed.
 	operations []*operation
 	callbacks  []func(*fairlogv1.Failure)
 }
 
 // abandon answers the requests with failure. Their keys stay locked, because the entry can still commit.
 func (p *proposal) abandon(failure *fairlogv1.Failure) {
+	p.buffer.Fill() // An answer ends the ownership of the request's memory.
 	for _, op := range p.operations {
 		op.reportFailure(failure)
 	}
@@ -45,7 +48,7 @@ func (p *proposal) abandon(failure *fairlogv1.Failure) {
 func (s *Set) allocateProposal() proposal {
 	last := len(s.idleProposals) - 1
 	if last < 0 {
-		return proposal{scan: &groupstate.Scan{}}
+		return proposal{draft: &groupstate.Draft{}}
 	}
 	idle := s.idleProposals[last]
 	s.idleProposals = s.idleProposals[:last]
@@ -53,33 +56,18 @@ func (s *Set) allocateProposal() proposal {
 }
 
 func (s *Set) recycleProposal(applied proposal) {
-	if len(s.idleProposals) < 4*len(s.terms) {
-		applied.scan.Reset()
+	applied.buffer.Release()
+	if len(s.idleProposals) < 8*len(s.terms) && cap(applied.draft.Commands) <= maxIdleCommandBytes {
+		applied.draft.Reset()
 		clear(applied.operations)
-		s.idleProposals = append(s.idleProposals, proposal{scan: applied.scan, operations: applied.operations[:0]})
+		s.idleProposals = append(s.idleProposals, proposal{draft: applied.draft, operations: applied.operations[:0]})
 	}
 }
 
 // entryBuilder is a Term's next entry, and the counters that its entries draw from.
 type entryBuilder struct {
 	proposal
-	batch         groupstate.Batch
-	buffer        *bufferpool.Buffer // Holds batch, unless a command has outgrown it. May be nil.
-	previousBytes int                // Of the last entry.
-
 	lastUploadID uint64
-}
-
-// reserveBytes makes room in pooled memory for a command with dataBytes.
-func (b *entryBuilder) reserveBytes(dataBytes int) {
-	requiredBytes := len(b.batch) + dataBytes + 3*binary.MaxVarintLen64
-	if requiredBytes <= cap(b.batch) {
-		return
-	}
-	larger := bufferpool.Allocate(max(requiredBytes, b.previousBytes))
-	b.batch = append(larger.Data[:0], b.batch...)
-	b.buffer.Release()
-	b.buffer = larger
 }
 
 func (b *entryBuilder) allocateUploadID() uint64 {
@@ -89,7 +77,7 @@ func (b *entryBuilder) allocateUploadID() uint64 {
 
 // AddCommands adds commands to the next entry. It calls done, unless that is nil, once they have been applied.
 func (term *Term) AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure)) {
-	term.next.batch = append(term.next.batch, commands...)
+	term.next.draft.Commands = append(term.next.draft.Commands, commands...)
 	if done != nil {
 		term.next.callbacks = append(term.next.callbacks, done)
 	}
@@ -98,18 +86,16 @@ func (term *Term) AddCommands(commands groupstate.Batch, done func(*fairlogv1.Fa
 // ProposeEntry proposes the next entry now, and reports whether it had any command.
 func (term *Term) ProposeEntry() bool {
 	next := &term.next
-	if len(next.batch) == 0 || term.isHeld {
+	if next.draft.GetSizeBytes() == 0 || term.isHeld {
 		return false
 	}
-	term.log.Propose(next.batch, next.buffer, next.scan)
-	next.buffer.Release()
+	next.buffer = bufferpool.AllocateUnfilled(next.draft.GetSizeBytes(), next.draft)
+	term.log.Propose(next.buffer.Data, next.buffer, &next.draft.Scan)
 	next.round = term.set.rounds.startedCount + 1
 	next.index, next.proposedAt = term.log.GetLastIndex(), term.set.loop.Now()
 	term.credits.RecordProposal(next.proposedAt, next.index)
 	term.proposals = append(term.proposals, next.proposal)
 	next.proposal = term.set.allocateProposal()
-	next.previousBytes = len(next.batch)
-	next.batch, next.buffer = nil, nil
 	term.clock.isCurrent = false
 	return true
 }

@@ -65,11 +65,11 @@ func (step *importStep) addToBatch() bool {
 	term := step.target.term
 	if step.target.closed != nil {
 		if step.publishedUploadID != 0 { // Its staged chunks would pin the WAL until the term ends.
-			term.next.batch = term.next.batch.AbortUpload(step.publishedUploadID)
+			term.next.draft.Commands = term.next.draft.Commands.AbortUpload(step.publishedUploadID)
 		}
 		return false
 	}
-	term.next.batch = step.add(term.next.batch)
+	term.next.draft.Commands = step.add(term.next.draft.Commands)
 	term.AddCommands(nil, step.done)
 	return true
 }
@@ -155,7 +155,7 @@ func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)
 	i.enqueueSteps(done, newImportStep(0, func(groupstate.Batch) groupstate.Batch {
 		term.takeReading()
 		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: term.clock.elapsed}
-		batch := term.next.batch.Trim(t.logID, source.Start).Activate(t.logID, source)
+		batch := term.next.draft.Commands.Trim(t.logID, source.Start).Activate(t.logID, source)
 		if source.Archive != nil {
 			batch = batch.AdoptArchive(t.logID, source)
 		}
@@ -182,7 +182,7 @@ func (term *Term) PrepareExport(record *metadatapb.Tenant, seal bool, done func(
 	if seal && t.phase == groupstate.Active {
 		t.close(t.refuseAsMoving())
 		t.phase = groupstate.Sealed
-		term.next.batch = term.next.batch.Seal(t.logID)
+		term.next.draft.Commands = term.next.draft.Commands.Seal(t.logID)
 	}
 	term.ConfirmProposals(func(failure *fairlogv1.Failure) { done(term.state.Logs[t.logID], failure) })
 }

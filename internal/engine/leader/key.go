@@ -101,7 +101,7 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 	commitTime := t.assignCommitTime()
 	term.clock.isCurrent = false // A transfer can hold the batch. An append that joins it later must not get this older time.
 	op.resolve.fenceToken = uint64(commitTime)
-	term.next.batch = term.next.batch.Fence(t.logID, op.resolve.query.Key, commitTime)
+	term.next.draft.Commands = term.next.draft.Commands.Fence(t.logID, op.resolve.query.Key, commitTime)
 	op.markProposed()
 }
 

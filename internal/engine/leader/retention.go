@@ -73,7 +73,7 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 	if term.spaceLevel != storage.SpaceFull {
 		term.recordIdleTime()
 		if term.state.MetadataVersion < term.set.metadata.GetPendingDeletionVersion() { // Erasures wait for this entry.
-			term.next.batch = term.next.batch.RequireMetadata(term.set.metadata.GetVersion())
+			term.next.draft.Commands = term.next.draft.Commands.RequireMetadata(term.set.metadata.GetVersion())
 		}
 	}
 	for _, logID := range term.state.ListLogIDs() {
@@ -126,7 +126,7 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 	}
 	awaitsEndOffset := slices.Contains(s.metadata.ListUnconfirmedDeletions(term.groupID), tenantID)
 	if term.state.Logs[logID] != nil && !awaitsEndOffset {
-		term.next.batch = term.next.batch.DropLog(logID).RequireMetadata(s.metadata.GetVersion())
+		term.next.draft.Commands = term.next.draft.Commands.DropLog(logID).RequireMetadata(s.metadata.GetVersion())
 	}
 }
 

@@ -87,9 +87,9 @@ func (t *tenant) getApplied() *groupstate.Log {
 func (t *tenant) ensureLog() {
 	if !t.exists {
 		t.exists = true
-		t.term.next.batch = t.term.next.batch.CreateLog(t.logID, t.record.Id, t.phase)
+		t.term.next.draft.Commands = t.term.next.draft.Commands.CreateLog(t.logID, t.record.Id, t.phase)
 		if t.keyHasher != nil {
-			t.term.next.batch = t.term.next.batch.SetKeyHasher(t.logID, t.keyHasher)
+			t.term.next.draft.Commands = t.term.next.draft.Commands.SetKeyHasher(t.logID, t.keyHasher)
 		}
 	}
 }

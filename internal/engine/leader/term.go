@@ -13,7 +13,7 @@ import (
 
 // Log is the Raft log of a group, as its leader uses it.
 type Log interface {
-	// Propose appends an entry at GetLastIndex()+1, and retains payload, which lies in buffer unless that is nil.
+	// Propose appends an entry at GetLastIndex()+1, and retains payload, which lies in the unfilled buffer.
 	// scan is the *groupstate.Scan to apply it with.
 	Propose(payload []byte, buffer *bufferpool.Buffer, scan any)
 	GetLastIndex() uint64

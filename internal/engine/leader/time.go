@@ -70,7 +70,7 @@ func (term *Term) takeReading() {
 		c.origin = c.clusterTime - int64(s.loop.Now())
 	}
 	if c.elapsed = term.getElapsed(); c.origin != 0 {
-		term.next.batch = term.next.batch.SetElapsed(c.elapsed)
+		term.next.draft.Commands = term.next.draft.Commands.SetElapsed(c.elapsed)
 	}
 }
 

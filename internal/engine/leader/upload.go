@@ -124,14 +124,13 @@ func (c *chunk) addToBatch() bool {
 		return false
 	}
 	u.stagedBytes += uint32(len(c.data))
-	term.next.reserveBytes(len(c.data))
-	term.next.batch = term.next.batch.StageChunk(u.id, c.data)
+	term.next.draft.StageChunk(u.id, c.data)
 	if !isLast {
 		op.recordUploadProgress(op.set.loop.Now())
 		return true
 	}
 	envelope := op.assignOffsets()
-	term.next.batch = term.next.batch.Publish(t.logID, u.id, &envelope)
+	term.next.draft.Commands = term.next.draft.Commands.Publish(t.logID, u.id, &envelope)
 	op.finishProposal()
 	return true
 }
@@ -147,7 +146,7 @@ func (op *operation) releaseUpload() {
 	set.active = slices.DeleteFunc(set.active, func(other *operation) bool { return other == op })
 	if op.stage != stageProposed && u.stagedBytes > 0 {
 		term := op.tenant.term
-		term.next.batch = term.next.batch.AbortUpload(u.id)
+		term.next.draft.Commands = term.next.draft.Commands.AbortUpload(u.id)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -165,8 +166,8 @@ func (g *group) handleNodeLoss(nodeID uint32) {
 }
 
 // AppendRecord implements replica.Host.
-func (g *group) AppendRecord(header, payload []byte) wal.Location {
-	location := g.node.appendRecord(header, payload, recordReplica, uint64(g.id))
+func (g *group) AppendRecord(header, payload []byte, buffer *bufferpool.Buffer) wal.Location {
+	location := g.node.store.WAL.AppendShared(g.node.encodePrefix(header, recordReplica, uint64(g.id)), payload, buffer)
 	g.node.raftPosition = location.End()
 	return location
 }

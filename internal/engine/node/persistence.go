@@ -36,13 +36,18 @@ type persistence struct {
 	metadataVersion      uint64 // Of the last checkpoint.
 	savedMetadataVersion uint64 // A durable checkpoint holds at least this version.
 	isSavingMetadata     bool
-	prefix               []byte // Scratch space of appendRecord.
+	prefix               []byte // Scratch space of encodePrefix.
 }
 
 // appendRecord writes a WAL record that consists of fields, header and payload.
 func (n *Node) appendRecord(header, payload []byte, fields ...uint64) wal.Location {
+	return n.store.WAL.Append(n.encodePrefix(header, fields...), payload)
+}
+
+// encodePrefix returns fields followed by header, in memory that the next call reuses.
+func (n *Node) encodePrefix(header []byte, fields ...uint64) []byte {
 	n.persistence.prefix = append(codec.AppendUvarints(n.persistence.prefix[:0], fields...), header...)
-	return n.store.WAL.Append(n.persistence.prefix, payload)
+	return n.persistence.prefix
 }
 
 // CaptureState implements storage.Source.

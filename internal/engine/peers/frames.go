@@ -69,6 +69,7 @@ func (s *Set) queueMessage(p *Peer, message *replica.Message) {
 	for _, entry := range message.Entries {
 		box.sizeBytes += len(entry.Data)
 		if len(entry.Data) <= maxInlineBytes {
+			entry.Buffer.Fill()
 			box.buffer = append(box.buffer, entry.Data...)
 		} else {
 			box.closePart()

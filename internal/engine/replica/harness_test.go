@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -73,7 +74,7 @@ func (m *testMember) readRange(location wal.Location) []byte {
 	return slices.Clone(m.walBytes[location.Position:location.End()])
 }
 
-func (m *testMember) AppendRecord(header, payload []byte) wal.Location {
+func (m *testMember) AppendRecord(header, payload []byte, _ *bufferpool.Buffer) wal.Location {
 	location := wal.Location{Position: uint64(len(m.walBytes)), Length: uint32(len(header) + len(payload))}
 	m.walBytes, m.records = append(append(m.walBytes, header...), payload...), append(m.records, location)
 	return location

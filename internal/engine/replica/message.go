@@ -16,6 +16,7 @@ type Entry struct {
 	Type raftpb.EntryType
 	Data []byte
 	// Buffer, unless nil, holds Data. Whoever keeps Data beyond the call that passed the entry must retain it.
+	// Whoever reads Data must fill it first.
 	Buffer *bufferpool.Buffer
 	// Decoded is what the host has derived from Data, or nil. The replica passes it back when it applies the entry.
 	Decoded any

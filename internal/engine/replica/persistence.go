@@ -17,16 +17,16 @@ const (
 	recordSnapshot = 3 // an encoded Snapshot
 )
 
-func (r *Replica) writeRecord(payload []byte, fields ...uint64) wal.Location {
+func (r *Replica) writeRecord(content Entry, fields ...uint64) wal.Location {
 	r.header = codec.AppendUvarints(r.header[:0], fields...)
-	location := r.host.AppendRecord(r.header, payload)
+	location := r.host.AppendRecord(r.header, content.Data, content.Buffer)
 	r.writtenPosition = location.End()
 	return location
 }
 
 // writeEntry stores the commit index with the entry, so a change of it alone costs no write.
 func (r *Replica) writeEntry(index uint64, entry Entry, commitIndex uint64) {
-	location := r.writeRecord(entry.Data, recordEntry, index, entry.Term, uint64(entry.Type), index-min(commitIndex, index))
+	location := r.writeRecord(entry, recordEntry, index, entry.Term, uint64(entry.Type), index-min(commitIndex, index))
 	r.log.putEntry(index, entry, location)
 }
 
@@ -34,14 +34,14 @@ func (r *Replica) writeEntry(index uint64, entry Entry, commitIndex uint64) {
 func (r *Replica) writeToLog(message *raftpb.Message) {
 	if term, vote := message.GetTerm(), message.GetVote(); message.Term != nil && (term != r.log.term || vote != r.log.vote) {
 		r.log.term, r.log.vote = term, vote
-		r.writeRecord(nil, recordVote, term, vote)
+		r.writeRecord(Entry{}, recordVote, term, vote)
 	}
 	if message.Snapshot != nil {
 		snapshot, err := DecodeSnapshot(message.Snapshot.Data)
 		if err != nil {
 			panic(fmt.Sprintf("group %d: raft returned another snapshot than it was given: %v", r.groupID, err))
 		}
-		r.writeRecord(message.Snapshot.Data, recordSnapshot)
+		r.writeRecord(Entry{Data: message.Snapshot.Data}, recordSnapshot)
 		r.installSnapshot(snapshot)
 	}
 	for _, stub := range message.Entries {

@@ -26,8 +26,8 @@ import (
 
 // Host connects a replica to its node. Its methods must not call the replica's mutating methods.
 type Host interface {
-	// AppendRecord writes a WAL record that ends with header and payload, for Replay.
-	AppendRecord(header, payload []byte) wal.Location
+	// AppendRecord writes a WAL record that ends with header and payload, for Replay. buffer is as in an Entry.
+	AppendRecord(header, payload []byte, buffer *bufferpool.Buffer) wal.Location
 	// ReadCached copies a range of the WAL if it is in memory.
 	ReadCached(location wal.Location, destination []byte) bool
 	// ReadRecords reads whole WAL records, and calls done later, with nil if they cannot be read.
@@ -346,6 +346,7 @@ func (r *Replica) changeRole(state *raft.SoftState) {
 func (r *Replica) applyThrough(commitIndex uint64) {
 	for r.log.appliedIndex < commitIndex {
 		entry := r.log.takeNextToApply()
+		entry.Buffer.Fill()
 		if entry.Type != raftpb.EntryNormal {
 			entry.Data, entry.Decoded = r.applyChange(entry.Data), nil
 		}

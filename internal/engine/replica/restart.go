@@ -50,7 +50,7 @@ func (r *Replica) ListPendingVoters() []uint64 {
 func (r *Replica) AbstainThrough(term uint64) {
 	if term > r.log.term || term == r.log.term && r.log.vote == 0 {
 		r.log.term, r.log.vote = term, r.id
-		r.writeRecord(nil, recordVote, term, r.id)
+		r.writeRecord(Entry{}, recordVote, term, r.id)
 	}
 }
 

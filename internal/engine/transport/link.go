@@ -111,6 +111,7 @@ func (b *writeBatch) encode() [][]byte {
 	b.headers, b.vector = slices.Grow(b.headers[:0], len(b.frames)*frameHeaderBytes), b.vector[:0]
 	parts := b.parts
 	for _, frame := range b.frames {
+		bufferpool.FillAll(frame.buffers)
 		b.headers = appendFrameHeader(b.headers, uint32(frame.size), parts[:frame.partCount])
 		b.vector = append(append(b.vector, b.headers[len(b.headers)-frameHeaderBytes:]), parts[:frame.partCount]...)
 		parts = parts[frame.partCount:]

@@ -43,7 +43,7 @@ type Transport interface {
 	SetAddress(nodeID uint32, address string)
 	// Send queues the concatenation of parts as one frame. The caller may reuse the outer slice, but
 	// must never modify the bytes. The frame is dropped if the peer is unreachable or its queue is full.
-	// Send retains buffers, which hold some of the parts, for as long as it needs them.
+	// Send retains buffers, which hold some of the parts, for as long as it needs them, and fills them before it reads.
 	Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer)
 	// GetPeerState describes the connections to a node.
 	GetPeerState(nodeID uint32) PeerState

@@ -27,6 +27,7 @@ type Buffer struct {
 
 	referenceCount atomic.Int32
 	pool           *sync.Pool
+	fill           fillState
 }
 
 // Allocate returns a buffer with one reference and sizeBytes of arbitrary content.

@@ -1,6 +1,9 @@
 package bufferpool
 
-import "testing"
+import (
+	"sync"
+	"testing"
+)
 
 func TestBufferIsNotReusedWhileItHasAReference(t *testing.T) {
 	for _, sizeBytes := range []int{0, 1, 256, 257, 1 << 21, 1<<21 + 1} {
@@ -25,4 +28,30 @@ func TestUseOfReleasedBufferPanics(t *testing.T) {
 			use(released)
 		})
 	}
+}
+
+type countingFiller struct{ callCount byte }
+
+func (f *countingFiller) FillBuffer(data []byte) {
+	f.callCount++
+	data[0] = f.callCount
+}
+
+func TestConcurrentReadersFillEachBufferOnce(t *testing.T) {
+	buffers := make([]*Buffer, 1000)
+	for index := range buffers {
+		buffers[index] = AllocateUnfilled(1, &countingFiller{})
+	}
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			FillAll(buffers)
+			for index, b := range buffers {
+				if b.Data[0] != 1 {
+					t.Errorf("buffer %d was filled %d times, expected once", index, b.Data[0])
+				}
+			}
+		})
+	}
+	readers.Wait()
 }

@@ -23,8 +23,9 @@ const (
 
 // bufferMemory is the reusable part of a buffer.
 type bufferMemory struct {
-	data []byte
-	page *vfs.HugePage // Keeps data mapped; nil if data is on the Go heap.
+	data     []byte
+	page     *vfs.HugePage // Keeps data mapped; nil if data is on the Go heap.
+	deferred *deferredCopies
 }
 
 // buffer is the image of consecutive frames of one segment.
@@ -46,6 +47,7 @@ func (l bufferList) findBytes(location Location) ([]byte, bool) {
 	if index < 0 || location.End()-l[index].position > uint64(len(l[index].data)) {
 		return nil, false
 	}
+	l[index].completeCopies(location.End())
 	return l[index].data[location.Position-l[index].position:][:location.Length], true
 }
 
@@ -96,6 +98,12 @@ func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
 	} else {
 		memory.data = vfs.AllocateAligned(int(max(c.bufferBytes, vfs.AlignUp(frameBytes))))
 	}
+	if memory.deferred == nil {
+		memory.deferred = &deferredCopies{}
+	}
+	if index := len(c.buffers) - maxDeferringBufferCount; index >= 0 {
+		c.buffers[index].completeCopies(position)
+	}
 	added := &buffer{bufferMemory: memory, position: position, limit: min(position+uint64(len(memory.data)), segmentLimit)}
 	c.buffers = append(c.buffers, added)
 	c.sizeBytes += len(memory.data)
@@ -135,7 +143,7 @@ func (c *cache) allocateMemory() (allocated []bufferMemory) {
 	}
 	page := vfs.AllocateHugePage()
 	for data := range slices.Chunk(page.Data, maxBufferBytes) {
-		allocated = append(allocated, bufferMemory{data, page})
+		allocated = append(allocated, bufferMemory{data: data, page: page})
 	}
 	return allocated
 }

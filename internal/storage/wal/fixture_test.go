@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/disktest"
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -61,7 +62,14 @@ func (f *fixture) appendRecord(sizeBytes int) testRecord {
 	payload := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8([32]byte{byte(f.random.Uint32()), byte(f.random.Uint32())}).Read(payload)
 	split := f.random.IntN(sizeBytes + 1)
-	appended := testRecord{f.Append(payload[:split], payload[split:]), payload}
+	appended := testRecord{payload: payload}
+	if len(f.records)%3 == 0 {
+		appended.location = f.Append(payload[:split], payload[split:])
+	} else {
+		source := bufferpool.AllocateUnfilled(sizeBytes-split, bytesFiller(payload[split:]))
+		appended.location = f.AppendShared(payload[:split], source.Data, source)
+		source.Release()
+	}
 	f.records = append(f.records, appended)
 	return appended
 }
@@ -130,3 +138,7 @@ func (f *fixture) getSegmentPath(position uint64) string {
 func (f *fixture) flipBit(position uint64) {
 	disktest.Check(f.disk.FlipBit(f.getSegmentPath(position), f.layout.getOffset(position), f.random.IntN(8)))
 }
+
+type bytesFiller []byte
+
+func (b bytesFiller) FillBuffer(data []byte) { copy(data, b) }

@@ -223,6 +223,7 @@ func (w *WAL) writeFrames(segment *segmentFile, frames []frame, syncedPosition u
 		if w.layout.getNumber(frame.position) != segment.number {
 			continue
 		}
+		frame.buffer.completeCopies(frame.end)
 		offset := w.layout.getOffset(frame.position)
 		for blocks := range slices.Chunk(frame.encodeFrame(w.options.Salt, syncedPosition), maxBufferBytes) {
 			if _, err := segment.file.WriteAt(blocks, offset); err != nil {

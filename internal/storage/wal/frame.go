@@ -16,7 +16,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// frame is a frame in memory. Append writes the record lengths and payloads; encodeFrame writes
+// frame is a frame in memory. Append or a deferred copy writes the record lengths and payloads; encodeFrame writes
 // all other bytes, in a job, so the loop can read payloads meanwhile.
 type frame struct {
 	buffer                     *buffer

@@ -34,6 +34,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -121,6 +122,7 @@ type WAL struct {
 	openFrame    frame // Receives appends. Its buffer is nil if there is none.
 	sealedFrames []frame
 	cache        cache
+	header       []byte // Scratch space of AppendShared.
 
 	flushes        []*flush // Running, oldest first.
 	isWritingAhead bool
@@ -157,6 +159,31 @@ func (w *WAL) Append(parts ...[]byte) Location {
 	for _, part := range parts {
 		length += len(part)
 	}
+	location := w.reserveRecord(length)
+	destination := w.openFrame.buffer.data[location.Position-recordHeaderBytes-w.openFrame.buffer.position:]
+	binary.LittleEndian.PutUint32(destination, uint32(length))
+	destination = destination[recordHeaderBytes:]
+	for _, part := range parts {
+		destination = destination[copy(destination, part):]
+	}
+	return location
+}
+
+// AppendShared is Append for a payload that lies in source, unless that is nil. It retains source, and leaves
+// filling and copying it to the flush.
+func (w *WAL) AppendShared(header, payload []byte, source *bufferpool.Buffer) Location {
+	if source == nil {
+		return w.Append(header, payload)
+	}
+	location := w.reserveRecord(len(header) + len(payload))
+	w.header = binary.LittleEndian.AppendUint64(w.header[:0], uint64(location.Length)) // The length, and room for the checksum.
+	w.header = append(w.header, header...)
+	w.openFrame.buffer.deferCopy(location.Position-recordHeaderBytes, w.header, payload, source)
+	return location
+}
+
+// reserveRecord adds a record of length bytes to the open frame, and writes none of them.
+func (w *WAL) reserveRecord(length int) Location {
 	recordBytes := uint64(recordHeaderBytes + length)
 	if w.openFrame.buffer == nil || w.openFrame.end+recordBytes > w.openFrame.buffer.limit {
 		if length > w.GetMaxRecordBytes() {
@@ -165,12 +192,6 @@ func (w *WAL) Append(parts ...[]byte) Location {
 		w.startFrame(recordBytes)
 	}
 	frame := &w.openFrame
-	destination := frame.buffer.data[frame.end-frame.buffer.position:]
-	binary.LittleEndian.PutUint32(destination, uint32(length))
-	destination = destination[recordHeaderBytes:]
-	for _, part := range parts {
-		destination = destination[copy(destination, part):]
-	}
 	location := Location{frame.end + recordHeaderBytes, uint32(length)}
 	frame.end += recordBytes
 	frame.buffer.end, w.endPosition = frame.end, frame.end

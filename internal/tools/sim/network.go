@@ -94,7 +94,8 @@ func (p *process) closeConnections() {
 	}
 }
 
-func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte, _ ...*bufferpool.Buffer) {
+func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte, buffers ...*bufferpool.Buffer) {
+	bufferpool.FillAll(buffers)
 	s, frame := p.simulation, bytes.Join(parts, nil)
 	s.checkFrame(p, frame)
 	l := s.getLink(p.machine.id, nodeID)

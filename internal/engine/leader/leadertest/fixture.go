@@ -104,6 +104,7 @@ func (f *Fixture) Commit() {
 		f.unapplied, f.confirmedRound = nil, f.startedRound
 		for _, entry := range entries {
 			f.appliedIndex++
+			entry.Buffer.Fill()
 			f.State.Apply(&f.indexes, f.appliedIndex, 1, entry.Data, entry.Decoded.(*groupstate.Scan), f.store.WAL.Append(entry.Data))
 			f.Term.HandleApplied(f.appliedIndex)
 		}
