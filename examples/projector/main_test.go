@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/examples/internal/connection"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startCluster sets the environment variables with which the examples connect.
+func startCluster(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "fairlog")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/fairlog").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binary, GroupCount: 1})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	t.Setenv("FAIRLOG_ENDPOINTS", strings.Join(cluster.GetEndpoints(), ","))
+	t.Setenv("FAIRLOG_TOKEN", cluster.GetAdminToken())
+	t.Setenv("FAIRLOG_CA_FILE", "")
+}
+
+func TestProjectorDoesNotResumeInARecreatedTenant(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the fairlog binary")
+	}
+	startCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	fairlog, err := connection.NewClient(ctx)
+	requireNoError(t, err)
+	defer func() { _ = fairlog.Close() }()
+	createTenant := func(transferCount int) {
+		_, err := fairlog.Cluster().CreateTenant(ctx, &fairlogv1.CreateTenantRequest{Name: "west"})
+		requireNoError(t, err)
+		for range transferCount {
+			_, err := fairlog.AppendRecord(ctx, "west", []byte(`{"from": "external", "to": "checking", "amountCents": 1}`))
+			requireNoError(t, err)
+		}
+	}
+	statePath := filepath.Join(t.TempDir(), "projection.json")
+	checkProjection := func(transferLimit int, expectedErr error) {
+		actualErr := runProjector(ctx, []string{"west"}, statePath, transferLimit)
+		state, err := loadProjection(statePath)
+		requireNoError(t, err)
+		if !errors.Is(actualErr, expectedErr) || state.TransferCount != 3 {
+			t.Fatalf("error = %v after %d transfers, expected %v after 3", actualErr, state.TransferCount, expectedErr)
+		}
+	}
+
+	createTenant(3)
+	checkProjection(3, errLimitReached)
+	_, err = fairlog.Cluster().DeleteTenant(ctx, &fairlogv1.DeleteTenantRequest{Name: "west"})
+	requireNoError(t, err)
+	createTenant(5)
+	checkProjection(5, client.ErrTenantNotFound)
+}
