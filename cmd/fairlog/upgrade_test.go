@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -48,22 +47,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	c.checkCommand("cluster update --latency-target 25ms", "", 0, "")
 	err = check.Wait()
 	t.Logf("fairlog check of the previous release:\n%s", &output)
-	if err != nil {
-		c.checkOnlyUnknownFields(output.String())
-	}
+	c.requireNoError(err)
 	stopAppends()
 
 	// A machine with the previous release replaces the disk of node 6.
 	c.requireNoError(errors.Join(c.Wipe(6), c.SetBinary(6, *previousBinary), c.Restart(6)))
 	c.waitForOutput("status", "node 6 supports only format version 1")
-}
-
-// checkOnlyUnknownFields accepts one kind of violation: the previous checker refuses a JSON response with a new field.
-func (c *processCluster) checkOnlyUnknownFields(output string) {
-	recorded, err := os.ReadFile(filepath.Join(c.directory, "history.jsonl"))
-	c.requireNoError(err)
-	expected := fmt.Sprintf("by check: map[response:%d]\n", bytes.Count(recorded, []byte("unknown field")))
-	if !strings.HasSuffix(output, expected) {
-		c.t.Errorf("the checker has found other violations, expected only %q", expected)
-	}
 }
