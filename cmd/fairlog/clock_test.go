@@ -10,22 +10,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
-func startClusterWithClockOffset(t *testing.T, offset time.Duration) (runner *commandRunner, setOffset func(time.Duration)) {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Directory: t.TempDir(), Temporary: true, GroupCount: 1, EnableFaultInjection: true,
-		ExtraArguments: []string{"--inject-clock-offset=" + offset.String()},
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = cluster.Stop() })
-	runner = newClusterRunner(t, cluster)
-	return runner, func(offset time.Duration) {
-		for _, node := range cluster.GetDescription().Nodes {
-			request := &fairlogv1.SetFaultsRequest{ClockOffset: durationpb.New(offset)}
-			runner.requireNoError(cluster.SetFaults(runner.newContext(), node.ID, request))
-		}
+func (c *processCluster) setClockOffset(offset time.Duration, nodeIDs ...uint32) {
+	for _, nodeID := range nodeIDs {
+		c.requireNoError(c.SetFaults(c.newContext(), nodeID, &fairlogv1.SetFaultsRequest{ClockOffset: durationpb.New(offset)}))
 	}
 }
 
@@ -40,20 +27,28 @@ func (r *commandRunner) waitForRetention(tenant string) {
 	}
 }
 
-func TestWrongClocksOnAllNodesExpireNothingEarlyOrLate(t *testing.T) {
+func TestWrongClocksExpireNothingEarlyOrLateUnderLoad(t *testing.T) {
 	for _, startOffset := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
-		runner, setOffset := startClusterWithClockOffset(t, startOffset)
-		runner.checkCommand("tenant create retained --retention-age 1h", "", 0, "")
-		runner.checkCommand("tenant create expiring --retention-age 1s", "", 0, "")
-		runner.checkCommand("append retained", "payment\n", 0, "appended")
-		runner.checkCommand("append expiring --key payment", "payment\n", 0, "appended")
-		for _, offset := range []time.Duration{0, 3650 * dayDuration} {
-			setOffset(offset)
-			runner.checkCommand("append expiring", "event\n", 0, "appended")
-			runner.waitForRetention("expiring")
-			runner.checkStdout("read retained", "payment\n")
-			runner.checkCommand("append expiring --key payment", "payment\n", 0, "duplicate")
-		}
-		runner.checkCommand("status", "", 0, "The clock of node 3 is")
+		t.Run(startOffset.String(), func(t *testing.T) {
+			c := startProcessCluster(t, localcluster.Options{
+				GroupCount: 2, EnableFaultInjection: true, ExtraArguments: []string{"--inject-clock-offset=" + startOffset.String()},
+			})
+			c.checkCommand("tenant create retained --retention-age 1h --group 1", "", 0, "")
+			c.checkCommand("tenant create expiring --retention-age 1s --group 1", "", 0, "")
+			stopAppends := c.startAppends("retained")
+			c.checkCommand("append expiring --key payment", "payment\n", 0, "appended")
+			checkExpiry := func() {
+				c.checkCommand("append expiring", "event\n", 0, "appended")
+				c.waitForRetention("expiring")
+				c.checkCommand("append expiring --key payment", "payment\n", 0, "duplicate")
+			}
+			c.setClockOffset(3650*dayDuration, 2, 3)
+			checkExpiry()
+			c.checkCommand("status", "", 0, "The clock of node 3 is")
+			c.setClockOffset(0, 1, 2, 3)
+			c.checkCommand("tenant move expiring 2", "", 0, "")
+			checkExpiry()
+			stopAppends()
+		})
 	}
 }

@@ -256,3 +256,14 @@ func TestFutureCommitTimesAreCorrected(t *testing.T) {
 		}
 	})
 }
+
+func TestKeyOfATrimmedAppendOutlivesWrongClocks(t *testing.T) {
+	runWithEachClockFault(t, func(s *script, injectFault func()) {
+		injectFault()
+		trimmed := s.newPayment()
+		s.store(trimmed)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.setAllClocks(0)
+		s.submitTo(s.getTenantLeader(), trimmed).expectSuccess() // The idempotency check fails a second copy.
+	})
+}
