@@ -37,7 +37,7 @@ reference for `first_sent_time`. Only the first needs a wall clock.
 
 ## Faults that outlasted their correction
 Two remained. If the clocks were ahead both at a key's write and at its expiry, two of the three estimates stayed wrong, and the tenant refused every new key
-(seeds 1048016 and 1069711 at c8b6bc7). And a log that was written while all clocks were ahead kept future dates: at 1/64, two days took 128 days to correct.
+(seeds 1048016 and 1069711 at c8b6bc7 plus b81f01f, which pass there with the change below). And a log that was written while all clocks were ahead kept future dates: at 1/64, two days took 128 days to correct.
 
 **The median is gone.** Its second estimate was wrong so easily because "settled" was a flag that a node never cleared. A horizon is now dated only by a time that the
 wall clocks have confirmed for the last 10 minutes. That date alone decides, and the leader replaces it when a confirmed time contradicts it.

@@ -31,7 +31,7 @@ func SkipLostHistory(last replica.Position, random *rand.Rand) replica.Position 
 }
 
 // Salvage makes the applied state of a dissolved replica describe what its node stores. The two differ during a
-// catch-up or a move: records arrive before their keys, keys can be newer than the last record, and
+// catch-up or a move: copied records and keys can be ahead of the state, keys ahead of the records, and
 // a snapshot frees trimmed records first. A Salvage can be repeated after an error or a crash.
 type Salvage struct {
 	Indexes *groupstate.Indexes

@@ -199,8 +199,8 @@ func TestShortFloodIsAheadOfItsGuaranteeAndASteadyRateIsNot(t *testing.T) {
 		recorder, _ := startRecorder()
 		meter := recorder.NewMeter(1)
 		meter.GuaranteedRate = 10_000
-		for index := range time.Duration(50) { // Half of the guaranteed rate over a period.
-			meter.RecordArrival(1000, index*interval)
+		for index := range 50 { // Half of the guaranteed rate over a period.
+			meter.RecordArrival(1000, time.Duration(index)*interval)
 		}
 		if actual := meter.IsAheadOfGuarantee(50 * interval); actual != expected {
 			t.Errorf("IsAheadOfGuarantee with an append every %v = %t, expected %t", interval, actual, expected)
