@@ -17,22 +17,34 @@ type resultBatch struct {
 // UnmarshalVTUnsafe replaces Results. The codec calls it.
 func (b *resultBatch) UnmarshalVTUnsafe(data []byte) error {
 	b.Results = b.Results[:0]
-	for len(data) > 0 {
-		number, wireType, fieldBytes := protowire.ConsumeField(data)
-		if fieldBytes < 0 {
-			return protowire.ParseError(fieldBytes)
-		}
-		if number == resultsFieldNumber && wireType == protowire.BytesType {
-			_, _, tagBytes := protowire.ConsumeTag(data)
-			message, _ := protowire.ConsumeBytes(data[tagBytes:])
-			if err := b.addResult().UnmarshalVTUnsafe(message); err != nil {
-				return err
-			}
-		}
-		data = data[fieldBytes:]
-	}
-	return nil
+	decodeResult := func(message []byte) error { return b.addResult().UnmarshalVTUnsafe(message) }
+	return splitFields(data, resultsFieldNumber, decodeResult, ignoreField)
 }
+
+// splitFields passes each message in repeatedField of data to visitMessage, and each other field, with its tag,
+// to visitField. It stops at the first error.
+func splitFields(data []byte, repeatedField protowire.Number, visitMessage, visitField func([]byte) error) (err error) {
+	for len(data) > 0 && err == nil {
+		number, wireType, tagBytes := protowire.ConsumeTag(data)
+		if tagBytes < 0 {
+			return protowire.ParseError(tagBytes)
+		}
+		valueBytes := protowire.ConsumeFieldValue(number, wireType, data[tagBytes:])
+		switch {
+		case valueBytes < 0:
+			return protowire.ParseError(valueBytes)
+		case number == repeatedField && wireType == protowire.BytesType:
+			message, _ := protowire.ConsumeBytes(data[tagBytes:])
+			err = visitMessage(message)
+		default:
+			err = visitField(data[:tagBytes+valueBytes])
+		}
+		data = data[tagBytes+valueBytes:]
+	}
+	return err
+}
+
+func ignoreField([]byte) error { return nil }
 
 // addResult extends Results by an empty message.
 func (b *resultBatch) addResult() *fairlogv1.AppendResult {

@@ -86,7 +86,7 @@ type tailStream struct {
 // tailEvent is a response of a stream, or the error that ended it.
 type tailEvent struct {
 	stream   *tailStream
-	response *fairlogv1.TailResponse
+	response *tailPage
 	err      error
 }
 
@@ -190,8 +190,8 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 	}
 	rpc, err := fairlogv1.NewLogServiceClient(connection).Tail(ctx, request)
 	for err == nil {
-		var response *fairlogv1.TailResponse
-		if response, err = rpc.Recv(); err == nil {
+		response := new(tailPage)
+		if err = rpc.RecvMsg(response); err == nil {
 			t.postEvent(ctx, tailEvent{stream: stream, response: response})
 			err = ctx.Err()
 		}
@@ -206,7 +206,7 @@ func (t *tail) postEvent(ctx context.Context, event tailEvent) {
 	}
 }
 
-func (t *tail) handleResponse(stream *tailStream, response *fairlogv1.TailResponse) error {
+func (t *tail) handleResponse(stream *tailStream, response *tailPage) error {
 	cursor := t.cursors[response.Tenant]
 	if cursor == nil || cursor.stream != stream {
 		return nil
@@ -215,14 +215,14 @@ func (t *tail) handleResponse(stream *tailStream, response *fairlogv1.TailRespon
 		t.relocateCursor(cursor, response.Failure)
 		return nil
 	}
-	if len(response.Records) == 0 {
+	if len(response.records) == 0 {
 		return nil
 	}
-	if actual, expected := response.Records[0].Offset, cursor.position.Offset; actual != expected {
+	if actual, expected := response.records[0].Offset, cursor.position.Offset; actual != expected {
 		return NewError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "tail of tenant %q received offset %d, expected %d", response.Tenant, actual, expected))
 	}
 	cursor.position.LogEpoch, cursor.position.Offset = response.LogEpoch, response.NextOffset
-	return t.handleBatch(cursor.newBatch(convertRecords(response.Records), nil))
+	return t.handleBatch(cursor.newBatch(response.records, nil))
 }
 
 // endStream relocates the tenants of a stream that has failed with err.

@@ -28,7 +28,8 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, err
 	if !request.Since.IsZero() {
 		message.Since = timestamppb.New(request.Since)
 	}
-	response, err := c.sendRead(ctx, message, request.Retry)
+	response, err := invokeLeader[readPage](ctx, c, fairlogv1.LogService_Read_FullMethodName, message,
+		&message.TenantId, request.Retry)
 	if err == nil && message.Since != nil && response.LogEpoch == 0 {
 		err = newArgumentError("the node has format version 1, and ignores Since")
 	}
@@ -36,7 +37,7 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, err
 		return ReadResult{}, err
 	}
 	return ReadResult{
-		Records:      convertRecords(response.Records),
+		Records:      response.records,
 		NextPosition: Position{TenantID: message.TenantId, LogEpoch: response.LogEpoch, Offset: response.NextOffset},
 		NextOffset:   response.NextOffset, StartOffset: response.StartOffset, EndOffset: response.EndOffset,
 	}, nil
@@ -59,7 +60,9 @@ func (c *Client) LookupKey(ctx context.Context, request KeyRequest) (KeyResult, 
 
 // ForwardRead is Read for a protobuf request.
 func (c *Client) ForwardRead(ctx context.Context, request *fairlogv1.ReadRequest) (*fairlogv1.ReadResponse, error) {
-	return c.sendRead(ctx, request.CloneVT(), nil)
+	request = request.CloneVT()
+	return invokeLeader[fairlogv1.ReadResponse](ctx, c, fairlogv1.LogService_Read_FullMethodName, request,
+		&request.TenantId, nil)
 }
 
 // ForwardTrim is Trim for a protobuf request.
@@ -76,10 +79,6 @@ func (c *Client) ForwardResolveKey(ctx context.Context, request *fairlogv1.KeyRe
 // ForwardLookupKey is LookupKey for a protobuf request.
 func (c *Client) ForwardLookupKey(ctx context.Context, request *fairlogv1.KeyRequest) (*fairlogv1.KeyResponse, error) {
 	return c.sendKeyRequest(ctx, fairlogv1.LogService_LookupKey_FullMethodName, request.CloneVT(), nil)
-}
-
-func (c *Client) sendRead(ctx context.Context, request *fairlogv1.ReadRequest, policy *RetryPolicy) (*fairlogv1.ReadResponse, error) {
-	return invokeLeader[fairlogv1.ReadResponse](ctx, c, fairlogv1.LogService_Read_FullMethodName, request, &request.TenantId, policy)
 }
 
 func (c *Client) sendKeyRequest(ctx context.Context, method string, request *fairlogv1.KeyRequest, policy *RetryPolicy) (*fairlogv1.KeyResponse, error) {
@@ -143,20 +142,4 @@ func withoutForwarding(ctx context.Context) context.Context {
 // clampMaxBytes converts without wrapping around. The server checks the range.
 func clampMaxBytes(maxBytes int) uint32 {
 	return uint32(min(max(int64(maxBytes), 0), math.MaxUint32))
-}
-
-func convertRecords(messages []*fairlogv1.Record) []Record {
-	records := make([]Record, len(messages))
-	for index, message := range messages {
-		records[index] = Record{
-			Offset:            message.Offset,
-			Data:              message.Data[:len(message.Data):len(message.Data)], // An append to Data must not overwrite the next record.
-			CommitTime:        message.CommitTime.AsTime(),
-			Key:               joinKey(message.IdempotencyKey, message.BinaryIdempotencyKey),
-			Headers:           message.Headers,
-			AppendFirstOffset: message.AppendFirstOffset,
-			AppendRecordCount: message.AppendRecordCount,
-		}
-	}
-	return records
 }
