@@ -6,7 +6,7 @@ import (
 )
 
 func TestBudgetFollowsAllocationRate(t *testing.T) {
-	for bytesPerSecond, expectedBytes := range map[float64]uint64{1e3: 100e6, 200e6: 200e6, 5e9: 400e6} {
+	for bytesPerSecond, expectedBytes := range map[float64]uint64{1e3: 100e6, 200e6 / targetInterval.Seconds(): 200e6, 5e9: 400e6} {
 		now := time.Now()
 		current := budget{minBytes: 100e6, maxBytes: 400e6}.computeNext(now)
 		for range 40 {

@@ -178,8 +178,8 @@ func withOutcome(failure *fairlogv1.Failure, outcome fairlogv1.Outcome) *fairlog
 	return failure
 }
 
-// isTransient reports whether a later attempt can succeed without a change by the caller.
-func isTransient(reason fairlogv1.Reason) bool {
+// IsTransient reports whether a later attempt can succeed without a change by the caller.
+func IsTransient(reason fairlogv1.Reason) bool {
 	switch reason {
 	case fairlogv1.Reason_THROTTLED, fairlogv1.Reason_NOT_LEADER, fairlogv1.Reason_UNAVAILABLE,
 		fairlogv1.Reason_TENANT_MOVING, fairlogv1.Reason_TIMEOUT, fairlogv1.Reason_LEADERSHIP_LOST,

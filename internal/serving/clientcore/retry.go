@@ -46,7 +46,7 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 	default:
 	}
 
-	if !isRedirect && !isTransient(failure.Reason) {
+	if !isRedirect && !IsTransient(failure.Reason) {
 		c.finishCall(call, failure, nil)
 	} else if cause := c.getEndCause(call); cause != nil {
 		c.finishEndedCall(call, cause)

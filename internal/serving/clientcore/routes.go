@@ -159,7 +159,7 @@ func (c *Client) applyResolution(tenants []*tenant, startTime time.Duration, res
 			tenant.id, tenant.group = route.TenantId, c.groups[route.GroupId]
 		} else if failure == nil {
 			refusal = fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %q does not exist, or the token is for another tenant", tenant.name)
-		} else if !isTransient(failure.Reason) {
+		} else if !IsTransient(failure.Reason) {
 			refusal = withOutcome(failure, fairlogv1.Outcome_NOT_STORED)
 		}
 		if tenant.group == nil {

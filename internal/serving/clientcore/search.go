@@ -133,7 +133,7 @@ func (c *Client) applySearchResponse(group *group, tenant *tenant, node *node, r
 	case reason == fairlogv1.Reason_CONNECTION_LOST:
 		c.markNodeDown(node, failure)
 		return
-	case isTransient(reason):
+	case IsTransient(reason):
 		return
 	}
 	node.responseTime = c.now

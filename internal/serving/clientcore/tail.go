@@ -151,7 +151,7 @@ func (t *tail) handleLocation(call *call) error {
 		return nil
 	}
 	failure := GetFailure(call.err)
-	if isTransient(failure.Reason) || isCredentialFailure(failure) {
+	if IsTransient(failure.Reason) || isCredentialFailure(failure) {
 		return call.err
 	}
 	delete(t.cursors, call.request.Tenant)

@@ -53,8 +53,11 @@ type Gate struct {
 	inbox         inbox
 	shared        *Account
 	anonymous     *Account
+	handshakes    *Account
 	delayedCount  atomic.Int32 // Accounts that wait for processor time.
 	delayedWeight atomic.Int64 // The sum of their weights.
+
+	countBusyGoroutines func() int
 
 	mutex      sync.RWMutex
 	accounts   map[uint64]*Account
@@ -72,7 +75,8 @@ type Account struct {
 	weight            atomic.Uint64 // The guaranteed rate.
 	uncountedRefusals atomic.Uint64
 	meter             workMeter
-	queue             accountQueue // Protected by inbox.mutex.
+	transfers         chan struct{} // A semaphore of maxTransferCount.
+	queue             accountQueue  // Protected by inbox.mutex.
 }
 
 // New returns a Gate whose pools are empty.
@@ -80,12 +84,13 @@ func New(options Options) *Gate {
 	g := &Gate{options: options, accounts: map[uint64]*Account{}, pruneCount: minPrunedCount}
 	g.createPools()
 	g.inbox.initialize(options.Loop, options.Engine)
-	g.shared, g.anonymous = g.newAccount(0), g.newAccount(math.MaxUint64)
+	g.shared, g.anonymous, g.handshakes = g.newAccount(0), g.newAccount(math.MaxUint64), g.newAccount(math.MaxUint64)
+	g.countBusyGoroutines = countBusyGoroutines
 	return g
 }
 
 func (g *Gate) newAccount(tenantID uint64) *Account {
-	account := &Account{gate: g, tenantID: tenantID}
+	account := &Account{gate: g, tenantID: tenantID, transfers: make(chan struct{}, maxTransferCount)}
 	account.weight.Store(minWeight)
 	account.meter.firstWaiter, account.meter.firstDecoder = make(chan struct{}, 1), make(chan struct{}, 1)
 	for resource := range account.holders {
@@ -118,6 +123,9 @@ func (g *Gate) GetAccount(tenantID uint64) *Account {
 
 // GetAnonymousAccount returns the account that pays for calls without a valid token.
 func (g *Gate) GetAnonymousAccount() *Account { return g.anonymous }
+
+// GetHandshakeAccount returns the account that pays for new connections.
+func (g *Gate) GetHandshakeAccount() *Account { return g.handshakes }
 
 func (g *Gate) addAccount(tenantID uint64) *Account {
 	g.mutex.Lock()

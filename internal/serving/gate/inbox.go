@@ -53,8 +53,10 @@ type entry struct {
 }
 
 type accountQueue struct {
-	entries   []entry
-	startTime float64 // The virtual time of the first entry.
+	entries     []entry
+	startTime   float64 // The virtual time of the first entry.
+	isScheduled bool    // The account is in inbox.backlogged.
+	isPaused    bool    // Until the tenant has paid its debt of processor time.
 }
 
 func (b *inbox) initialize(loop eventloop.Loop, engine Engine) {
@@ -92,16 +94,42 @@ func (a *Account) Post(event func()) {
 }
 
 func (b *inbox) addEntry(account *Account, added entry) {
-	if len(b.backlogged) == 0 && b.nextWork < roundWork {
+	if len(b.backlogged) == 0 && b.nextWork < roundWork && !account.queue.isPaused {
 		b.next = append(b.next, added)
 		b.nextWork += added.work
 		return
 	}
-	queue := &account.queue
-	if queue.entries = append(queue.entries, added); len(queue.entries) == 1 {
-		queue.startTime = max(queue.startTime, b.virtualTime)
+	account.queue.entries = append(account.queue.entries, added)
+	b.scheduleAccount(account)
+}
+
+func (b *inbox) scheduleAccount(account *Account) {
+	if queue := &account.queue; len(queue.entries) > 0 && !queue.isScheduled && !queue.isPaused {
+		queue.startTime, queue.isScheduled = max(queue.startTime, b.virtualTime), true
 		heap.Push(&b.backlogged, account)
 	}
+}
+
+// ChargeSharedStreamWork is ChargeWork for appends on a stream that other tenants use too, and that therefore cannot
+// wait. While the tenant is in debt, its appends wait in the inbox instead, and so in its clients' windows.
+func (a *Account) ChargeSharedStreamWork(work time.Duration) {
+	if a.ChargeWork(work); a.meter.getDelay() <= maxStartedWorkDelay {
+		return
+	}
+	b := &a.gate.inbox
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if a.queue.isPaused {
+		return
+	}
+	a.queue.isPaused = true
+	go func() {
+		a.AwaitDecoding(nil, 0)
+		b.mutex.Lock()
+		a.queue.isPaused = false
+		b.scheduleAccount(a)
+		b.unlockAndPost()
+	}()
 }
 
 func (b *inbox) unlockAndPost() {
@@ -178,13 +206,14 @@ func (b *inbox) takeEntry() entry {
 	queue.entries[0] = entry{}
 	b.virtualTime = queue.startTime
 	queue.startTime += float64(taken.work) / float64(account.weight.Load())
-	if len(queue.entries) > 1 {
-		queue.entries = queue.entries[1:]
-		heap.Fix(&b.backlogged, 0)
-		return taken
+	if queue.entries = queue.entries[1:]; len(queue.entries) == 0 {
+		queue.entries = nil
 	}
-	queue.entries = nil
-	heap.Pop(&b.backlogged)
+	if queue.isScheduled = len(queue.entries) > 0 && !queue.isPaused; queue.isScheduled {
+		heap.Fix(&b.backlogged, 0)
+	} else {
+		heap.Pop(&b.backlogged)
+	}
 	return taken
 }
 

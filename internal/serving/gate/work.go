@@ -32,6 +32,9 @@ const (
 // workBurstTime is how far a tenant's work may run ahead of its rate.
 const workBurstTime = 20 * time.Millisecond
 
+// maxStartedWorkDelay is the delay up to which work that has started continues, so that it precedes new work.
+const maxStartedWorkDelay = workBurstTime / 4
+
 // workMeter is a token bucket of processor time, kept as the time at which its debt is paid.
 //
 // Go's scheduler has no priorities, and polls the network late while every core is busy. So a tenant
@@ -39,8 +42,10 @@ const workBurstTime = 20 * time.Millisecond
 // A tenant counts those with a lower guaranteed rate than its own in proportion to that rate.
 type workMeter struct {
 	paidTime      atomic.Int64
+	fullTime      atomic.Int64 // When the bucket was last full.
 	totalWork     atomic.Int64
 	waiterCount   atomic.Int32
+	isSaturated   atomic.Bool   // The node had no idle processor at the last turn.
 	delayedWeight atomic.Int64  // The account's part of Gate.delayedWeight.
 	firstWaiter   chan struct{} // A FIFO lock. Only its holder watches paidTime.
 	firstDecoder  chan struct{} // The same for AwaitDecoding.
@@ -54,7 +59,13 @@ func (a *Account) ChargeWork(work time.Duration) {
 	a.meter.totalWork.Add(int64(work))
 	delayedCount := min(int64(a.gate.delayedCount.Load()), a.gate.delayedWeight.Load()/int64(a.weight.Load()))
 	partCount := fairpool.FreeDivisor + max(delayedCount, 1)
-	now, duration := int64(ReadClock()), int64(work)*partCount/int64(a.gate.options.CoreCount)
+	now := int64(ReadClock())
+	if a.meter.paidTime.Load() <= now {
+		a.meter.fullTime.Store(now)
+	} else if a.meter.mustYield(now) {
+		partCount *= saturatedWorkFactor
+	}
+	duration := int64(work) * partCount / int64(a.gate.options.CoreCount)
 	for paidTime := &a.meter.paidTime; ; {
 		if previous := paidTime.Load(); paidTime.CompareAndSwap(previous, max(previous, now)+duration) {
 			return
@@ -80,11 +91,10 @@ func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {
 // so without a wait, all of a tenant's streams would submit theirs at once. It tolerates a larger debt than AwaitWork,
 // which therefore reads no socket while a stream waits here.
 func (a *Account) AwaitDecoding(canceled <-chan struct{}, work time.Duration) {
-	const maxDelay = workBurstTime / 4
-	if m := &a.meter; a.IsShared() || len(m.firstDecoder) == 0 && m.getDelay() <= maxDelay {
+	if m := &a.meter; a.IsShared() || len(m.firstDecoder) == 0 && m.getDelay() <= maxStartedWorkDelay {
 		a.ChargeWork(work)
 	} else {
-		a.chargeInTurn(m.firstDecoder, maxDelay, canceled, work)
+		a.chargeInTurn(m.firstDecoder, maxStartedWorkDelay, canceled, work)
 	}
 }
 
@@ -114,6 +124,7 @@ func (a *Account) chargeInTurn(lock chan struct{}, maxDelay time.Duration, cance
 			return
 		}
 	}
+	m.isSaturated.Store(a.gate.isSaturated())
 	a.ChargeWork(work)
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -208,5 +209,65 @@ func TestReadJSONIsWrittenInBoundedPieces(t *testing.T) {
 	must(0, writeReadJSON(&sizes, &fairlogv1.ReadResponse{Records: records}))
 	if actual, limit := slices.Max(sizes), 3*jsonPieceBytes; actual > limit {
 		t.Errorf("the largest write has %d bytes, expected at most %d", actual, limit)
+	}
+}
+
+func TestEachPartOfAStreamedAppendIsCharged(t *testing.T) {
+	f := startFixture(t)
+	stream := must(f.leader.log.AppendStream(f.withTenantToken("alpha")))
+	withHeaders := newAppend("alpha", "")
+	withHeaders.Headers = map[string]string{}
+	for index := range fairlogv1.MaxHeaderCount {
+		withHeaders.Headers[fmt.Sprint(index)] = ""
+	}
+	const appendCount = 1000
+	refusal := sendBatch(stream, newAppend("beta", ""))[0].Failure
+	for _, charged := range []struct {
+		description string
+		work        time.Duration
+		newRequest  func(key string) *fairlogv1.AppendRequest
+	}{
+		{"the engine's work", gate.AppendWork + gate.EngineWork,
+			func(key string) *fairlogv1.AppendRequest { return newAppend("alpha", key, "") }},
+		{"refusals off the loop", gate.AppendWork + gate.RefusalWork + time.Duration(len(refusal.Message))*gate.RefusalByteWork,
+			func(string) *fairlogv1.AppendRequest { return newAppend("beta", "") }},
+		{"headers", fairlogv1.MaxHeaderCount * gate.HeaderWork,
+			func(string) *fairlogv1.AppendRequest { return withHeaders.CloneVT() }},
+	} {
+		var appends []*fairlogv1.AppendRequest
+		for index := range appendCount {
+			appends = append(appends, charged.newRequest(fmt.Sprint(index)))
+		}
+		f.expectCharge(charged.description, appendCount*charged.work, func() { sendBatch(stream, appends...) })
+	}
+}
+
+func TestCallsWithoutAValidTokenAreChargedToTheAnonymousAccount(t *testing.T) {
+	f := startFixture(t)
+	account := f.leader.gate.GetAnonymousAccount()
+	for description, call := range map[string]func(){
+		"liveness": func() { f.callHTTP(f.leader, "", "GET /healthz", "") },
+		"HTTP":     func() { f.callHTTP(f.leader, "invalid", "GET /v1/status", "") },
+		"gRPC":     func() { _, _ = f.leader.log.Read(t.Context(), new(fairlogv1.ReadRequest)) },
+	} {
+		f.leader.log = fairlogv1.NewLogServiceClient(f.connect(f.leader))
+		initialWork := account.GetTotalWork()
+		if call(); account.GetTotalWork() < initialWork+gate.CallWork {
+			t.Errorf("%s: work = %v, expected at least %v", description, account.GetTotalWork()-initialWork, gate.CallWork)
+		}
+	}
+}
+
+func TestDuplicatesOnASharedStreamDelayOnlyTheirTenant(t *testing.T) {
+	f := startFixture(t)
+	stream := must(f.leader.log.AppendStream(f.admin))
+	f.getLeaderAccount("alpha").ChargeWork(24 * time.Hour)
+	sendBatch(stream, newAppend("alpha", "key", "x"))
+	f.expectCharge("a duplicate", gate.UnstoredWork, func() { sendBatch(stream, newAppend("alpha", "key", "x")) })
+	delayed, other := newAppend("alpha", "key", "x"), newAppend("beta", "key", "x")
+	delayed.RequestId, other.RequestId = 1, 2
+	must(0, stream.Send(&fairlogv1.AppendBatch{Appends: []*fairlogv1.AppendRequest{delayed, other}}))
+	if results := must(stream.Recv()).Results; len(results) != 1 || results[0].RequestId != other.RequestId {
+		t.Errorf("results = %v, expected only that of the other tenant", results)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
@@ -88,6 +89,11 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 
 // releaseMemory ends the use of a.
 func (a *streamAppend) releaseMemory(now time.Duration) {
+	// A client paces the retries after a transient failure, and admission paces what is stored.
+	isFinalRefusal := a.result.Failure != nil && !clientcore.IsTransient(a.result.Failure.Reason)
+	if (isFinalRefusal || a.result.Duplicate) && a.stream.caller.account.IsShared() {
+		a.tenant.account.ChargeSharedStreamWork(gate.UnstoredWork + time.Duration(a.costBytes)*gate.ByteWork)
+	}
 	a.Finish(a.result.Failure, now)
 	a.message.release()
 	a.tenant.unansweredBytes.Add(-a.costBytes)

@@ -22,7 +22,8 @@ var errUnauthenticatedBytes = errors.New("connection sent too many bytes without
 
 // connectionTable limits the client sockets of a node to a few more than the pool gate.Connections.
 // A socket outside that pool can present a token, receive a refusal, and serve an operator. At the
-// limit a new one replaces it: the oldest that was refused, or else the oldest of all.
+// limit a new one replaces it: the oldest that was refused, or else the oldest from the same address
+// that waits for its handshake, or else the oldest of all.
 type connectionTable struct {
 	maxCount int
 
@@ -31,22 +32,16 @@ type connectionTable struct {
 	pending, refused list.List // Of *connection, oldest first.
 }
 
-func (t *connectionTable) wrapListener(listener net.Listener) net.Listener {
-	return &limitedListener{Listener: listener, table: t}
-}
-
 func (t *connectionTable) getCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.count
 }
 
-// addConnection returns nil if the table is full and has no connection to replace.
-func (t *connectionTable) addConnection(socket net.Conn) *connection {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// addConnection returns nil if the table is full and has no connection to replace. It requires t.mutex.
+func (t *connectionTable) addConnection(socket net.Conn, oldestOfSource *list.Element) *connection {
 	if t.count >= t.maxCount {
-		oldest := cmp.Or(t.refused.Front(), t.pending.Front())
+		oldest := cmp.Or(t.refused.Front(), oldestOfSource, t.pending.Front())
 		if oldest == nil {
 			return nil
 		}
@@ -68,27 +63,10 @@ func (t *connectionTable) removeConnection(c *connection) {
 	c.isRemoved = true
 	close(c.closed)
 	t.count--
+	c.leaveSourceQueue()
 	c.moveToList(nil)
 	if c.owner != nil {
 		c.owner.Release(gate.Connections, 1)
-	}
-}
-
-type limitedListener struct {
-	net.Listener
-	table *connectionTable
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		socket, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if added := l.table.addConnection(socket); added != nil {
-			return added, nil
-		}
-		_ = socket.Close()
 	}
 }
 
@@ -105,10 +83,12 @@ type connection struct {
 	lastPages lastPages
 
 	// Protected by table.mutex.
-	list      *list.List // Nil once the connection cannot be replaced.
-	element   *list.Element
-	owner     *gate.Account // Holds the connection's reservation.
-	isRemoved bool
+	list         *list.List // Nil once the connection cannot be replaced.
+	element      *list.Element
+	owner        *gate.Account // Holds the connection's reservation.
+	isRemoved    bool
+	queue        *sourceQueue // Nil once the handshake has started.
+	queueElement *list.Element
 }
 
 // connectionAddress lets a handler find its connection, of which gRPC exposes only the addresses.

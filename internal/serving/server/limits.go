@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
@@ -42,6 +44,7 @@ func (s *Server) createLimits() error {
 			"max_connections", connectionCount, "memory_limit", options.Memory.TotalBytes, "descriptor_limit", descriptors.Cur)
 	}
 	s.connections = &connectionTable{maxCount: connectionCount + max(connectionCount/spareSocketDivisor, minSpareSockets)}
+	growDescriptorTable(min(2*s.connections.maxCount, int(min(descriptors.Cur, math.MaxInt32))))
 	s.gate = gate.New(gate.Options{
 		Loop: options.Loop, Engine: options.Engine, Metadata: options.Metadata,
 		CoreCount:       runtime.GOMAXPROCS(0),
@@ -50,6 +53,14 @@ func (s *Server) createLimits() error {
 		RequestBytes:    options.Memory.RequestBytes,
 	})
 	return nil
+}
+
+// growDescriptorTable sizes the kernel's table for descriptorCount. Linux doubles it on demand, and each doubling
+// blocks every thread that opens a file or a socket for about 25 ms. An error only leaves the table as it is.
+func growDescriptorTable(descriptorCount int) {
+	if highest, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, descriptorCount-1); err == nil {
+		_ = unix.Close(highest)
+	}
 }
 
 // addPools adds the pools to report, and a problem for each that clients hold for long and that is nearly full.

@@ -169,10 +169,13 @@ func (s *Server) readFromEngine(
 		if isClaimed.Swap(true) {
 			return
 		}
+		transfer := account.NewTransfer()
+		query.Transfer = transfer
 		s.engine.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 			byteCount := sumBodyBytes(result.Appends)
 			account.ChargeWork(time.Duration(len(result.Appends))*gate.ReadAppendWork + time.Duration(byteCount)*gate.ByteWork)
 			account.Release(gate.Reads, 1)
+			transfer.Finish()
 			done(result, failure)
 		})
 	})

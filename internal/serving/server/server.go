@@ -130,7 +130,7 @@ func New(options Options) (*Server, error) {
 
 // ServeGRPC accepts connections until Shutdown, and then returns nil.
 func (s *Server) ServeGRPC(listener net.Listener) error {
-	if err := s.grpcServer.Serve(s.connections.wrapListener(listener)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpcServer.Serve(s.newPacedListener(listener)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 		return fmt.Errorf("serve gRPC on %s: %w", listener.Addr(), err)
 	}
 	return nil
@@ -138,7 +138,7 @@ func (s *Server) ServeGRPC(listener net.Listener) error {
 
 // ServeHTTP1 accepts HTTP/1.1 connections until Shutdown, and then returns nil.
 func (s *Server) ServeHTTP1(listener net.Listener) error {
-	limited := s.connections.wrapListener(listener)
+	var limited net.Listener = s.newPacedListener(listener)
 	if s.options.ServerTLS != nil {
 		limited = tls.NewListener(limited, s.options.ServerTLS)
 	}

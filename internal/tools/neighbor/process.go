@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -34,6 +35,9 @@ func (c *cluster) runNeighborProcess(ctx context.Context, behaviorName string) (
 	token, err := c.createToken(ctx, neighborTenant)
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasPrefix(behaviorName, gatewayPrefix) {
+		token = c.config.Token
 	}
 	nodes, err := c.getLayout(ctx)
 	if err != nil {

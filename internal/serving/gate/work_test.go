@@ -1,0 +1,66 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+// runOnRealLoop replaces the manual loop of g, to which only one goroutine may post.
+func runOnRealLoop(t *testing.T, g *Gate) {
+	loop := eventloop.NewRunner()
+	g.inbox.loop = loop
+	go loop.Run(t.Context())
+}
+
+func TestOnlyALastingBacklogPaysMoreWhileNoProcessorIsIdle(t *testing.T) {
+	for busyCount, expected := range map[int]time.Duration{3: time.Hour, 4: saturatedWorkFactor * time.Hour} {
+		g, _, _ := newTestGate()
+		g.countBusyGoroutines = func() int { return busyCount }
+		limited, other := g.GetAccount(1), g.GetAccount(2)
+		for account, backlogTime := range map[*Account]time.Duration{limited: time.Minute, other: -time.Minute} {
+			account.ChargeWork(10 * time.Minute)
+			account.meter.fullTime.Store(int64(ReadClock() - backlogTime))
+			account.chargeInTurn(account.meter.firstWaiter, time.Hour, nil, time.Hour)
+		}
+		limitedDelay, otherDelay := limited.meter.getDelay().Round(time.Hour), other.meter.getDelay().Round(time.Hour)
+		if limitedDelay != expected || otherDelay != time.Hour {
+			t.Errorf("delays with %d busy goroutines = %v and %v, expected %v and 1h", busyCount, limitedDelay, otherDelay, expected)
+		}
+	}
+}
+
+func TestTransfersWaitForASlotAndForTheDebtOfEarlierOnes(t *testing.T) {
+	g, _, _ := newTestGate()
+	runOnRealLoop(t, g)
+	account, delays := g.GetAccount(1), make(chan time.Duration, maxTransferCount+1)
+	transfers := make([]*Transfer, maxTransferCount+1)
+	for index := range transfers {
+		transfers[index] = account.NewTransfer()
+		transfers[index].AwaitTurn(func() { delays <- account.meter.getDelay() })
+	}
+	if len(delays) != maxTransferCount {
+		t.Fatalf("%d transfers have started, expected %d", len(delays), maxTransferCount)
+	}
+	account.ChargeWork(5 * workBurstTime)
+	transfers[0].Finish()
+	for range maxTransferCount + 1 {
+		if delay := <-delays; delay > maxStartedWorkDelay {
+			t.Errorf("a transfer started at a delay of %v, expected at most %v", delay, maxStartedWorkDelay)
+		}
+	}
+}
+
+func TestPausedInboxQueueResumesOnceTheDebtIsPaid(t *testing.T) {
+	g, _, engine := newTestGate()
+	runOnRealLoop(t, g)
+	account, rounds := g.GetAccount(1), make(chan [][]*nodeapi.Append)
+	account.ChargeSharedStreamWork(5 * workBurstTime)
+	submitAppends(g, 1, 1, ReadClock())
+	account.Post(func() { rounds <- engine.rounds })
+	if roundCount, delay := len(<-rounds), account.meter.getDelay(); roundCount != 1 || delay > maxStartedWorkDelay {
+		t.Errorf("%d rounds ran at a delay of %v, expected 1 at up to %v", roundCount, delay, maxStartedWorkDelay)
+	}
+}
