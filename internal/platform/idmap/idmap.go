@@ -83,6 +83,18 @@ func (m *Map[Value]) Delete(id uint64) {
 	}
 }
 
+// GetCount returns the number of IDs.
+func (m *Map[Value]) GetCount() int { return m.count }
+
+// IterateValues is an iter.Seq of all values.
+func (m *Map[Value]) IterateValues(yield func(*Value) bool) {
+	for _, used := range m.slots {
+		if used.value != nil && !yield(used.value) {
+			return
+		}
+	}
+}
+
 // Clear removes all IDs.
 func (m *Map[Value]) Clear() {
 	clear(m.slots)

@@ -45,14 +45,16 @@ func (c *call) applyDefaults() time.Time {
 
 func (c *Client) submitAppend(call *call, now time.Time) {
 	failure := c.prepareAppend(call)
-	if failure == nil && c.chargeBudget(call) {
-		now = time.Now()
+	if failure == nil {
+		tenant := c.findTenant(call.request.Tenant)
+		if call.chargeBudget(tenant) {
+			now = time.Now()
+		}
+		if call.chargedBytes > 0 && c.submitToInbox(call, tenant, now.Sub(c.startTime)) {
+			return
+		}
 	}
-	elapsed := now.Sub(c.startTime)
-	if failure == nil && call.chargedBytes > 0 && c.submitToInbox(call, elapsed) {
-		return
-	}
-	c.lockAt(elapsed)
+	c.lockAt(now.Sub(c.startTime))
 	if c.activateCall(call, failure) {
 		c.dispatchCall(call)
 	}
@@ -72,22 +74,26 @@ func (c *Client) prepareAppend(call *call) *fairlogv1.Failure {
 	return failure
 }
 
+// findTenant is tenantCache.getTenant for a caller that does not hold the mutex.
+func (c *Client) findTenant(name string) *tenant {
+	if cached := c.tenants.peekTenant(name); cached != nil {
+		return cached
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tenants.getTenant(name)
+}
+
 // chargeBudget acquires space for an append in its tenant's part of the buffer, and reports whether it
 // had to wait. If the call's context ends first, nothing is acquired, and activateCall finishes the call.
-func (c *Client) chargeBudget(call *call) (hasWaited bool) {
-	tenant := c.tenants.peekTenant(call.request.Tenant)
-	if tenant == nil {
-		c.mutex.Lock()
-		tenant = c.tenants.getTenant(call.request.Tenant)
-		c.mutex.Unlock()
-	}
-	buffer, chargedBytes := &tenant.pointBuffer, call.costBytes
-	if call.class == classBulk {
+func (c *call) chargeBudget(tenant *tenant) (hasWaited bool) {
+	buffer, chargedBytes := &tenant.pointBuffer, c.costBytes
+	if c.class == classBulk {
 		buffer, chargedBytes = &tenant.uploadBuffer, max(chargedBytes, minUploadCharge)
 	}
 	hasWaited = !buffer.TryAcquire(chargedBytes)
-	if !hasWaited || buffer.Acquire(call.ctx, chargedBytes) == nil {
-		call.buffer, call.chargedBytes = buffer, chargedBytes
+	if !hasWaited || buffer.Acquire(c.ctx, chargedBytes) == nil {
+		c.buffer, c.chargedBytes = buffer, chargedBytes
 	}
 	return hasWaited
 }

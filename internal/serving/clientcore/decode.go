@@ -14,10 +14,10 @@ type resultBatch struct {
 	fairlogv1.AppendResultBatch
 }
 
-// UnmarshalVTUnsafe replaces Results. The codec calls it.
+// UnmarshalVTUnsafe replaces Results, which do not alias data. The codec calls it.
 func (b *resultBatch) UnmarshalVTUnsafe(data []byte) error {
 	b.Results = b.Results[:0]
-	decodeResult := func(message []byte) error { return b.addResult().UnmarshalVTUnsafe(message) }
+	decodeResult := func(message []byte) error { return b.addResult().UnmarshalVT(message) }
 	return splitFields(data, resultsFieldNumber, decodeResult, ignoreField)
 }
 

@@ -6,40 +6,73 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/serving/framed"
+)
+
+const (
+	// appendsField is the number of AppendBatch.appends.
+	appendsField = 1
+	// The first maxPrefetchedBytes of an append are prefetched payloadPrefetchDistance appends before their copy.
+	payloadPrefetchDistance = 2
+	maxPrefetchedBytes      = 2 << 10
 )
 
 // batchEncoder encodes point appends through reusable messages.
 type batchEncoder struct {
 	messages []*appendMessage
-	batch    fairlogv1.AppendBatch
 }
 
 // appendMessage is an AppendRequest message with storage for its timestamp.
 type appendMessage struct {
 	request       fairlogv1.AppendRequest
 	firstSentTime timestamppb.Timestamp
+	sizeBytes     int
 }
 
 // encodeBatch returns an AppendBatch that does not alias the calls.
-func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) (grpccodec.Encoded, error) {
+func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) framed.Buffer {
 	for len(e.messages) < len(calls) {
 		e.messages = append(e.messages, new(appendMessage))
 	}
-	e.batch.Appends = e.batch.Appends[:0]
+	for _, call := range calls {
+		cpucache.PrefetchValue(&call.request.Records[0])
+	}
+	for _, call := range calls[:min(len(calls), payloadPrefetchDistance)] {
+		prefetchPayload(call)
+	}
+	batchBytes := 0
 	for index, call := range calls {
-		request := e.messages[index].setRequest(&call.request, call.tenantID, call.sendDeadline-now)
+		message := e.messages[index]
+		request := message.setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId, request.AfterRequestId = call.requestID, call.afterRequestID
-		e.batch.Appends = append(e.batch.Appends, request)
+		message.sizeBytes = request.SizeVT()
+		batchBytes += message.getFieldBytes()
 	}
-	data, err := grpccodec.Codec{}.Marshal(&e.batch)
-	for _, request := range e.batch.Appends {
-		request.Records = nil // Lets the caller's payload be collected.
+	buffer := framed.NewBuffer(batchBytes)
+	for index, message := range e.messages[:len(calls)] {
+		if next := index + payloadPrefetchDistance; next < len(calls) {
+			prefetchPayload(calls[next])
+		}
+		field := protowire.AppendTag(buffer.Extend(message.getFieldBytes())[:0], appendsField, protowire.BytesType)
+		field = protowire.AppendVarint(field, uint64(message.sizeBytes))
+		_, _ = message.request.MarshalToSizedBufferVT(field[:len(field)+message.sizeBytes]) // No field can fail.
+		message.request.Records = nil                                                       // Lets the caller's payload be collected.
 	}
-	return grpccodec.Encoded(data), err
+	return buffer
+}
+
+func prefetchPayload(call *call) {
+	record := call.request.Records[0]
+	cpucache.PrefetchSlice(record[:min(len(record), maxPrefetchedBytes)])
+}
+
+func (m *appendMessage) getFieldBytes() int {
+	return protowire.SizeTag(appendsField) + protowire.SizeBytes(m.sizeBytes)
 }
 
 // setRequest fills the message for an attempt that ends after timeout.

@@ -27,6 +27,7 @@ type framedStream struct {
 	*framed.Connection
 	echoes  chan struct{}
 	pinging chan struct{} // Has an element while a Ping is being written.
+	payload []byte        // Of the last frame.
 }
 
 // openFramedStream returns a stream that the node has accepted, and that is closed when ctx ends. Its
@@ -47,7 +48,9 @@ func (c *Client) openFramedStream(ctx context.Context, address, token string) (*
 		}
 		socket = tls.Client(plain, config)
 	}
-	stream := &framedStream{framed.NewConnection(socket), make(chan struct{}, 1), make(chan struct{}, 1)}
+	stream := &framedStream{
+		Connection: framed.NewConnection(socket), echoes: make(chan struct{}, 1), pinging: make(chan struct{}, 1),
+	}
 	if err := stream.exchangeOpenFrames(token, deadline); err != nil {
 		stopClosing()
 		_ = plain.Close()
@@ -72,7 +75,8 @@ func (s *framedStream) exchangeOpenFrames(token string, deadline time.Time) erro
 	return s.SetDeadline(time.Time{})
 }
 
-// readFrame returns the payload of the next frame. For End it returns the node's failure, or else io.EOF.
+// readFrame returns the payload of the next frame, which the next call overwrites.
+// For End it returns the node's failure, or else io.EOF.
 func (s *framedStream) readFrame(expectedKind framed.Kind) ([]byte, error) {
 	kind, sizeBytes, err := s.ReadHeader()
 	for ; err == nil && kind == framed.Ping && sizeBytes == 0; kind, sizeBytes, err = s.ReadHeader() {
@@ -84,7 +88,8 @@ func (s *framedStream) readFrame(expectedKind framed.Kind) ([]byte, error) {
 	if kind != expectedKind && kind != framed.End || sizeBytes > maxResultFrameBytes {
 		return nil, fmt.Errorf("received a frame of kind %d with %d bytes, expected kind %d", kind, sizeBytes, expectedKind)
 	}
-	payload, err := s.AppendPayload(nil, sizeBytes)
+	payload, err := s.AppendPayload(s.payload[:0], sizeBytes)
+	s.payload = payload
 	if err != nil || kind == expectedKind {
 		return payload, err
 	}

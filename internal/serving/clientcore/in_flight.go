@@ -2,28 +2,29 @@ package clientcore
 
 import (
 	"cmp"
-	"maps"
 	"slices"
+
+	"github.com/hollowmere/fairlog/internal/platform/idmap"
 )
 
 // inFlightTable assigns the request IDs of a stream, and finds its calls by them.
 type inFlightTable struct {
-	calls  map[uint64]*call
+	calls  idmap.Map[call]
 	lastID uint64
 }
 
 // addCall sets added.requestID to a value above all earlier ones.
 func (t *inFlightTable) addCall(added *call) {
-	if t.calls == nil {
-		t.calls = map[uint64]*call{}
-	}
 	t.lastID++
-	added.requestID, t.calls[t.lastID] = t.lastID, added
+	added.requestID = t.lastID
+	t.calls.Set(t.lastID, added)
 }
 
-func (t *inFlightTable) removeCall(call *call) { delete(t.calls, call.requestID) }
+func (t *inFlightTable) removeCall(call *call) { t.calls.Delete(call.requestID) }
+
+func (t *inFlightTable) getCount() int { return t.calls.GetCount() }
 
 // getCalls returns the calls in the order of their IDs.
 func (t *inFlightTable) getCalls() []*call {
-	return slices.SortedFunc(maps.Values(t.calls), func(a, b *call) int { return cmp.Compare(a.requestID, b.requestID) })
+	return slices.SortedFunc(t.calls.IterateValues, func(a, b *call) int { return cmp.Compare(a.requestID, b.requestID) })
 }

@@ -20,9 +20,8 @@ type inbox struct {
 }
 
 // submitToInbox adds a valid, charged append to the inbox of its tenant's last stream, if possible.
-func (c *Client) submitToInbox(call *call, now time.Duration) bool {
-	tenant := c.tenants.peekTenant(call.request.Tenant)
-	if tenant == nil || call.class != classPoint || call.ctx.Err() != nil {
+func (c *Client) submitToInbox(call *call, tenant *tenant, now time.Duration) bool {
+	if call.class != classPoint || call.ctx.Err() != nil {
 		return false
 	}
 	stream := tenant.lastStream.Load()
@@ -66,6 +65,7 @@ func (c *Client) drainInbox(box *inbox) {
 	box.mutex.Unlock()
 	if len(calls) > 0 {
 		c.undelivered.Add(len(calls))
+		prefetchSubmitted(calls)
 	}
 	for _, call := range calls {
 		call.isCounted = true

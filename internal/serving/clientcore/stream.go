@@ -188,14 +188,13 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 		c.mutex.Unlock()
 
 		if len(batch) > 0 {
-			message, err := encoder.encodeBatch(batch, now)
+			message := encoder.encodeBatch(batch, now)
 			clear(batch)
 			s.encodedID.Store(lastID)
-			if err != nil {
-				panic("encode AppendBatch: " + err.Error())
-			}
+			err := rpc.SendMsg(message)
+			message.Free()
 			// gRPC accepts all of a message or none. Of a frame, the node may have received the first appends.
-			if err = rpc.SendMsg(message); err == nil || s.framed != nil {
+			if err == nil || s.framed != nil {
 				s.writtenID, sendTime = lastID, now
 			}
 			if err != nil {
@@ -235,7 +234,8 @@ func (s *appendStream) updateIdleState(hasNoWork bool) bool {
 // such as that of a sequential caller, never waits.
 func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
 	c := s.client
-	isLoaded := len(s.inFlight.calls) >= minBatchingInFlight || len(s.inFlight.calls) > 0 && c.activeCalls.getCount() >= minBatchingCallCount
+	isClientLoaded := c.activeCalls.getCount() >= minBatchingCallCount
+	isLoaded := s.inFlight.getCount() >= minBatchingInFlight || s.inFlight.getCount() > 0 && isClientLoaded
 	if s.hasResult || !isLoaded || s.queue.SizeBytes >= fullBatchBytes {
 		return 0
 	}
@@ -276,12 +276,13 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 		}
 		c.lock()
 		s.node.recordResponse(laneAppend, c.now)
+		s.prefetchCalls(batch.Results)
 		for _, result := range batch.Results {
 			if result.Failure.GetReason() == fairlogv1.Reason_UNAUTHENTICATED && s.isRotating.Load() {
 				continue // closeStream sends the call again.
 			}
 			// The result of an attempt that has timed out has no call.
-			if call := s.inFlight.calls[result.RequestId]; call != nil && !call.isEncoding() {
+			if call := s.inFlight.calls.Get(result.RequestId); call != nil && !call.isEncoding() {
 				call.detach()
 				call.tenant.window.applyResult(call, result)
 				if failure := call.applyResult(result); failure != nil {

@@ -109,7 +109,7 @@ func (w *Writer) submitAppend(call *call) {
 	case w.slots <- struct{}{}:
 		call.hasSlot = true
 		if failure == nil {
-			c.chargeBudget(call)
+			call.chargeBudget(c.findTenant(w.tenant))
 		}
 	case <-call.ctx.Done():
 	}

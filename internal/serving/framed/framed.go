@@ -12,8 +12,6 @@ import (
 	"io"
 	"net"
 	"slices"
-
-	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
 // Preface has the length of HTTP/2's preface and another first byte, so a node without this protocol rejects it at once.
@@ -71,16 +69,21 @@ func (c *Connection) AppendPayload(buffer []byte, byteCount int) ([]byte, error)
 
 // WriteFrame sends a frame with one write, which TCP and TLS connections do not interleave with another.
 func (c *Connection) WriteFrame(kind Kind, payload []byte) error {
-	buffer := grpccodec.Pool.Get(headerBytes + len(payload))
-	defer grpccodec.Pool.Put(buffer)
-	header := binary.BigEndian.AppendUint32(append((*buffer)[:0], byte(kind)), uint32(len(payload)))
-	_, err := c.Write(append(header, payload...))
-	return err
+	buffer := NewBuffer(len(payload))
+	defer buffer.Free()
+	copy(buffer.Extend(len(payload)), payload)
+	return c.writeBuffer(kind, buffer)
 }
 
-// SendMsg is that of a gRPC stream, for a grpccodec.Encoded of one buffer.
+// SendMsg is that of a gRPC stream, for a Buffer.
 func (c *Connection) SendMsg(message any) error {
-	buffer := message.(grpccodec.Encoded)[0]
-	defer buffer.Free()
-	return c.WriteFrame(Message, buffer.ReadOnlyData())
+	return c.writeBuffer(Message, message.(Buffer))
+}
+
+func (c *Connection) writeBuffer(kind Kind, buffer Buffer) error {
+	frame := *buffer.data
+	frame[0] = byte(kind)
+	binary.BigEndian.PutUint32(frame[1:], uint32(buffer.SizeVT()))
+	_, err := c.Write(frame)
+	return err
 }

@@ -18,9 +18,12 @@ type Codec struct{}
 // Encoded is a result of Marshal that is sent as it is. Sending it transfers its ownership to gRPC.
 type Encoded mem.BufferSlice
 
-type fastMessage interface {
+type marshaler interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+type unmarshaler interface {
 	UnmarshalVTUnsafe(data []byte) error
 }
 
@@ -32,7 +35,7 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
 	case Encoded:
 		return mem.BufferSlice(message), nil
-	case fastMessage:
+	case marshaler:
 		size := message.SizeVT()
 		if mem.IsBelowBufferPoolingThreshold(size) {
 			data := make([]byte, size)
@@ -59,7 +62,7 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 // field retains the whole message, and strings are not checked to be UTF-8.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	switch message := value.(type) {
-	case fastMessage:
+	case unmarshaler:
 		return message.UnmarshalVTUnsafe(data.Materialize())
 	case proto.Message:
 		return proto.UnmarshalOptions{Merge: true}.Unmarshal(data.Materialize(), message)

@@ -1,12 +1,11 @@
 package server
 
 import (
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+	"github.com/hollowmere/fairlog/internal/serving/framed"
 )
 
 const (
@@ -14,7 +13,7 @@ const (
 	resultsField = 1
 	// usualResultBytes has room for the encoding of most results, including refusals.
 	usualResultBytes      = 128
-	maxResultMessageBytes = 16 << 10
+	maxResultMessageBytes = 16_000
 )
 
 // messageSink is the sending side of a gRPC or framed stream.
@@ -23,27 +22,31 @@ type messageSink interface{ SendMsg(message any) error }
 // resultWriter encodes AppendResultBatch messages one result at a time.
 type resultWriter struct {
 	sink        messageSink
-	resultCount int     // Of all messages.
-	buffer      *[]byte // From grpccodec.Pool, or nil.
-	err         error   // Of the first failed send, after which nothing is sent.
+	resultCount int           // Of all messages.
+	buffer      framed.Buffer // Valid if hasBuffer is set.
+	hasBuffer   bool
+	err         error // Of the first failed send, after which nothing is sent.
 }
 
 func (w *resultWriter) addResult(message *fairlogv1.AppendResult) {
 	sizeBytes := message.SizeVT()
 	fieldBytes := protowire.SizeTag(resultsField) + protowire.SizeBytes(sizeBytes)
-	if w.buffer == nil || len(*w.buffer)+fieldBytes > cap(*w.buffer) {
+	if !w.hasBuffer || fieldBytes > w.buffer.GetFreeBytes() {
 		_ = w.flush()
-		w.buffer = grpccodec.Pool.Get(max(min(w.resultCount*usualResultBytes, maxResultMessageBytes), fieldBytes))
-		*w.buffer = (*w.buffer)[:0]
+		w.buffer = framed.NewBuffer(max(min(w.resultCount*usualResultBytes, maxResultMessageBytes), fieldBytes))
+		w.hasBuffer = true
 	}
-	*w.buffer = appendMessage(appendFieldHeader(*w.buffer, resultsField, sizeBytes), message, sizeBytes)
+	appendMessage(appendFieldHeader(w.buffer.Extend(fieldBytes)[:0], resultsField, sizeBytes), message, sizeBytes)
 }
 
 func (w *resultWriter) flush() error {
-	if w.buffer != nil && w.err == nil {
-		w.err = w.sink.SendMsg(grpccodec.Encoded{mem.NewBuffer(w.buffer, grpccodec.Pool)})
+	if w.hasBuffer {
+		if w.err == nil {
+			w.err = w.sink.SendMsg(w.buffer)
+		}
+		w.buffer.Free()
+		w.hasBuffer = false
 	}
-	w.buffer = nil
 	return w.err
 }
 
