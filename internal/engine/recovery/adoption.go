@@ -47,7 +47,13 @@ func (s *Survivor) ListAdoptions() (adoptions []*metadatapb.AdoptLogs_Adoption) 
 // isComplete reports whether the survivor has a log's records and keys up to its end offset.
 func (s *Survivor) isComplete(groupID uint32, logID uint64) bool {
 	log := s.States[groupID].Logs[logID]
-	return log != nil && log.Phase != groupstate.Importing && s.Logs.GetEndOffset(logID) >= log.EndOffset
+	if log == nil || log.Phase == groupstate.Importing {
+		return false
+	}
+	// The offer of a snapshot without the log frees all its records.
+	startOffset, endOffset := s.Logs.GetStartOffset(logID), s.Logs.GetEndOffset(logID)
+	isFreed := startOffset == endOffset && startOffset > log.GetLocalStart().Offset
+	return !isFreed && endOffset >= log.EndOffset
 }
 
 // isInCurrentEpoch reports whether a log of tenant cannot have records that an earlier recovery discarded.

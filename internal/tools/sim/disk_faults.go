@@ -63,6 +63,8 @@ func (m *machine) hasLostDisk() bool {
 		return m.hasAnyMember() || record.GetLifecycle() == metadatapb.Node_ACTIVE
 	case record == nil:
 		return m.isDamaged
+	case record.DiskId == 0: // The registration of an erased disk can still commit.
+		return true
 	default:
 		return m.isDamaged || m.diskID != record.DiskId || m.hasMember(func(replicaID uint64) bool { return replicaID < record.FirstReplicaId })
 	}

@@ -41,6 +41,8 @@ type machine struct {
 	backups       []*backup
 	isRolledBack  bool // The node has not been ready in all its groups since a rollback.
 	hasForked     bool // Peers can hold the mark of a boot that the disk has lost.
+	// firstUnhealedID is the lowest replica ID that was allocated after isRolledBack was last cleared.
+	firstUnhealedID uint64
 }
 
 func (s *simulation) addMachine(zone string) *machine {

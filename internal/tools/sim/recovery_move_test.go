@@ -11,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 )
 
@@ -79,6 +80,22 @@ func TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed(t *testing.T) {
 		s.advance(2 * time.Second)
 		s.appendRecords(2)
 		s.expectReportedLoss(0)
+	})
+}
+
+// Adopting it would report the records as kept, and then answer that they were trimmed.
+func TestRecoveryAdoptsNoSourceWhoseRecordsASnapshotHasFreed(t *testing.T) {
+	runScript(t, func(s *script) {
+		p, cluster := s.c.process, s.metadata.Snapshot().CloneVT()
+		sourceLogID := cluster.Tenants[0].LogId
+		cluster.Tenants[0].LogId = cluster.NextId // As after a move.
+		states := map[uint32]*groupstate.State{scriptGroupID: p.engine.GetGroupState(scriptGroupID)}
+		survivor := recovery.Survivor{Metadata: metadata.NewState(), States: states, Logs: p.store.Logs}
+		survivor.Metadata.Restore(cluster)
+		s.assertTrue(len(survivor.ListAdoptions()) == 1, "the complete source is not adopted")
+		p.store.Logs.Trim(sourceLogID, s.tenant.endOffset)
+		s.assertTrue(len(survivor.ListAdoptions()) == 0, "the freed source is adopted")
+		s.c.eraseDisk()
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -74,7 +75,17 @@ func (m *machine) rollBackDisk(b *backup, isReboot bool) {
 func (m *machine) watchCatchUp() {
 	if m.isRolledBack = m.isRolledBack && !m.isRetired && !m.isReadyInAllGroups(); m.isRolledBack {
 		m.simulation.after(10*time.Millisecond, m.watchCatchUp)
+	} else {
+		m.firstUnhealedID = m.simulation.metadata.GetNextID() * (metadata.MaxNodeID + 1)
 	}
+}
+
+// hasUnhealedReplica reports whether a replica without a leader was allocated after the node's last catch-up from a
+// rollback. Until it has synchronized its metadata, the node must assume that its lost state had that replica.
+func (m *machine) hasUnhealedReplica() bool {
+	return m.hasForked && slices.ContainsFunc(m.process.engine.GetReport().Replicas, func(r *fairlogv1.ReplicaReport) bool {
+		return r.LeaderNodeId == 0 && r.ReplicaId >= m.firstUnhealedID
+	})
 }
 
 func (m *machine) isReadyInAllGroups() bool {
@@ -222,7 +233,11 @@ func (s *simulation) confirmDisk(m *machine) bool {
 	}
 	p.Post(func() {
 		if _, failure := p.engine.ConfirmDisk(false); failure != nil {
-			s.fail(checkRecovery, "node %d calls its disk an old copy, although it is current", m.id)
+			if !m.hasUnhealedReplica() {
+				s.fail(checkRecovery, "node %d calls its disk an old copy, although it is current", m.id)
+			}
+			s.recordEvent("confirmation of a disputed disk", m.id)
+			p.engine.ConfirmDisk(true)
 		}
 		lacksFounder := func(problem *fairlogv1.Problem) bool { return strings.Contains(problem.Message, "first two zones") }
 		if slices.ContainsFunc(s.machines, (*machine).hasLostDisk) && slices.ContainsFunc(p.engine.GetReport().Problems, lacksFounder) {
