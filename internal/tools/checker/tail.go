@@ -8,11 +8,12 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/tools/checker/history"
 )
 
-// errTailTrimmed restarts a tail at the new start offset of one tenant.
-var errTailTrimmed = errors.New("the tail's offset was trimmed")
+// errTailRepositioned restarts a tail at the new start offset or log epoch of one tenant.
+var errTailRepositioned = errors.New("the tail's position was trimmed or discarded")
 
 // tailCursor records the batches of one consumer of all tenants.
 type tailCursor struct {
@@ -30,8 +31,14 @@ func (s *session) newTailCursor(routeName string) *tailCursor {
 	return cursor
 }
 
-// recordBatch returns errTailTrimmed, or the error of a batch that ends its tenant's tail.
+// recordBatch returns errTailRepositioned, or the error of a batch that ends its tenant's tail.
 func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, next client.Position, err error) error {
+	// A survivor that missed the last commit cannot vouch for it. As in sendRequest, the offset stays valid.
+	failure, position := client.GetFailure(err), c.positions[tenant]
+	if failure.GetReason() == fairlogv1.Reason_POSITION_DISCARDED && failure.LogEpoch > max(position.LogEpoch, metadata.FirstLogEpoch) {
+		c.positions[tenant] = client.Position{LogEpoch: failure.LogEpoch, Offset: position.Offset}
+		return errTailRepositioned
+	}
 	operation := &history.Operation{Kind: history.Tail, Tenant: tenant, Route: c.route, NodeID: c.nodeID, Offset: c.positions[tenant].Offset, Start: c.getElapsedTime()}
 	operation.Response = describeRead(&fairlogv1.ReadResponse{Records: records, NextOffset: next.Offset}, err)
 	c.addOperation(operation)
@@ -40,7 +47,7 @@ func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, nex
 		Offset:   max(operation.Offset, operation.NextOffset, operation.StartOffset),
 	}
 	if operation.Reason == "OFFSET_TRIMMED" {
-		return errTailTrimmed
+		return errTailRepositioned
 	}
 	return err
 }
@@ -57,7 +64,7 @@ func (s *session) followWithSDK(ctx context.Context, sdk *client.Client) {
 			return err
 		})
 		// A new Tail may fail to locate a leader during an outage.
-		if ctx.Err() == nil && !errors.Is(err, errTailTrimmed) && client.GetFailure(err).GetReason() != fairlogv1.Reason_UNAVAILABLE {
+		if ctx.Err() == nil && !errors.Is(err, errTailRepositioned) && client.GetFailure(err).GetReason() != fairlogv1.Reason_UNAVAILABLE {
 			s.addEvent(history.Error, "Tail returned %v", err)
 			return
 		}
