@@ -76,3 +76,26 @@ The disk now records its own boot number when a replica is cleared without conti
 Recording it after a clearance by continuity would be wrong: an original that restarts twice would dismiss its moved copy.
 
 The simulated operator used to answer a wrong dispute with `--accept-data-loss`. A wrong dispute now fails the run.
+That check was first too strict: in seed 2013311 at b2d68c3, a restored node got a replica before its first metadata sync, and rightly doubted it.
+
+## Attacks that held, on paper
+
+- A snapshot is installed by a checkpoint, which does not advance the mark. But it holds only committed entries, and the next acknowledged entry does.
+- Nodes 1 and 3 elect while node 2 stays in term 1, and node 1 is restored to its unused state. Node 2 answered its first boot, so it is a witness.
+- An original and its clone restart in turn. Each admission fences the other, and each start is disputed.
+
+## Runs
+
+| Run | Result |
+|---|---|
+| Seeds 2010001 to 2020002 at b2d68c3 | Two failures of the simulator: the check above, and 2011760, which lost two disks of one group because an unregistered one did not count |
+| Seeds 2020003 to 2030004, with those corrected | No failure |
+| `fairlog check`, 100 s on 3 and on 6 nodes, with rollbacks and reboots; with identity faults | Pass |
+| The same with `lose-quorum` | Failed on both: the checker's tails expected no `POSITION_DISCARDED` after a recovery that loses nothing. They now continue in the new epoch, as its reads do, and both pass. A first repeat on 6 nodes failed because a node could not bind its port, which was in that host's ephemeral range |
+
+One run each with node B on ext4 in a loop device, whose image is copied under load. C is down, 100 appends are acknowledged, A and B stop, and B starts on the copy beside C.
+
+| Build | Without A | With A |
+|---|---|---|
+| cd4b575 | Reads 0 records, with exit code 0 | 0 records |
+| 9643dc5, with and without the runtime directory | `UNAVAILABLE` | 100 records, and all 22,840 and 19,960 of the load |
