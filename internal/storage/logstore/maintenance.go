@@ -74,6 +74,11 @@ func (s *Store) recordUnsortedRead(batches []batch) {
 	}
 }
 
+// recordScanHits withdraws that request while the shared scan saves more disk operations than readers pay for.
+func (s *Store) recordScanHits(hitCount int) {
+	s.maintenance.unsortedReadCount = max(s.maintenance.unsortedReadCount-hitCount, 0)
+}
+
 func (s *Store) planMaintenance() {
 	if s.isClosed {
 		return

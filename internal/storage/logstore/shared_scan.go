@@ -82,6 +82,7 @@ func (s *Store) joinScan(request *readRequest, resume func()) bool {
 		if hitCount := request.scan.hitCounts[index]; hitCount > 0 {
 			s.useScanWindow(window.Position, request.log).seekCount += hitCount
 			s.scanAhead(window)
+			s.recordScanHits(hitCount)
 		}
 	}
 	request.scan = scanView{}

@@ -36,13 +36,20 @@ func (p *Pacer) IsCongested() bool {
 	return !p.IsIdle() && p.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
 }
 
+// IsContended reports whether jobs wait for a disk that has no room for more, so that fewer WAL flushes would help them.
+func (p *Pacer) IsContended() bool { return p.window.size < 1 && p.isWindowFull() }
+
+func (p *Pacer) isWindowFull() bool {
+	return slices.ContainsFunc(p.classes[:], func(class class) bool { return p.isBlockedByWindow(&class) })
+}
+
 // RecordFlush reports a WAL flush of sizeBytes that took flushTime, on a disk whose unloaded flushes take baseline.
 func (p *Pacer) RecordFlush(sizeBytes int, flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	elapsed := now - p.lastFlush
 	p.lastFlush, p.busyUntil = now, now+idleTimeout+2*flushTime
 	p.writeRate = p.writeRate*math.Exp(-elapsed.Seconds()) + float64(sizeBytes)
-	isWindowFull := slices.ContainsFunc(p.classes[:], func(class class) bool { return p.isBlockedByWindow(&class) })
+	isWindowFull := p.isWindowFull()
 	p.window.recordBaseline(elapsed, baseline)
 	p.bucket.recordFlush(now, elapsed, sizeBytes)
 	isDelayed := p.window.getExcess(flushTime) > 0

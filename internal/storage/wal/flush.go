@@ -66,7 +66,8 @@ func (w *WAL) startJobs() {
 		age := w.loop.Now() - last.start
 		isOverdue := w.health.monitor.GetBaseline() >= overlapDelay && age >= overlapDelay
 		isWritingBacklog := last.writeBytes > 2*maxBufferBytes && age.Seconds()*backlogRate < float64(last.writeBytes)
-		if !isWritingBacklog && (pendingBytes >= minOverlapBytes || pendingBytes > 0 && isOverdue) {
+		isLarge := pendingBytes >= minOverlapBytes && (pendingBytes >= maxBufferBytes/2 || !w.options.Pacer.IsContended())
+		if !isWritingBacklog && (isLarge || pendingBytes > 0 && isOverdue) {
 			w.startFlush()
 		}
 	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
