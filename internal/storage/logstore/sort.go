@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
-	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (
@@ -65,7 +64,7 @@ func (s *Store) addToRun(sealed *table, hasLastingAppends bool) {
 // updateCacheRetention keeps each run in the cache until its sort ends, so that no reader finds it scattered on disk.
 func (s *Store) updateCacheRetention() {
 	runBytes := int(s.sorting.runBytes)
-	s.options.WAL.SetCacheLimit(min(s.sorting.runningCount*runBytes+runBytes*3/2, (maxSortCount+1)*runBytes))
+	s.options.WAL.SetCacheLimit(s.sorting.runningCount*runBytes + runBytes*3/2)
 	s.options.WAL.KeepCache(s.sorting.runningCount > 0 || s.sorting.duePosition != 0 && !s.sorting.isAllExpiring)
 }
 
@@ -99,7 +98,7 @@ func (s *Store) sortRun() {
 	state.tables = nil
 	switch {
 	case len(sources) == 0:
-	case s.maintenance.isSpaceLow || s.isClosed || !s.isMostlyCached(sources):
+	case s.maintenance.isSpaceLow || s.isClosed || !s.isRunCached(sources):
 		s.removeFromRun(sources)
 	case state.runningCount == maxSortCount:
 		rules := s.makePolicy()
@@ -118,12 +117,17 @@ func (s *Store) removeFromRun(tables []*table) {
 	}
 }
 
-// isMostlyCached reports whether the WAL's cache has the middle entry of the middle table of sources.
-func (s *Store) isMostlyCached(sources []*table) bool {
-	entries := sources[len(sources)/2].memtable
-	middle := entries.getSlot(entries.slotCount/2 + 1)
-	_, isCached := s.options.WAL.GetCached(wal.Location{Position: middle.position, Length: middle.length})
-	return isCached
+// isRunCached reports whether the WAL's cache has nearly all entries of sources. A sort reads in log order, so it pays
+// a disk operation for each other one.
+func (s *Store) isRunCached(sources []*table) bool {
+	skippedCount := uint32(roundOperationCount)
+	for _, source := range sources {
+		if entries := source.memtable; skippedCount < entries.slotCount {
+			return entries.getSlot(skippedCount+1).position >= s.options.WAL.GetCacheStart()
+		}
+		skippedCount -= source.memtable.slotCount
+	}
+	return sources[len(sources)-1].memtable.positions.end > s.options.WAL.GetCacheStart()
 }
 
 func (s *Store) startSort(sources []*table) {

@@ -48,7 +48,8 @@ func (p *Pacer) RecordFlush(sizeBytes int, flushTime, baseline time.Duration) {
 	now := p.loop.Now()
 	elapsed := now - p.lastFlush
 	p.lastFlush, p.busyUntil = now, now+idleTimeout+2*flushTime
-	p.writeRate = p.writeRate*math.Exp(-elapsed.Seconds()) + float64(sizeBytes)
+	decay := math.Exp(-elapsed.Seconds())
+	p.writeRate, p.transferRate = decay*p.writeRate+float64(sizeBytes), decay*p.transferRate+float64(sizeBytes)
 	isWindowFull := p.isWindowFull()
 	p.window.recordBaseline(elapsed, baseline)
 	p.bucket.recordFlush(now, elapsed, sizeBytes)

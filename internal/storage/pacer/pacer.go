@@ -90,12 +90,13 @@ type Pacer struct {
 	window  window
 	bucket  tokenBucket
 
-	queuedBytes int           // Of all classes.
-	writeRate   float64       // Of the WAL, in bytes per second over about a second.
-	lastFlush   time.Duration // When it ended.
-	wasDelayed  bool          // The last flush.
-	busyUntil   time.Duration // The WAL is idle from this time on.
-	timerEnd    time.Duration // Of the earliest pending timer, if that is in the future.
+	queuedBytes  int           // Of all classes.
+	writeRate    float64       // Of the WAL, in bytes per second over about a second.
+	transferRate float64       // Likewise, of the WAL and the jobs.
+	lastFlush    time.Duration // When it ended.
+	wasDelayed   bool          // The last flush.
+	busyUntil    time.Duration // The WAL is idle from this time on.
+	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
 }
 
 // New returns a Pacer that runs its jobs on loop.
@@ -125,6 +126,7 @@ func (p *Pacer) Charge(priority Priority, cost Cost) {
 	class, now := &p.classes[priority], p.loop.Now()
 	earliest := now - p.window.delayTarget // The unused time that is kept absorbs late timers.
 	class.nextStart = max(class.nextStart, earliest) + p.getCostTime(priority, cost)
+	p.transferRate += float64(cost.Bytes)
 	p.bucket.recordUsage(now, cost)
 }
 
@@ -161,13 +163,19 @@ func (p *Pacer) countActiveClasses() (count int) {
 	return max(count, 1)
 }
 
+// getWindowBytes returns the room in the device's queue. Whatever delays the flushes, the device has shown that it
+// serves transferRate, and a flush passes the queue twice: for its write and for its sync.
+func (p *Pacer) getWindowBytes() float64 {
+	return max(p.window.size*OperationBytes, p.transferRate*p.window.delayTarget.Seconds()/operationsPerFlush)
+}
+
 // isBlockedByWindow reports whether the next job of class would exceed both the window and the class's own minimum.
 func (p *Pacer) isBlockedByWindow(class *class) bool {
 	if len(class.queue) == 0 || class.runningCount == 0 || p.IsIdle() {
 		return false
 	}
 	addedBytes := class.queue[0].Cost.getQueuedBytes()
-	return class.queuedBytes+addedBytes > OperationBytes && float64(p.queuedBytes+addedBytes) > p.window.size*OperationBytes
+	return class.queuedBytes+addedBytes > OperationBytes && float64(p.queuedBytes+addedBytes) > p.getWindowBytes()
 }
 
 // selectPriority returns the priority whose job is next, and when that job may start.

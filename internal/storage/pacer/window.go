@@ -34,7 +34,11 @@ func (w *window) recordBaseline(elapsed, baseline time.Duration) {
 
 // getExcess returns by how many times its target the delay of a flush exceeds that target.
 func (w *window) getExcess(flushTime time.Duration) float64 {
-	return max(float64(flushTime-w.baseline)/float64(max(w.delayTarget, w.baseline))-1, 0)
+	target := w.delayTarget
+	if w.size > 1 { // A deeper queue gains little once it delays anything.
+		target /= 2
+	}
+	return max(float64(flushTime-w.baseline)/float64(max(target, w.baseline))-1, 0)
 }
 
 // adjustSize accounts for a flush that ended elapsed after the previous one. A size above 1 decays unless isFull.

@@ -148,10 +148,10 @@ func (c *cache) allocateMemory() (allocated []bufferMemory) {
 	return allocated
 }
 
-// isWithinLimit ignores heldBytes up to a quarter of the limit. Evicting a held buffer frees nothing, so a
-// brief view of the whole cache would otherwise empty it.
-func (c *cache) isWithinLimit() bool {
-	return c.sizeBytes+max(c.heldBytes-c.limitBytes/4, 0) <= c.limitBytes
+// hasRoomFor reports whether the cache may keep oldest. Evicting a held buffer frees nothing, so heldBytes evicts
+// only the others. A brief view of the whole cache would otherwise empty it.
+func (c *cache) hasRoomFor(oldest *buffer) bool {
+	return c.sizeBytes+c.heldBytes <= c.limitBytes || oldest.pinCount > 0 && c.sizeBytes <= c.limitBytes
 }
 
 // evictBuffers drops the oldest synced buffers until the cache is within its target.
@@ -159,7 +159,7 @@ func (c *cache) evictBuffers(durablePosition uint64) {
 	count := 0
 	for ; c.sizeBytes > c.targetBytes && count < len(c.buffers)-1 && c.buffers[count].end <= durablePosition; count++ {
 		evicted := c.buffers[count]
-		if (c.isKept || evicted.end > c.pinnedPosition) && c.isWithinLimit() {
+		if (c.isKept || evicted.end > c.pinnedPosition) && c.hasRoomFor(evicted) {
 			break
 		}
 		c.sizeBytes -= len(evicted.data)

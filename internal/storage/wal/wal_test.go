@@ -332,7 +332,12 @@ func TestBuffersOfAViewCountTowardTheCacheLimit(t *testing.T) {
 	if f.commitRecords(2, int(f.cache.bufferBytes*3/4)); f.cache.sizeBytes != limitBytes {
 		t.Fatalf("sizeBytes during a brief view = %d, expected %d", f.cache.sizeBytes, limitBytes)
 	}
-	checkSizeAfterWrites(limitBytes / 4)
+	f.SetCacheLimit(limitBytes / 2)
+	if f.commitRecords(1, 1); f.cache.sizeBytes != limitBytes/2 {
+		t.Fatalf("sizeBytes after the limit fell during a view = %d, expected %d", f.cache.sizeBytes, limitBytes/2)
+	}
+	f.SetCacheLimit(limitBytes)
+	checkSizeAfterWrites(f.cache.targetBytes)
 	f.ReleaseView(&view)
 	checkSizeAfterWrites(limitBytes)
 }
