@@ -152,26 +152,24 @@ func (r *readRequest) makePlan(entries *cursor, isFull func(*readPlan) bool) (pl
 	return plan, false, err
 }
 
-// needsSeek reports whether reading piece, after bytes that end at previousEnd, takes a disk operation of its own.
-func (r *readRequest) needsSeek(previousEnd uint64, piece wal.Location) bool {
-	if piece.Position >= previousEnd && piece.Position <= previousEnd+maxGapBytes {
-		return false
-	}
-	_, isCached := findCached(r.view, piece)
-	return !isCached && r.scan.findWindow(piece) < 0
-}
-
 // makeLimitedPlan is makePlan within the read's operationLimit. It runs in a job.
 func (r *readRequest) makeLimitedPlan(files *fileCache) (readPlan, error) {
 	entries := &cursor{files: files, incarnation: r.snapshot.incarnation, tables: r.tables, log: &r.snapshot}
 	seekCount := 1
 	plan, _, err := r.makePlan(entries, func(plan *readPlan) bool {
 		last, next := plan.fragments[len(plan.fragments)-1], entries.entry.pieces[0]
-		if !r.needsSeek(last.getEnd(), next) {
+		isAdjacent := next.Position >= last.getEnd() && next.Position <= last.getEnd()+maxGapBytes
+		_, isCached := findCached(r.view, next)
+		switch {
+		case isCached:
+			return false
+		case r.scan.findWindow(next) >= 0:
+			return r.scan.endsBefore(last.position, next)
+		case isAdjacent:
 			return false
 		}
 		seekCount++
-		return seekCount+files.indexCost.OperationCount > r.operationLimit || r.scan.endsBefore(last.position, next.Position)
+		return seekCount+files.indexCost.OperationCount > r.operationLimit || r.scan.endsBefore(last.position, next)
 	})
 	return plan, err
 }

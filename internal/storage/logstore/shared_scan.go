@@ -8,8 +8,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
-// A segment has scanWindowsPerSegment windows.
-const scanWindowsPerSegment = 4
+// scanWindowCount windows fit in the scan's memory, or more if half a segment is smaller.
+const scanWindowCount = 8
 
 // scanWindow is a part of the WAL that several logs read.
 type scanWindow struct {
@@ -19,6 +19,9 @@ type scanWindow struct {
 	seekCount int // The scattered reads that it has cost or saved.
 	lastLog   *openLog
 	isShared  bool // By several logs.
+	// isEntered is set once a read has started in it. Until then no read continues into it, so that the first readers
+	// advance by one window at a time, and the others catch up with them.
+	isEntered bool
 	isLoading bool
 	waiters   []func()
 	lastUse   time.Duration
@@ -36,17 +39,23 @@ type sharedScan struct {
 type scanView struct {
 	loaded      []*scanWindow
 	hitCounts   []int
+	areEntered  []bool
 	windowBytes uint64 // If not 0, a read of the WAL ends at a multiple of it.
 }
 
 func (s *Store) getScanWindowBytes() uint64 {
-	return s.options.WAL.GetSegmentBytes() / scanWindowsPerSegment
+	windowBytes := s.options.WAL.GetSegmentBytes() / 2 // No window may span two segments.
+	for windowBytes%2 == 0 && windowBytes > uint64(s.getScanLimitBytes()/scanWindowCount) {
+		windowBytes /= 2
+	}
+	return windowBytes
 }
 
 func (s *Store) makeScanView() (view scanView) {
 	for _, window := range s.scan.windows {
 		if window.data != nil {
 			view.loaded, view.hitCounts = append(view.loaded, window), append(view.hitCounts, 0)
+			view.areEntered = append(view.areEntered, window.isEntered)
 		}
 		if window.data != nil || window.isShared {
 			view.windowBytes = s.getScanWindowBytes()
@@ -70,9 +79,13 @@ func (v *scanView) takeBytes(piece wal.Location) ([]byte, bool) {
 	return v.loaded[index].data[piece.Position-v.loaded[index].Position:][:piece.Length], true
 }
 
-// endsBefore reports whether a read whose last piece is at previous should not seek to position.
-func (v *scanView) endsBefore(previous, position uint64) bool {
-	return v.windowBytes != 0 && !isCompacted(position) && position/v.windowBytes != previous/v.windowBytes
+// endsBefore reports whether a read whose last piece is at previous should not continue with next.
+func (v *scanView) endsBefore(previous uint64, next wal.Location) bool {
+	if v.windowBytes == 0 || isCompacted(next.Position) || next.Position/v.windowBytes == previous/v.windowBytes {
+		return false
+	}
+	index := v.findWindow(next)
+	return index < 0 || !v.areEntered[index]
 }
 
 // joinScan records the hits and misses of a planned read. It returns true if the read should wait for a
@@ -81,6 +94,7 @@ func (s *Store) joinScan(request *readRequest, resume func()) bool {
 	for index, window := range request.scan.loaded {
 		if hitCount := request.scan.hitCounts[index]; hitCount > 0 {
 			s.useScanWindow(window.Position, request.log).seekCount += hitCount
+			window.isEntered = true
 			s.scanAhead(window)
 			s.recordScanHits(hitCount)
 		}
@@ -123,21 +137,15 @@ func (w *scanWindow) areSeeksCostly() bool {
 	return w.seekCount*pacer.OperationCostBytes >= max(int(w.Length), 4*stepBytes)
 }
 
-// scanAhead loads a window that follows used, so that the disk works while the readers are served. Slow readers then
-// find several windows, and take them in one read. Half of the scan's memory stays for those that lag.
+// scanAhead loads the window after used, so that the disk works while the readers are served.
 func (s *Store) scanAhead(used *scanWindow) {
-	if !used.areSeeksCostly() {
+	position := used.End()
+	isOnlyOnDisk := position+uint64(used.Length) <= s.options.WAL.GetCacheStart() && s.hasUnsortedAppendsAt(position)
+	if !used.areSeeksCostly() || !isOnlyOnDisk {
 		return
 	}
-	windowBytes := s.getScanWindowBytes()
-	endPosition := min(used.End()+uint64(s.getScanLimitBytes()/2), s.options.WAL.GetCacheStart())
-	for position := used.End(); position+windowBytes <= endPosition && s.hasUnsortedAppendsAt(position); position += windowBytes {
-		if next := s.findScanWindow(position); next == nil || next.data == nil && !next.isLoading {
-			s.loadScanWindow(s.useScanWindow(position, used.lastLog))
-			return
-		} else if next.isLoading {
-			return
-		}
+	if next := s.useScanWindow(position, used.lastLog); next.data == nil && !next.isLoading {
+		s.loadScanWindow(next)
 	}
 }
 
@@ -147,7 +155,7 @@ func (s *Store) hasUnsortedAppendsAt(position uint64) bool {
 	})
 }
 
-func (s *Store) getScanLimitBytes() int { return s.options.CacheBytes / 8 }
+func (s *Store) getScanLimitBytes() int { return s.options.CacheBytes / 4 }
 
 // findScanWindow returns the window that starts at position, or nil.
 func (s *Store) findScanWindow(position uint64) *scanWindow {
@@ -199,7 +207,7 @@ func (s *Store) scheduleScanExpiry() {
 	})
 }
 
-// loadScanWindow starts to load window, unless windows that are loading take an eighth of Options.CacheBytes.
+// loadScanWindow starts to load window, unless windows that are loading take all of the scan's memory.
 func (s *Store) loadScanWindow(window *scanWindow) {
 	usedBytes := 0
 	for _, other := range s.scan.windows {

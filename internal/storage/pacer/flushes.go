@@ -43,15 +43,24 @@ func (p *Pacer) isWindowFull() bool {
 	return slices.ContainsFunc(p.classes[:], func(class class) bool { return p.isBlockedByWindow(&class) })
 }
 
-// RecordFlush reports a WAL flush of sizeBytes that took flushTime, on a disk whose unloaded flushes take baseline.
-func (p *Pacer) RecordFlush(sizeBytes int, flushTime, baseline time.Duration) {
-	now := p.loop.Now()
+// Flush is a flush of the WAL that has ended.
+type Flush struct {
+	SizeBytes int
+	// DeviceTime was spent in system calls, and HandoffTime in waiting for a thread and for the event loop.
+	DeviceTime, HandoffTime time.Duration
+	Baseline                time.Duration // The time of a flush on the unloaded disk.
+}
+
+// RecordFlush adjusts the limits to flush.
+func (p *Pacer) RecordFlush(flush Flush) {
+	now, sizeBytes, flushTime := p.loop.Now(), flush.SizeBytes, flush.DeviceTime
 	elapsed := now - p.lastFlush
 	p.lastFlush, p.busyUntil = now, now+idleTimeout+2*flushTime
 	decay := math.Exp(-elapsed.Seconds())
 	p.writeRate, p.transferRate = decay*p.writeRate+float64(sizeBytes), decay*p.transferRate+float64(sizeBytes)
 	isWindowFull := p.isWindowFull()
-	p.window.recordBaseline(elapsed, baseline)
+	p.window.recordBaseline(elapsed, flush.Baseline)
+	p.window.recordHandoff(elapsed, flush.HandoffTime)
 	p.bucket.recordFlush(now, elapsed, sizeBytes)
 	isDelayed := p.window.getExcess(flushTime) > 0
 	isStall := isDelayed && !p.wasDelayed && p.window.size <= 1 // Under a larger window, the cause can be a queue.

@@ -56,7 +56,7 @@ func (d *modelDisk) startFlush(sizeBytes int) {
 		d.After(baseline+d.addedDelay, func() {
 			flushTime := d.Now() - start
 			d.flushTimes = append(d.flushTimes, flushTime)
-			d.pacer.RecordFlush(sizeBytes, flushTime, baseline)
+			d.pacer.RecordFlush(Flush{SizeBytes: sizeBytes, DeviceTime: flushTime, Baseline: baseline})
 			d.startFlush(int(d.writeRate * flushTime.Seconds()))
 		})
 	})
@@ -178,7 +178,7 @@ func TestDelayedTailOfFlushesLimitsConcurrentReads(t *testing.T) {
 				loop.peakCount = 0
 			}
 			loop.Advance(flushTime)
-			pacer.RecordFlush(0, flushTime, baseline)
+			pacer.RecordFlush(Flush{DeviceTime: flushTime, Baseline: baseline})
 		}
 		if loop.peakCount != expected {
 			t.Errorf("concurrent reads with 2%% of the flushes at %v = %d, expected %d", tailTime, loop.peakCount, expected)
@@ -221,7 +221,7 @@ func TestSortIsNoBurst(t *testing.T) {
 func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
 	loop := eventloop.NewManual()
 	pacer := New(loop)
-	pacer.RecordFlush(0, baseline, baseline)
+	pacer.RecordFlush(Flush{DeviceTime: baseline, Baseline: baseline})
 	loop.Advance(time.Second)
 	runningCount, peakCount, doneCount := 0, 0, 0
 	for range 100 {

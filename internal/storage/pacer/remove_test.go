@@ -22,7 +22,7 @@ func TestRemoveFileFreesBlocksInPacedSteps(t *testing.T) {
 		t.Fatal(err)
 	}
 	pacer := New(loop)
-	pacer.RecordFlush(0, time.Millisecond, time.Millisecond)
+	pacer.RecordFlush(Flush{DeviceTime: time.Millisecond, Baseline: time.Millisecond})
 	doneCount := 0
 	countResult := func(err error) {
 		if doneCount++; err != nil {
@@ -39,7 +39,7 @@ func TestRemoveFileFreesBlocksInPacedSteps(t *testing.T) {
 	}
 	pacer.RemoveFile(disk, "/missing", countResult)
 	for range 20 { // Nothing is paced while the WAL is idle.
-		pacer.RecordFlush(0, time.Millisecond, time.Millisecond)
+		pacer.RecordFlush(Flush{DeviceTime: time.Millisecond, Baseline: time.Millisecond})
 		loop.Advance(10 * time.Millisecond)
 	}
 	if actual, _ := observer.GetSize(); doneCount != 2 || actual > removalStepBytes {

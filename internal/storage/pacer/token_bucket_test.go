@@ -17,7 +17,7 @@ func runFlushes(getStall func(now time.Duration) time.Duration) (stalledShare, s
 	for pacer := New(loop); loop.Now() < warmup+duration; {
 		stall, interval := getStall(loop.Now()), pacer.GetFlushInterval()
 		loop.Advance(flushTime + stall)
-		pacer.RecordFlush(0, flushTime+stall, flushTime)
+		pacer.RecordFlush(Flush{DeviceTime: flushTime + stall, Baseline: flushTime})
 		loop.Advance(max(interval-flushTime-stall, 0))
 		if loop.Now() > warmup {
 			stalledShare += float64(stall) / float64(duration)

@@ -23,6 +23,9 @@ type window struct {
 	size        float64
 	delayTarget time.Duration // For the time of a flush above baseline.
 	baseline    time.Duration
+	// processorExcess is the mean excess that handoffs would have as a flush's delay, over about a second. A lack of
+	// processor time delays them as it does system calls, and postponing disk work would not help.
+	processorExcess float64
 }
 
 func (w *window) recordBaseline(elapsed, baseline time.Duration) {
@@ -30,6 +33,16 @@ func (w *window) recordBaseline(elapsed, baseline time.Duration) {
 		w.baseline = baseline
 	}
 	w.baseline += time.Duration(float64(baseline-w.baseline) * min(float64(elapsed)/float64(baselineRiseTime), 1))
+}
+
+func (w *window) recordHandoff(elapsed, handoffTime time.Duration) {
+	w.processorExcess = w.processorExcess*math.Exp(-elapsed.Seconds()) + w.weighExcess(elapsed, w.baseline+handoffTime).Seconds()
+}
+
+// weighExcess returns the excess of a flush times the part of elapsed that it took. It is limited to what halves the
+// window, so that a single stall of another cause costs little.
+func (w *window) weighExcess(elapsed, flushTime time.Duration) time.Duration {
+	return time.Duration(min(float64(min(elapsed, flushTime))*w.getExcess(flushTime), toleratedExcess*float64(doublingTime)))
 }
 
 // getExcess returns by how many times its target the delay of a flush exceeds that target.
@@ -50,7 +63,6 @@ func (w *window) adjustSize(elapsed, flushTime time.Duration, isFull bool) {
 			growthTime = -growthTime
 		}
 	}
-	growthTime -= float64(min(elapsed, flushTime)) * w.getExcess(flushTime) / toleratedExcess
-	// One flush at most halves the window, so that a single stall of another cause costs little.
-	w.size = min(max(w.size*math.Exp2(max(growthTime/float64(doublingTime), -1)), minWindowSize), limit)
+	growthTime -= float64(w.weighExcess(elapsed, flushTime)) / (toleratedExcess + 2*w.processorExcess)
+	w.size = min(max(w.size*math.Exp2(growthTime/float64(doublingTime)), minWindowSize), limit)
 }

@@ -82,6 +82,7 @@ type flush struct {
 	queuedBytes uint64 // writeBytes of this flush and of those that were running at its start.
 	start       time.Duration
 	deviceTime  time.Duration // Of its longest job, without the waits for the event loop.
+	handoffTime time.Duration // The rest of the time until its jobs had ended.
 	jobCount    int           // One for each segment that it syncs.
 }
 
@@ -168,6 +169,7 @@ func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
 	}, func() {
 		owner.jobCount--
 		owner.deviceTime = max(owner.deviceTime, deviceTime)
+		owner.handoffTime = w.loop.Now() - owner.start - owner.deviceTime
 		w.recordJobResult(err)
 		w.finishEndedFlushes()
 	})
@@ -181,12 +183,12 @@ func (w *WAL) finishEndedFlushes() {
 
 // finishFlush ends the oldest flush.
 func (w *WAL) finishFlush() {
-	position, deviceTime := w.flushes[0].position, w.flushes[0].deviceTime
+	ended, position := w.flushes[0], w.flushes[0].position
 	w.lastFlushTime = w.loop.Now() - w.flushes[0].start
 	sizeBytes := int(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.rewrite.discardFrames(position)
-	w.recordFlushEnd(sizeBytes, deviceTime)
+	w.recordFlushEnd(ended, sizeBytes)
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/diskmonitor"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
 )
 
 const (
@@ -71,7 +72,7 @@ func (w *WAL) recordFlushStart(start time.Duration, writeBytes uint64, isProbe b
 	w.scheduleHealthCheck()
 }
 
-func (w *WAL) recordFlushEnd(sizeBytes int, deviceTime time.Duration) {
+func (w *WAL) recordFlushEnd(ended *flush, sizeBytes int) {
 	health := &w.health
 	flushTime := health.monitor.RecordFlushEnd(w.loop.Now(), !health.isProbe)
 	w.scheduleHealthCheck()
@@ -80,7 +81,9 @@ func (w *WAL) recordFlushEnd(sizeBytes int, deviceTime time.Duration) {
 	}
 	health.samples[health.flushCount%flushSampleCount] = flushTime
 	health.flushCount++
-	w.options.Pacer.RecordFlush(sizeBytes, deviceTime, health.monitor.GetBaseline())
+	w.options.Pacer.RecordFlush(pacer.Flush{
+		SizeBytes: sizeBytes, DeviceTime: ended.deviceTime, HandoffTime: ended.handoffTime, Baseline: health.monitor.GetBaseline(),
+	})
 }
 
 // scheduleHealthCheck wakes the loop when the running flush becomes slow, and probes a slow disk
