@@ -21,6 +21,7 @@ type modelDisk struct {
 	byteRate, operationRate float64
 	writeRate               float64
 	addedDelay              time.Duration // Of each flush, whatever the load.
+	handoffTime             time.Duration
 	queueEnd                time.Duration
 	bucketByteRate          float64 // If not 0, the disk stalls when it has transferred this much per second in a slice of 100 ms.
 	sliceEnd                time.Duration
@@ -56,7 +57,7 @@ func (d *modelDisk) startFlush(sizeBytes int) {
 		d.After(baseline+d.addedDelay, func() {
 			flushTime := d.Now() - start
 			d.flushTimes = append(d.flushTimes, flushTime)
-			d.pacer.RecordFlush(Flush{SizeBytes: sizeBytes, DeviceTime: flushTime, Baseline: baseline})
+			d.pacer.RecordFlush(Flush{SizeBytes: sizeBytes, DeviceTime: flushTime, HandoffTime: d.handoffTime, Baseline: baseline})
 			d.startFlush(int(d.writeRate * flushTime.Seconds()))
 		})
 	})
@@ -209,6 +210,14 @@ func TestReadsNeitherStarveASortNorWaitForMaintenance(t *testing.T) {
 	if rates, _ := d.measure(); rates[Read].Bytes < 4*rates[Maintenance].Bytes {
 		t.Errorf("reads = %+v/s, expected at least 4 times the maintenance of %+v/s", rates[Read], rates[Maintenance])
 	}
+}
+
+func TestSortKeepsUpIfHandoffsAreAsLateAsFlushes(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 80e6)
+	d.addedDelay, d.handoffTime = 8*time.Millisecond, 8*time.Millisecond
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	rates, _ := d.measure()
+	checkRate(t, "rate of Sort", rates[Sort].Bytes, 160e6)
 }
 
 func TestSortIsNoBurst(t *testing.T) {

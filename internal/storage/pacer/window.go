@@ -63,6 +63,10 @@ func (w *window) adjustSize(elapsed, flushTime time.Duration, isFull bool) {
 			growthTime = -growthTime
 		}
 	}
-	growthTime -= float64(w.weighExcess(elapsed, flushTime)) / (toleratedExcess + 2*w.processorExcess)
+	excessLimit := toleratedExcess
+	if w.size <= 1 {
+		excessLimit += 2 * w.processorExcess // A thread waits for a processor after its write and after its sync.
+	}
+	growthTime -= float64(w.weighExcess(elapsed, flushTime)) / excessLimit
 	w.size = min(max(w.size*math.Exp2(growthTime/float64(doublingTime)), minWindowSize), limit)
 }
