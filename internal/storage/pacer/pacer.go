@@ -55,6 +55,8 @@ const (
 	maxJobCount = 8
 	// minReferenceRate replaces a lower write rate of the WAL, in bytes per second.
 	minReferenceRate = 32e6
+	// loneSortFactor is the rate of a sort over the WAL's, until the next one has begun. It is then hardly a burst.
+	loneSortFactor = 1.25
 )
 
 // Cost is the I/O of a job, which performs one operation at a time.
@@ -144,6 +146,9 @@ func (p *Pacer) getCostTime(priority Priority, cost Cost) time.Duration {
 		return costTime
 	}
 	rate := min(p.window.size, 1) * fullRate
+	if class := &p.classes[priority]; priority == Sort && class.runningCount+len(class.queue) <= 1 {
+		rate = min(rate, loneSortFactor*p.getReferenceRate())
+	}
 	if !priority.isPostponable() {
 		rate = max(rate, p.getReferenceRate())
 	}

@@ -78,7 +78,9 @@ func (d *modelDisk) Go(work, done func()) {
 }
 
 // keepBusy keeps maxJobCount jobs of cost outstanding.
-func (d *modelDisk) keepBusy(priority Priority, cost Cost) {
+func (d *modelDisk) keepBusy(priority Priority, cost Cost) { d.repeatJobs(priority, cost, maxJobCount) }
+
+func (d *modelDisk) repeatJobs(priority Priority, cost Cost, jobCount int) {
 	var submitJob func()
 	submitJob = func() {
 		d.pacer.Submit(priority, Job{Cost: cost, Work: func() { d.jobCost = cost }, Done: func() {
@@ -87,7 +89,7 @@ func (d *modelDisk) keepBusy(priority Priority, cost Cost) {
 			submitJob()
 		}})
 	}
-	for range maxJobCount {
+	for range jobCount {
 		submitJob()
 	}
 }
@@ -221,10 +223,12 @@ func TestSortKeepsUpIfHandoffsAreAsLateAsFlushes(t *testing.T) {
 }
 
 func TestSortIsNoBurst(t *testing.T) {
-	d := newModelDisk(2000e6, 100_000, 80e6)
-	d.keepBusy(Sort, GetSequentialCost(stepBytes))
-	rates, _ := d.measure()
-	checkRate(t, "rate of Sort", rates[Sort].Bytes, 160e6)
+	for sortCount, expected := range map[int]float64{1: 100e6, 2: 160e6} {
+		d := newModelDisk(2000e6, 100_000, 80e6)
+		d.repeatJobs(Sort, GetSequentialCost(stepBytes), sortCount)
+		rates, _ := d.measure()
+		checkRate(t, fmt.Sprintf("rate of %d sorts", sortCount), rates[Sort].Bytes, expected)
+	}
 }
 
 func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
