@@ -16,11 +16,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -118,11 +120,12 @@ func (b Block) GetStoredBytes() int { return int(b.End.GetByte() - b.Start.GetBy
 
 // ReadBlock returns the content of a block.
 func (a *Archive) ReadBlock(block Block) ([]byte, error) {
-	frame, err := a.bucket.Get(a.root+block.ObjectName, int64(block.Position), int(min(block.SizeBytes, maxFrameBytes)))
-	if err != nil {
+	frame := bufferpool.Allocate(int(min(block.SizeBytes, maxFrameBytes)))
+	defer frame.Release()
+	if err := a.bucket.Get(a.root+block.ObjectName, int64(block.Position), frame.Data); err != nil {
 		return nil, err
 	}
-	data, err := getDecoder().DecodeAll(frame, nil)
+	data, err := getDecoder().DecodeAll(frame.Data, nil)
 	if err != nil {
 		return nil, newCorruptError(block.ObjectName, "has an invalid block at position %d: %v", block.Position, err)
 	}
@@ -135,6 +138,7 @@ func (a *Archive) ReadAppends(block Block) (data []byte, appends []record.Append
 		return nil, nil, err
 	}
 	offset, rest := block.Start.GetOffset(), data
+	appends = make([]record.Append, 0, min(block.End.GetOffset()-offset, uint64(len(data))/uint64(unsafe.Sizeof(record.Append{}))))
 	for len(rest) > 0 {
 		stored, sizeBytes, err := record.Decode(rest)
 		if err != nil || stored.FirstOffset != offset {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -15,7 +16,7 @@ const (
 	// BlockBytes is the usual size of a block's appends. A larger append makes a larger block.
 	BlockBytes = 1 << 20
 	// verifiedRangeBytes is the most that one request of a verification reads.
-	verifiedRangeBytes = 4 << 20
+	verifiedRangeBytes = 2 << 20
 )
 
 // Builder collects the blocks of one object. The zero value is empty.
@@ -24,32 +25,48 @@ type Builder struct {
 	// The appends that no block has yet, and their bounds.
 	pending    []byte
 	start, end logstore.Boundary
+	buffers    []*bufferpool.Buffer
 }
 
-// Reserve allocates memory for an object of sizeBytes.
-func (b *Builder) Reserve(sizeBytes int) { b.data = slices.Grow(b.data, sizeBytes+suffixBytes) }
+func (b *Builder) allocateBuffer(sizeBytes int) []byte {
+	b.buffers = append(b.buffers, bufferpool.Allocate(sizeBytes))
+	return b.buffers[len(b.buffers)-1].Data
+}
 
-// AddAppends adds verified stored appends, which start at start, to part. It returns their end.
+// Reserve allocates memory for an empty Builder's object of sizeBytes. It returns a buffer for the caller's argument
+// of AddAppends, which is valid until Release.
+func (b *Builder) Reserve(sizeBytes int) (scratch []byte) {
+	b.data, b.pending = b.allocateBuffer(sizeBytes + suffixBytes)[:0], b.allocateBuffer(min(sizeBytes, BlockBytes))[:0]
+	return b.allocateBuffer(min(sizeBytes, BlockBytes))
+}
+
+// Release empties b, and lets other builders use its memory.
+func (b *Builder) Release() {
+	bufferpool.ReleaseAll(b.buffers)
+	*b = Builder{}
+}
+
+// AddAppends verifies the stored appends in data, which start at start, and copies them to part. It returns their end.
 func (b *Builder) AddAppends(part *archivepb.Part, start logstore.Boundary, data []byte) (logstore.Boundary, error) {
-	appends, err := record.SplitVerified(data)
-	if err != nil {
-		return start, err
-	}
-	if len(appends) == 0 || appends[0].FirstOffset != start.Offset {
-		return start, fmt.Errorf("the %d appends of tenant %d do not start at offset %d", len(appends), part.TenantId, start.Offset)
+	end := start
+	for rest := data; len(rest) > 0; {
+		stored, sizeBytes, err := record.Decode(rest)
+		if err != nil {
+			return start, err
+		}
+		if stored.FirstOffset != end.Offset {
+			return start, fmt.Errorf("an append of tenant %d has offset %d, expected %d", part.TenantId, stored.FirstOffset, end.Offset)
+		}
+		end, rest = AdvanceBoundary(end, &stored), rest[sizeBytes:]
 	}
 	if len(b.pending)+len(data) > BlockBytes {
 		b.FlushAppends(part)
 	}
 	if len(b.pending) == 0 {
-		b.pending, b.start, b.end = slices.Clip(data), start, start
-	} else {
-		b.pending = append(b.pending, data...)
+		b.start = start
 	}
-	for index := range appends {
-		b.end = AdvanceBoundary(b.end, &appends[index])
-	}
-	return b.end, nil
+	b.pending, b.end = append(b.pending, data...), end
+	return end, nil
 }
 
 // FlushAppends must follow the last AddAppends of part.
@@ -57,7 +74,7 @@ func (b *Builder) FlushAppends(part *archivepb.Part) {
 	if len(b.pending) > 0 {
 		block := b.addBlock(b.pending)
 		block.Start, block.End = encodeBoundary(b.start), encodeBoundary(b.end)
-		part.AppendBlocks, b.pending = append(part.AppendBlocks, block), nil
+		part.AppendBlocks, b.pending = append(part.AppendBlocks, block), b.pending[:0]
 	}
 }
 
@@ -81,13 +98,14 @@ func (a *Archive) PutObject(b *Builder, manifest *archivepb.Manifest) (sizeBytes
 	manifestBytes := b.addBlock(encoded).SizeBytes
 	data := binary.LittleEndian.AppendUint32(b.data, manifestBytes)
 	data = append(binary.LittleEndian.AppendUint32(data, formatVersion), magic...)
-	*b = Builder{}
+	defer b.Release()
 	if err := a.bucket.Put(a.root+manifest.Name, data); err != nil {
 		return 0, err
 	}
+	received := b.allocateBuffer(min(len(data), verifiedRangeBytes))
 	for expected := range slices.Chunk(data, verifiedRangeBytes) {
-		actual, err := a.bucket.Get(a.root+manifest.Name, int64(sizeBytes), len(expected))
-		if err != nil {
+		actual := received[:len(expected)]
+		if err := a.bucket.Get(a.root+manifest.Name, int64(sizeBytes), actual); err != nil {
 			return 0, err
 		}
 		if !bytes.Equal(actual, expected) {

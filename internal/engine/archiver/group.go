@@ -72,9 +72,10 @@ func (k objectKind) estimatePendingBytes(log *groupstate.Log) int {
 
 // tracker is the leader's knowledge of one log's uploads.
 type tracker struct {
-	logID   uint64
-	log     *groupstate.Log
-	retryAt int64 // The elapsed clock before which a failed segment is not repeated.
+	logID       uint64
+	log         *groupstate.Log
+	scannedByte uint64 // Log.EndByte at the last scan.
+	retryAt     int64  // The elapsed clock before which a failed segment is not repeated.
 	// expired is Archive.Chained at the last deletion of expired segments.
 	expired groupstate.Progress
 
@@ -138,8 +139,10 @@ func (g *Group) scanLogs(isRound bool) {
 		t := g.trackers[logID]
 		if t == nil {
 			t = &tracker{logID: logID, log: g.state.Logs[logID], coveredAt: [kindCount]int64{g.scannedAt, g.scannedAt}}
-			g.trackers[logID] = t
+			g.trackers[logID], t.scannedByte = t, t.log.EndByte
 		}
+		s.uploads.rate.appendedBytes += t.log.EndByte - max(t.scannedByte, t.log.Start.Byte)
+		t.scannedByte = t.log.EndByte
 		for kind := range kindCount {
 			if !t.hasPending(kind) {
 				t.coveredAt[kind] = elapsed

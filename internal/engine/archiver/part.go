@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -126,22 +125,27 @@ func (p *part) copyAppends() {
 		p.finish(nil)
 		return
 	}
-	maxBytes := min(archive.BlockBytes, u.getFreeBytes())
-	u.config.Store.Logs.ReadForCopy(p.tracker.logID, start.Offset, p.log.EndOffset, maxBytes, func(data []byte, err error) {
+	destination := u.readBuffer[:min(len(u.readBuffer), u.getFreeBytes())]
+	u.config.Store.Logs.ReadForUpload(p.tracker.logID, start.Offset, p.log.EndOffset, destination, func(data []byte, err error) {
 		switch {
 		case errors.Is(err, logstore.ErrBusy):
 			u.config.Loop.After(busyRetryDelay, p.copyAppends)
 		case len(data) == 0:
 			p.finish(err)
 		default:
-			end := start
-			u.config.Loop.Go(func() { end, err = u.builder.AddAppends(p.manifest, start, data) }, func() {
-				if p.progress.End, u.contentBytes = end, u.contentBytes+len(data); err != nil {
-					p.finish(err)
-				} else {
-					p.copyAppends()
-				}
-			})
+			u.config.Loop.After(u.uploads.rate.reserveBytes(u.config.Loop.Now(), len(data)), func() { p.addAppends(data) })
+		}
+	})
+}
+
+func (p *part) addAppends(data []byte) {
+	u, end := p.upload, p.progress.End
+	var err error
+	u.config.Loop.Go(func() { end, err = u.builder.AddAppends(p.manifest, end, data) }, func() {
+		if p.progress.End, u.contentBytes = end, u.contentBytes+len(data); err != nil {
+			p.finish(err)
+		} else {
+			p.copyAppends()
 		}
 	})
 }

@@ -123,6 +123,7 @@ func (s *Service) getArchive() *archive.Archive {
 // Tick checks a bucket that has failed, and frees the blocks of idle readers.
 func (s *Service) Tick(now time.Duration) {
 	s.expireReaders(now)
+	s.uploads.rate.updateRate(now, s.config.Interval)
 	switch {
 	case s.isProbing || now < s.nextProbeAt || s.getArchive() == nil:
 	case !s.isAvailable:

@@ -29,8 +29,7 @@ type uploadQueue struct {
 	waiting       [classCount][]*upload
 	runningCount  int
 	reservedBytes int
-	// isPausing is set between two starts in classSegment. Many logs become due together, and would be a burst.
-	isPausing bool
+	rate          uploadRate
 }
 
 // upload builds one object, stores it, and proposes the entry that names it.
@@ -45,6 +44,7 @@ type upload struct {
 	reservedBytes int
 	contentBytes  int // Before compression.
 	builder       archive.Builder
+	readBuffer    []byte // Belongs to builder.
 	parts         []*part
 	startedCount  int // Of parts.
 }
@@ -76,7 +76,7 @@ func (q *uploadQueue) removeGroup(g *Group) {
 func (s *Service) canStartUpload(class int) bool {
 	q := &s.uploads
 	hasRoom := q.runningCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2
-	return len(q.waiting[class]) > 0 && s.isAvailable && hasRoom && (class != classSegment || !q.isPausing)
+	return len(q.waiting[class]) > 0 && s.isAvailable && hasRoom
 }
 
 func (s *Service) startUploads() {
@@ -85,13 +85,7 @@ func (s *Service) startUploads() {
 		for waiting := &q.waiting[class]; s.canStartUpload(class); {
 			next := (*waiting)[0]
 			(*waiting)[0], *waiting = nil, (*waiting)[1:]
-			if next.start(); class == classSegment && len(*waiting) > 0 {
-				q.isPausing = true
-				s.config.Loop.After(s.config.Interval/scansPerInterval/time.Duration(maxUploadCount+len(*waiting)), func() {
-					q.isPausing = false
-					s.startUploads()
-				})
-			}
+			next.start()
 		}
 	}
 }
@@ -115,7 +109,7 @@ func (u *upload) start() {
 	}
 	u.uploads.runningCount++
 	u.uploads.reservedBytes += u.reservedBytes
-	u.config.Loop.Go(func() { u.builder.Reserve(u.reservedBytes) }, func() {
+	u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, func() {
 		if needsKeys && u.config.Store.GetSpace().Level != storage.SpaceFull {
 			u.awaitCheckpoint()
 		} else {
@@ -227,6 +221,7 @@ func (u *upload) commitObject(id groupstate.SegmentID) {
 
 // finish frees the upload's memory, and queues what it has left out. After a failure, a later scan does that.
 func (u *upload) finish(isCommitted bool) {
+	u.builder.Release()
 	u.uploads.runningCount--
 	u.uploads.reservedBytes -= u.reservedBytes
 	var remaining []*tracker

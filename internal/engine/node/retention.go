@@ -21,7 +21,9 @@ func (g *group) publishRetention() {
 		if record := g.node.metadata.GetTenantByLog(logID); record != nil {
 			ageNs, sizeBytes := metadata.GetRetention(record)
 			g.node.store.Logs.SetRetention(logID, time.Duration(ageNs), sizeBytes)
-			g.node.store.Logs.SetEviction(logID, g.state.Logs[logID].GetArchive().Chained.End.Offset, g.node.archiver.GetLocalAge())
+		}
+		if g.state.Logs[logID].Archive != nil {
+			g.node.store.Logs.SetEviction(logID, g.node.archiver.GetLocalAge())
 		}
 	}
 }

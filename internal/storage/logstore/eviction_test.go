@@ -16,7 +16,7 @@ func measureEvictionWrites(t *testing.T, setsEviction bool) uint64 {
 				archivedOffsets[logID] = h.logs[logID].end.Offset
 			}
 			if setsEviction {
-				h.store.SetEviction(uint64(logID), archivedOffsets[logID], localAge)
+				h.store.SetEviction(uint64(logID), localAge)
 			}
 			old := h.logs[logID].findBoundary(BoundaryLimit{CommitTime: h.loop.UnixNano() - int64(localAge)})
 			h.trimLog(logID, min(old.Offset, archivedOffsets[logID]))

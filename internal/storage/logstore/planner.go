@@ -78,13 +78,9 @@ func (p *policy) isExpiring(log *logState, live *section, horizon time.Duration)
 	return log.retentionBytes > 0 && float64(log.end.Byte-live.end.Byte)+futureBytes >= float64(log.retentionBytes)
 }
 
-// estimateEvictedBytes returns the size of a section's appends from offset on that are archived, and leave within horizon.
-func (p *policy) estimateEvictedBytes(log *logState, live *section, offset uint64, horizon time.Duration) uint64 {
-	if log.evictionOffset <= offset || log.evictionAge-time.Duration(p.now-live.end.PreviousCommitTime) > horizon {
-		return 0
-	}
-	liveBytes := live.estimateBytesFrom(offset)
-	return liveBytes - min(live.estimateBytesFrom(log.evictionOffset), liveBytes)
+// isEvicting reports whether the appends of a section start to leave for the archive within horizon.
+func (p *policy) isEvicting(log *logState, live *section, horizon time.Duration) bool {
+	return log.isArchived && log.evictionAge-time.Duration(p.now-live.end.PreviousCommitTime) <= horizon
 }
 
 // tableUsage is what is left of one table. Its sizes count stored appends.
@@ -93,7 +89,8 @@ type tableUsage struct {
 	age                                    time.Duration
 	indexedBytes, liveBytes, expiringBytes uint64
 	keptBytes                              uint64 // Its share of the WAL segments that it references.
-	isSparse                               bool   // It keeps much more space than liveBytes.
+	isEvicting                             bool
+	isSparse                               bool // It keeps much more space than liveBytes.
 }
 
 // isWorthWaiting reports whether compaction should wait for retention to trim more of the table. It
@@ -136,9 +133,8 @@ func newPlanner(rules policy, tables []*table, logs []logState) *planner {
 			usage.liveBytes += liveBytes
 			if p.isExpiring(log, live, p.getExpiryHorizon(measured)) {
 				usage.expiringBytes += liveBytes
-			} else {
-				usage.expiringBytes += p.estimateEvictedBytes(log, live, offset, p.getExpiryHorizon(measured))
 			}
+			usage.isEvicting = usage.isEvicting || p.isEvicting(log, live, p.getExpiryHorizon(measured))
 		})
 		p.usages[index] = usage
 	}
@@ -167,7 +163,11 @@ func (p *planner) markSparseTables() {
 			for _, file := range usage.dataFiles {
 				keptBytes += file.sizeBytes - min(file.sizeBytes, dataFileOverheadBytes) + p.getFileCostBytes()
 			}
-			usage.isSparse = keptBytes >= 2*(usage.liveBytes+p.getFileCostBytes())
+			liveFactor := uint64(2)
+			if usage.isEvicting && !p.isSpaceLow { // Logs leave at different times, and a copy of most would soon be dead.
+				liveFactor = negligibleDivisor
+			}
+			usage.isSparse = keptBytes >= liveFactor*usage.liveBytes+2*p.getFileCostBytes()
 			continue
 		}
 		ownUtilization := float64(usage.liveBytes) / float64(usage.getWALBytes())

@@ -30,6 +30,7 @@ type readRequest struct {
 	offset, endOffset uint64
 	ranges            []rangeRead // Of a ReadInterleaved, whose log is a placeholder.
 	maxBytes          int
+	destination       []byte // Has data if that fits.
 	weight            uint32
 	isScrub           bool // The read bypasses the caches.
 	done              func([]byte, error)
@@ -76,6 +77,13 @@ func (s *Store) ReadForCopy(logID, offset, endOffset uint64, maxBytes int, done 
 	s.copies.startRead(&readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: maxBytes, done: done})
 }
 
+// ReadForUpload is ReadForCopy with a maxBytes of len(destination). data is in destination unless it is one larger append.
+func (s *Store) ReadForUpload(logID, offset, endOffset uint64, destination []byte, done func(data []byte, err error)) {
+	s.copies.startRead(&readRequest{
+		log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: len(destination), destination: destination, done: done,
+	})
+}
+
 func (r *readScheduler) startRead(request *readRequest) {
 	s, log, offset := r.store, request.log, request.offset
 	if log == nil {
@@ -98,6 +106,13 @@ func (r *readScheduler) startRead(request *readRequest) {
 	s.loop.Post(func() { s.answerRead(request) })
 }
 
+func (r *readRequest) allocateData(sizeBytes int) []byte {
+	if r.destination != nil && sizeBytes <= len(r.destination) {
+		return r.destination[:sizeBytes]
+	}
+	return make([]byte, sizeBytes)
+}
+
 // readCached completes a small read whose entries and data are all in memory.
 func (s *Store) readCached(request *readRequest) bool {
 	log := request.log
@@ -115,7 +130,7 @@ func (s *Store) readCached(request *readRequest) bool {
 	if err != nil || !isComplete || plan.getSizeBytes() > maxCachedReadBytes || len(plan.fragments) > maxCachedFragmentCount {
 		return false
 	}
-	data := make([]byte, plan.getSizeBytes())
+	data := request.allocateData(plan.getSizeBytes())
 	for _, copied := range plan.fragments {
 		if !s.options.WAL.ReadCached(copied.getLocation(), copied.getDestination(data)) {
 			return false
@@ -185,7 +200,7 @@ func (r *readRequest) prepareData(files *fileCache) (batches []batch) {
 	if r.err != nil || r.plan.getSizeBytes() > r.reservedBytes {
 		return nil
 	}
-	r.data = make([]byte, r.plan.getSizeBytes())
+	r.data = r.allocateData(r.plan.getSizeBytes())
 	return makeBatches(slices.DeleteFunc(r.plan.fragments, func(copied fragment) bool {
 		cached, isCached := findCached(r.view, copied.getLocation())
 		if !isCached {

@@ -51,7 +51,7 @@ type logState struct {
 	memtableStart  Boundary
 	retentionAge   time.Duration
 	retentionBytes uint64
-	evictionOffset uint64
+	isArchived     bool
 	evictionAge    time.Duration
 }
 
@@ -255,10 +255,10 @@ func (s *Store) SetRetentionSource(getRetention func(logID uint64) (age time.Dur
 	s.getRetention = getRetention
 }
 
-// SetEviction is like SetRetention, but applies only to the appends below offset, and an age of 0 is no exception.
-func (s *Store) SetEviction(logID, offset uint64, age time.Duration) {
+// SetEviction tells compaction that the caller trims the log's appends some time after they reach age.
+func (s *Store) SetEviction(logID uint64, age time.Duration) {
 	if log := s.logsByID.Get(logID); log != nil {
-		log.evictionOffset, log.evictionAge = offset, age
+		log.isArchived, log.evictionAge = true, age
 	}
 }
 

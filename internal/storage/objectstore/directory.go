@@ -56,7 +56,7 @@ func (b directoryBucket) Put(name string, data []byte) error {
 
 // readRange reads the bytes that selectRange chooses for the object's size.
 func (b directoryBucket) readRange(
-	name string, selectRange func(objectBytes int64) (position, sizeBytes int64),
+	name string, selectRange func(objectBytes int64) (position int64, destination []byte),
 ) ([]byte, error) {
 	file, err := os.Open(b.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -69,22 +69,22 @@ func (b directoryBucket) readRange(
 	if err != nil {
 		return nil, err
 	}
-	position, sizeBytes := selectRange(information.Size())
-	data := make([]byte, sizeBytes)
+	position, data := selectRange(information.Size())
 	if _, err := file.ReadAt(data, position); err != nil {
-		return nil, fmt.Errorf("read %d bytes of %s at position %d: %w", sizeBytes, file.Name(), position, err)
+		return nil, fmt.Errorf("read %d bytes of %s at position %d: %w", len(data), file.Name(), position, err)
 	}
 	return data, nil
 }
 
-func (b directoryBucket) Get(name string, position int64, sizeBytes int) ([]byte, error) {
-	return b.readRange(name, func(int64) (int64, int64) { return position, int64(sizeBytes) })
+func (b directoryBucket) Get(name string, position int64, destination []byte) error {
+	_, err := b.readRange(name, func(int64) (int64, []byte) { return position, destination })
+	return err
 }
 
 func (b directoryBucket) GetSuffix(name string, sizeBytes int) ([]byte, error) {
-	return b.readRange(name, func(objectBytes int64) (int64, int64) {
+	return b.readRange(name, func(objectBytes int64) (int64, []byte) {
 		suffixBytes := min(objectBytes, int64(sizeBytes))
-		return objectBytes - suffixBytes, suffixBytes
+		return objectBytes - suffixBytes, make([]byte, suffixBytes)
 	})
 }
 

@@ -1,6 +1,9 @@
 package objectstore
 
-import "errors"
+import (
+	"bytes"
+	"errors"
+)
 
 // Fault is what happens to one request.
 type Fault int
@@ -37,11 +40,12 @@ func runRequest[Result any](fault Fault, request func() (Result, error)) (result
 	return request()
 }
 
-// Put implements Bucket. It retains data.
+// Put implements Bucket.
 func (f Faulty) Put(name string, data []byte) error {
 	fault := f.DrawFault()
 	if fault == LatePut || fault == RepeatedPut {
-		f.RunLater(func() { _ = f.Bucket.Put(name, data) })
+		retained := bytes.Clone(data)
+		f.RunLater(func() { _ = f.Bucket.Put(name, retained) })
 	}
 	if fault == LatePut {
 		return ErrInjected
@@ -51,8 +55,9 @@ func (f Faulty) Put(name string, data []byte) error {
 }
 
 // Get implements Bucket.
-func (f Faulty) Get(name string, position int64, sizeBytes int) ([]byte, error) {
-	return runRequest(f.DrawFault(), func() ([]byte, error) { return f.Bucket.Get(name, position, sizeBytes) })
+func (f Faulty) Get(name string, position int64, destination []byte) error {
+	_, err := runRequest(f.DrawFault(), func() (any, error) { return nil, f.Bucket.Get(name, position, destination) })
+	return err
 }
 
 // GetSuffix implements Bucket.

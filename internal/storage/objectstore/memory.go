@@ -28,15 +28,16 @@ func (m *Memory) findObject(name string) ([]byte, error) {
 }
 
 // Get implements Bucket.
-func (m *Memory) Get(name string, position int64, sizeBytes int) ([]byte, error) {
+func (m *Memory) Get(name string, position int64, destination []byte) error {
 	data, err := m.findObject(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if int(position)+sizeBytes > len(data) {
-		return nil, io.ErrUnexpectedEOF
+	if int(position)+len(destination) > len(data) {
+		return io.ErrUnexpectedEOF
 	}
-	return bytes.Clone(data[position:][:sizeBytes]), nil
+	copy(destination, data[position:])
+	return nil
 }
 
 // GetSuffix implements Bucket.

@@ -18,9 +18,10 @@ var ErrNotFound = errors.New("the object does not exist")
 // Bucket is a set of objects, whose names are paths separated by "/". Its methods block, and are safe for concurrent use.
 type Bucket interface {
 	// Put returns nil once the object is durable. An object is whole or absent. After an error it can still appear.
+	// Put does not retain data.
 	Put(name string, data []byte) error
-	// Get returns exactly sizeBytes of an object, from position.
-	Get(name string, position int64, sizeBytes int) ([]byte, error)
+	// Get fills destination with the bytes of an object from position on.
+	Get(name string, position int64, destination []byte) error
 	// GetSuffix returns the last sizeBytes of an object, or all of a smaller one.
 	GetSuffix(name string, sizeBytes int) ([]byte, error)
 	// List returns, in ascending order, the first limit entries of directory whose names are above after. directory

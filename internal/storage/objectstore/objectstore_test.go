@@ -44,10 +44,11 @@ func checkListing(t *testing.T, bucket Bucket, directory string, expected ...str
 
 func checkBucket(t *testing.T, bucket Bucket) {
 	putObjects(t, bucket, "", "a/1/x", "a/10/x", "a/2", "b")
-	if actual, err := bucket.Get("a/2", 3, 4); err != nil || string(actual) != "3456" {
+	actual := make([]byte, 4)
+	if err := bucket.Get("a/2", 3, actual); err != nil || string(actual) != "3456" {
 		t.Errorf("Get = %q, error = %v, expected 3456", actual, err)
 	}
-	if actual, err := bucket.Get("a/2", 8, 4); err == nil {
+	if err := bucket.Get("a/2", 8, actual); err == nil {
 		t.Errorf("Get beyond the end = %q, expected an error", actual)
 	}
 	for sizeBytes, expected := range map[int]string{3: "789", 100: "0123456789"} {

@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -40,7 +42,10 @@ func openS3(address *url.URL) (Bucket, error) {
 			return nil, fmt.Errorf("the URL has the parameter %q, expected endpoint or region", parameter)
 		}
 	}
-	settings, err := config.LoadDefaultConfig(context.Background(),
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.MaxIdleConnsPerHost = transport.MaxIdleConns // There is only one host.
+	})
+	settings, err := config.LoadDefaultConfig(context.Background(), config.WithHTTPClient(httpClient),
 		config.WithRegion(query.Get("region")), config.WithDefaultRegion(defaultRegion), config.WithBaseEndpoint(query.Get("endpoint")),
 		config.WithRequestChecksumCalculation(aws.RequestChecksumCalculationWhenRequired),
 		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired))
@@ -77,31 +82,33 @@ func (b *s3Bucket) Put(name string, data []byte) error {
 	})
 }
 
-// getRange returns the bytes of a Range header, which must be minBytes to maxBytes.
-func (b *s3Bucket) getRange(name, byteRange string, minBytes, maxBytes int) (data []byte, err error) {
-	err = b.call(name, maxBytes, func(ctx context.Context) error {
+// getRange reads the bytes of a Range header, which must be at least minBytes, into destination.
+func (b *s3Bucket) getRange(name, byteRange string, minBytes int, destination []byte) (data []byte, err error) {
+	err = b.call(name, len(destination), func(ctx context.Context) error {
 		output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + name), Range: &byteRange})
 		if err != nil {
 			return err
 		}
 		defer func() { _ = output.Body.Close() }()
 		sizeBytes := aws.ToInt64(output.ContentLength)
-		if sizeBytes < int64(minBytes) || sizeBytes > int64(maxBytes) {
+		if sizeBytes < int64(minBytes) || sizeBytes > int64(len(destination)) {
 			return fmt.Errorf("the response for %s has %d bytes", byteRange, sizeBytes)
 		}
-		data = make([]byte, sizeBytes)
+		data = destination[:sizeBytes]
 		_, err = io.ReadFull(output.Body, data)
 		return err
 	})
 	return data, err
 }
 
-func (b *s3Bucket) Get(name string, position int64, sizeBytes int) ([]byte, error) {
-	return b.getRange(name, fmt.Sprintf("bytes=%d-%d", position, position+int64(sizeBytes)-1), sizeBytes, sizeBytes)
+func (b *s3Bucket) Get(name string, position int64, destination []byte) error {
+	byteRange := fmt.Sprintf("bytes=%d-%d", position, position+int64(len(destination))-1)
+	_, err := b.getRange(name, byteRange, len(destination), destination)
+	return err
 }
 
 func (b *s3Bucket) GetSuffix(name string, sizeBytes int) ([]byte, error) {
-	return b.getRange(name, fmt.Sprintf("bytes=-%d", sizeBytes), 0, sizeBytes)
+	return b.getRange(name, fmt.Sprintf("bytes=-%d", sizeBytes), 0, make([]byte, sizeBytes))
 }
 
 func (b *s3Bucket) List(directory, after string, limit int) (names []string, err error) {
@@ -118,8 +125,7 @@ func (b *s3Bucket) List(directory, after string, limit int) (names []string, err
 	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && len(names) < limit; {
 		var page *s3.ListObjectsV2Output
 		if err := b.call(directory, 0, func(ctx context.Context) (err error) {
-			page,
-				err = pages.NextPage(ctx)
+			page, err = pages.NextPage(ctx)
 			return err
 		}); err != nil {
 			return nil, err

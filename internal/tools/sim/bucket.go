@@ -98,13 +98,13 @@ func (b *bucket) Put(name string, data []byte) error {
 }
 
 // Get sometimes flips a bit of its response.
-func (b *bucket) Get(name string, position int64, sizeBytes int) ([]byte, error) {
-	data, err := b.Memory.Get(name, position, sizeBytes)
+func (b *bucket) Get(name string, position int64, destination []byte) error {
+	err := b.Memory.Get(name, position, destination)
 	if s := b.simulation; err == nil && s.drawChance(b.faultChance/4) {
-		data[s.random.IntN(len(data))] ^= 1
+		destination[s.random.IntN(len(destination))] ^= 1
 	}
 	b.takeStep()
-	return data, err
+	return err
 }
 
 func (s *simulation) listBucketFaults() []fault {
