@@ -19,37 +19,6 @@ const (
 	busyRetryDelay = 50 * time.Millisecond
 )
 
-// keyExport selects the keys that the appends between two states of a log do not imply: fences, and the keys of the
-// appends that were trimmed before their upload.
-type keyExport struct {
-	from   groupstate.Progress
-	log    groupstate.Log // The later state.
-	ages   []byte
-	readAt int64 // The elapsed clock at that state.
-	cursor []byte
-}
-
-// findSinceTime returns the lowest commit time of those keys, if there can be any.
-func (e *keyExport) findSinceTime() (sinceTime int64, hasKeys bool) {
-	switch {
-	case e.log.Phase == groupstate.Importing: // Its keys arrive in any order, so they are all exported afterwards.
-		return 0, false
-	case e.from.KeyTime == 0:
-		return 0, true
-	case e.log.Start.Offset > e.from.End.Offset:
-		return min(e.from.End.PreviousCommitTime, e.from.KeyTime), true
-	default:
-		return e.from.KeyTime + 1, e.log.GetArchive().FenceTime > e.from.KeyTime
-	}
-}
-
-func (e *keyExport) isSelected(_ keyindex.Hash, value keyindex.Value) bool {
-	if value.RecordCount == 0 {
-		return value.CommitTime > e.from.KeyTime
-	}
-	return value.FirstOffset < e.log.Start.Offset && (value.FirstOffset >= e.from.End.Offset || e.from.KeyTime == 0)
-}
-
 // part copies one log's keys, and then its appends, into an upload, as far as they fit.
 type part struct {
 	keyExport
@@ -67,6 +36,10 @@ func (u *upload) newPart(t *tracker) *part {
 		p.keyExport = *unfinished
 	} else {
 		p.keyExport = keyExport{from: from, log: *t.log, ages: u.group.term.EncodeAges(t.log), readAt: u.startedAt}
+		if _, hasKeys := p.findSinceTime(); hasKeys {
+			t.exports[u.kind] = new(p.keyExport)
+			u.exports.unflushed = append(u.exports.unflushed, t.exports[u.kind])
+		}
 	}
 	p.manifest = &archivepb.Part{
 		TenantId: p.log.TenantID, LogEpoch: metadata.GetLogEpoch(u.config.Metadata.GetTenant(p.log.TenantID)),
@@ -86,11 +59,11 @@ func (p *part) copyKeys() {
 		p.copyAppends()
 		return
 	}
-	if !u.canExport && p.log.Start.Offset <= p.from.End.Offset {
+	if !p.isFlushed && p.log.Start.Offset <= p.from.End.Offset {
 		p.copyAppends()
 		return
 	}
-	if !u.canExport || u.getFreeBytes() <= 0 || !u.group.isArchivable(p.tracker) {
+	if !p.isFlushed || u.getFreeBytes() <= 0 || !u.group.isArchivable(p.tracker) {
 		p.finish(nil)
 		return
 	}
@@ -168,7 +141,7 @@ func (p *part) isComplete() bool { return p.progress.Covers(&p.log) }
 
 func (p *part) recordCommit() {
 	t, kind := p.tracker, p.upload.kind
-	if t.exports[kind] = nil; p.manifest.LacksKeys {
+	if t.exports[kind] = nil; p.manifest.LacksKeys && p.isFlushed {
 		t.exports[kind] = new(p.keyExport)
 	}
 	if p.isComplete() {

@@ -86,6 +86,7 @@ type Service struct {
 	archive *archive.Archive // Nil until the metadata names it.
 	groups  []*Group
 	uploads uploadQueue
+	exports exportQueue
 	reads   readSet
 
 	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.
@@ -123,6 +124,7 @@ func (s *Service) getArchive() *archive.Archive {
 // Tick checks a bucket that has failed, and frees the blocks of idle readers.
 func (s *Service) Tick(now time.Duration) {
 	s.expireReaders(now)
+	s.flushExports(now)
 	s.uploads.rate.updateRate(now, s.config.Interval)
 	switch {
 	case s.isProbing || now < s.nextProbeAt || s.getArchive() == nil:

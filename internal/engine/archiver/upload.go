@@ -2,19 +2,15 @@ package archiver
 
 import (
 	"slices"
-	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
-	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 // maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
 const maxUploadCount = 16
-
-const checkpointTimeout = time.Minute
 
 // The classes of uploads, from the highest priority. A log with a backlog thus adds nothing to the lag of the others.
 const (
@@ -40,7 +36,6 @@ type upload struct {
 	trackers []*tracker // A segment has one.
 
 	startedAt     int64 // On the group's elapsed clock.
-	canExport     bool
 	reservedBytes int
 	contentBytes  int // Before compression.
 	builder       archive.Builder
@@ -93,15 +88,20 @@ func (s *Service) startUploads() {
 func (u *upload) start() {
 	g := u.group
 	u.startedAt = g.term.GetElapsed()
-	needsKeys := false
 	for _, t := range u.trackers {
 		t.isQueued[u.kind] = false
-		isDue := u.kind == kindPack && t.hasPending(kindPack) || u.kind == kindSegment && g.isSegmentDue(t, u.startedAt)
+		isDue := g.isSegmentDue(t, u.startedAt)
+		if u.kind == kindPack { // During an outage, the log can have gathered enough for a segment.
+			isDue = t.hasPending(kindPack) && !u.hasSegmentBytes(t)
+		}
 		if !isDue || t.isUploading[u.kind] || !g.isArchivable(t) {
 			continue
 		}
 		p := u.newPart(t)
-		t.isUploading[u.kind], u.parts, needsKeys = true, append(u.parts, p), needsKeys || p.manifest.LacksKeys
+		if p.awaitsCheckpoint() {
+			continue
+		}
+		t.isUploading[u.kind], u.parts = true, append(u.parts, p)
 		u.reservedBytes = min(u.reservedBytes+u.kind.estimatePendingBytes(t.log), u.getObjectBytes())
 	}
 	if len(u.parts) == 0 {
@@ -109,27 +109,7 @@ func (u *upload) start() {
 	}
 	u.uploads.runningCount++
 	u.uploads.reservedBytes += u.reservedBytes
-	u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, func() {
-		if needsKeys && u.config.Store.GetSpace().Level != storage.SpaceFull {
-			u.awaitCheckpoint()
-		} else {
-			u.startNextPart()
-		}
-	})
-}
-
-// awaitCheckpoint precedes an export, which has only flushed keys. If the disk fills meanwhile, the checkpoint can
-// depend on this upload's eviction, so the upload then continues without keys.
-func (u *upload) awaitCheckpoint() {
-	isWaiting := true
-	resume := func(hasCheckpoint bool) {
-		if isWaiting {
-			isWaiting, u.canExport = false, hasCheckpoint
-			u.startNextPart()
-		}
-	}
-	u.config.Store.RequestCheckpoint(func() { resume(true) })
-	u.config.Loop.After(checkpointTimeout, func() { resume(false) })
+	u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, u.startNextPart)
 }
 
 func (u *upload) getFreeBytes() int { return u.getObjectBytes() - u.contentBytes }
