@@ -21,7 +21,7 @@ import (
 
 const (
 	// tenantsPerNode is the number of concurrent restores for each node of the cluster.
-	tenantsPerNode = 4
+	tenantsPerNode = 8
 	// prefetchedBlockCount is the number of concurrent downloads of one tenant.
 	prefetchedBlockCount = 8
 	retryDelay           = 250 * time.Millisecond

@@ -20,6 +20,8 @@ const (
 	// maxEnvelopeBytes and maxStoredAppendBytes exceed those sizes of any valid append.
 	maxEnvelopeBytes     = 2 * fairlogv1.MaxHeaderBytes
 	maxStoredAppendBytes = maxEnvelopeBytes + fairlogv1.MaxPayloadBytes + fairlogv1.MaxRecordCount*maxLengthPrefixBytes
+	// restoreBatchBytes is the size at which a batch waits for the running step.
+	restoreBatchBytes = 2 << 20
 )
 
 func (s clusterService) ListDeletions(
@@ -58,7 +60,12 @@ type restoreStream struct {
 	server   *Server
 	ctx      context.Context
 	tenantID uint64
-	result   nodeapi.RestoreResult // Of the last step.
+	result   nodeapi.RestoreResult // Of the last runStep.
+
+	// batch has the appends that arrive while runningStep, if it is not nil, commits the previous ones.
+	batch       []record.Append
+	batchBytes  int
+	runningStep chan *fairlogv1.Failure
 
 	partialAppend []byte
 	reservedBytes int // Of gate.BulkBytes.
@@ -126,14 +133,40 @@ func (r *restoreStream) openLog(request *fairlogv1.RestoreLogRequest) *fairlogv1
 	return r.runStep(nodeapi.RestoreStep{})
 }
 
-func (r *restoreStream) runStep(step nodeapi.RestoreStep) (failure *fairlogv1.Failure) {
-	if failure = r.server.checkStream(getCaller(r.ctx)); failure != nil {
-		return failure
+func (r *restoreStream) commitStep(step nodeapi.RestoreStep) (nodeapi.RestoreResult, *fairlogv1.Failure) {
+	if failure := r.server.checkStream(getCaller(r.ctx)); failure != nil {
+		return nodeapi.RestoreResult{}, failure
 	}
 	step.TenantID = r.tenantID
-	r.result, failure = callEngine(r.ctx, r.server, func(done func(nodeapi.RestoreResult, *fairlogv1.Failure)) {
+	return callEngine(r.ctx, r.server, func(done func(nodeapi.RestoreResult, *fairlogv1.Failure)) {
 		r.server.engine.RestoreLog(step, done)
 	})
+}
+
+// startBatch waits for runningStep, and then makes batch the running one, unless it is empty.
+func (r *restoreStream) startBatch() (failure *fairlogv1.Failure) {
+	if r.runningStep != nil {
+		failure, r.runningStep = <-r.runningStep, nil
+	}
+	if failure == nil && len(r.batch) > 0 {
+		step, finished := nodeapi.RestoreStep{Appends: r.batch}, make(chan *fairlogv1.Failure, 1)
+		r.batch, r.batchBytes, r.runningStep = make([]record.Append, 0, len(r.batch)), 0, finished
+		go func() {
+			_, failure := r.commitStep(step)
+			finished <- failure
+		}()
+	}
+	return failure
+}
+
+// runStep commits step after all earlier appends.
+func (r *restoreStream) runStep(step nodeapi.RestoreStep) (failure *fairlogv1.Failure) {
+	for failure == nil && (r.runningStep != nil || len(r.batch) > 0) {
+		failure = r.startBatch()
+	}
+	if failure == nil {
+		r.result, failure = r.commitStep(step)
+	}
 	return failure
 }
 
@@ -162,7 +195,6 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 	if len(r.partialAppend) > 0 {
 		data = append(r.partialAppend, data...)
 	}
-	var appends []record.Append
 	neededBytes := maxRequestBytes
 	for len(data) > 0 {
 		stored, envelopeBytes, err := record.DecodeEnvelope(data)
@@ -173,8 +205,8 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 		isWellFormed := err == nil && sizeBytes == stored.GetStoredSize() && stored.BodyBytes > 0 && stored.CommitTime > 0
 		isWithinLimits := sizeBytes <= maxStoredAppendBytes && envelopeBytes <= maxEnvelopeBytes &&
 			stored.RecordCount <= fairlogv1.MaxRecordCount
-		if !isWellFormed || !isWithinLimits || len(appends) > 0 && !isSuccessor(&stored, &appends[len(appends)-1]) {
-			return newInvalidArgument("append %d after offset %d is malformed or not consecutive", len(appends), r.result.EndOffset)
+		if !isWellFormed || !isWithinLimits || len(r.batch) > 0 && !isSuccessor(&stored, &r.batch[len(r.batch)-1]) {
+			return newInvalidArgument("the append with offset %d is malformed or not consecutive", stored.FirstOffset)
 		}
 		if neededBytes = max(neededBytes, sizeBytes); sizeBytes > len(data) {
 			break
@@ -183,13 +215,20 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 		if failure := newBodyVerifier(stored.RecordCount, stored.BodyBytes, stored.Digest).addChunk(stored.Body); failure != nil {
 			return failure
 		}
-		appends = append(appends, stored)
+		r.batch, r.batchBytes = append(r.batch, stored), r.batchBytes+sizeBytes
 	}
 	r.partialAppend = data
-	if failure := r.reserveMemory(neededBytes); failure != nil || len(appends) == 0 {
+	if failure := r.reserveMemory(neededBytes + 2*restoreBatchBytes); failure != nil {
 		return failure
 	}
-	return r.runStep(nodeapi.RestoreStep{Appends: appends})
+	if isCommitting := r.runningStep != nil && len(r.runningStep) == 0; isCommitting && r.batchBytes < restoreBatchBytes {
+		return nil
+	}
+	hasLargeAppend := neededBytes > maxRequestBytes
+	if failure := r.startBatch(); failure != nil || !hasLargeAppend {
+		return failure
+	}
+	return r.startBatch() // The reservation covers only one large append, so the next waits for its commit.
 }
 
 func isSuccessor(stored, previous *record.Append) bool {
