@@ -50,11 +50,6 @@ func (b Batch) AppendRecords(logID uint64, envelope *record.Append, records [][]
 	return record.EncodeBody(envelope.EncodeEnvelope(b.addFields(commandAppend, logID)), records)
 }
 
-// AppendStored stores an append that has its body.
-func (b Batch) AppendStored(logID uint64, stored *record.Append) Batch {
-	return append(b.AppendRecords(logID, stored, nil), stored.Body...)
-}
-
 // StageChunk adds chunk to the body of an upload. An upload ID is unique within a term.
 func (b Batch) StageChunk(uploadID uint64, chunk []byte) Batch {
 	return codec.AppendBytes(b.addFields(commandChunk, uploadID), chunk)

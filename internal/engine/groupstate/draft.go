@@ -53,6 +53,16 @@ func (d *Draft) AppendRecords(logID, tenantID uint64, key keyindex.Key, envelope
 // StageChunk is Batch.StageChunk.
 func (d *Draft) StageChunk(uploadID uint64, chunk []byte) {
 	d.Commands = d.Commands.addFields(commandChunk, uploadID, uint64(len(chunk)))
+	d.insertChunk(chunk)
+}
+
+// AppendStored stores an append that has its body.
+func (d *Draft) AppendStored(logID uint64, stored *record.Append) {
+	d.Commands = d.Commands.AppendRecords(logID, stored, nil)
+	d.insertChunk(stored.Body)
+}
+
+func (d *Draft) insertChunk(chunk []byte) {
 	d.insertions = append(d.insertions, insertion{commandsOffset: uint32(len(d.Commands)), chunk: chunk})
 	d.insertedBytes += len(chunk)
 }

@@ -15,7 +15,7 @@ const (
 	// targetEntryBytes is the size at which an entry is proposed without waiting for the end of the round.
 	targetEntryBytes = 256 << 10
 	// maxIdleCommandBytes keeps the draft of a copied page from being held for reuse.
-	maxIdleCommandBytes = 16 << 10
+	maxIdleCommandBytes = 48 << 10
 	// commitTimeout is how long a proposal or barrier waits before its outcome is reported as unknown.
 	commitTimeout = 5 * time.Second
 )

@@ -50,13 +50,13 @@ func (i Import) GetEndOffset() uint64 { return i.target.endOffset }
 type importStep struct {
 	item   admission.Item
 	target *tenant
-	add    func(groupstate.Batch) groupstate.Batch
+	add    func(*groupstate.Draft)
 	done   func(*fairlogv1.Failure) // Set in the last step of a proposal.
 	// publishedUploadID is set in the step that publishes an upload.
 	publishedUploadID uint64
 }
 
-func newImportStep(cost int, add func(groupstate.Batch) groupstate.Batch) *importStep {
+func newImportStep(cost int, add func(*groupstate.Draft)) *importStep {
 	return &importStep{item: admission.Item{Cost: cost + fairlogv1.AppendCost}, add: add}
 }
 
@@ -69,7 +69,7 @@ func (step *importStep) addToBatch() bool {
 		}
 		return false
 	}
-	term.next.draft.Commands = step.add(term.next.draft.Commands)
+	step.add(term.next.draft)
 	term.AddCommands(nil, step.done)
 	return true
 }
@@ -89,16 +89,16 @@ func (i Import) enqueueSteps(done func(ok bool), steps ...*importStep) {
 // SkipTo records that the source has trimmed the appends below start.
 func (i Import) SkipTo(start logstore.Boundary, done func(ok bool)) {
 	t := i.target
-	i.enqueueSteps(done, newImportStep(0, func(batch groupstate.Batch) groupstate.Batch {
+	i.enqueueSteps(done, newImportStep(0, func(draft *groupstate.Draft) {
 		t.endOffset, t.endByte = start.Offset, start.Byte
-		return batch.Trim(t.logID, start)
+		draft.Commands = draft.Commands.Trim(t.logID, start)
 	}))
 }
 
 // StoreKeys stores a page of keys that the source exported.
 func (i Import) StoreKeys(page []byte, done func(ok bool)) {
-	i.enqueueSteps(done, newImportStep(len(page), func(batch groupstate.Batch) groupstate.Batch {
-		return batch.ImportKeys(i.target.logID, page)
+	i.enqueueSteps(done, newImportStep(len(page), func(draft *groupstate.Draft) {
+		draft.Commands = draft.Commands.ImportKeys(i.target.logID, page)
 	}))
 }
 
@@ -108,12 +108,11 @@ func (i Import) StoreAppends(appends []record.Append, done func(ok bool)) {
 	var steps []*importStep
 	for len(appends) > 0 {
 		if small, cost := takeSmallAppends(appends); len(small) > 0 {
-			steps = append(steps, newImportStep(cost, func(batch groupstate.Batch) groupstate.Batch {
+			steps = append(steps, newImportStep(cost, func(draft *groupstate.Draft) {
 				t.advanceEnd(&small[len(small)-1])
 				for index := range small {
-					batch = batch.AppendStored(t.logID, &small[index])
+					draft.AppendStored(t.logID, &small[index])
 				}
-				return batch
 			}))
 			appends = appends[len(small):]
 			continue
@@ -122,13 +121,13 @@ func (i Import) StoreAppends(appends []record.Append, done func(ok bool)) {
 		appends = appends[1:]
 		uploadID := t.term.next.allocateUploadID()
 		for data := range slices.Chunk(stored.Body, fairlogv1.MaxChunkBytes) {
-			steps = append(steps, newImportStep(len(data), func(batch groupstate.Batch) groupstate.Batch {
-				return batch.StageChunk(uploadID, data)
+			steps = append(steps, newImportStep(len(data), func(draft *groupstate.Draft) {
+				draft.StageChunk(uploadID, data)
 			}))
 		}
-		publication := newImportStep(0, func(batch groupstate.Batch) groupstate.Batch {
+		publication := newImportStep(0, func(draft *groupstate.Draft) {
 			t.advanceEnd(stored)
-			return batch.Publish(t.logID, uploadID, stored)
+			draft.Commands = draft.Commands.Publish(t.logID, uploadID, stored)
 		})
 		publication.publishedUploadID = uploadID
 		steps = append(steps, publication)
@@ -152,17 +151,17 @@ func takeSmallAppends(appends []record.Append) (small []record.Append, cost int)
 // Activate ends the import from the sealed log source. ages is its leader's result of EncodeAges.
 func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)) {
 	t, term := i.target, i.target.term
-	i.enqueueSteps(done, newImportStep(0, func(groupstate.Batch) groupstate.Batch {
+	i.enqueueSteps(done, newImportStep(0, func(draft *groupstate.Draft) {
 		term.takeReading()
 		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: term.clock.elapsed}
-		batch := term.next.draft.Commands.Trim(t.logID, source.Start).Activate(t.logID, source)
+		batch := draft.Commands.Trim(t.logID, source.Start).Activate(t.logID, source)
 		if source.Archive != nil {
 			batch = batch.AdoptArchive(t.logID, source)
 		}
-		if len(ages) == 0 || term.clock.origin == 0 {
-			return batch // The ages then count from the import.
+		if len(ages) > 0 && term.clock.origin != 0 { // Otherwise the ages count from the import.
+			batch = batch.SetAges(t.logID, ages)
 		}
-		return batch.SetAges(t.logID, ages)
+		draft.Commands = batch
 	}))
 }
 
