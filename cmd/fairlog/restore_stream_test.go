@@ -53,7 +53,7 @@ func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 	}
 	c.checkReason("missing append", sendRequests(&request{Log: log}), fairlogv1.Reason_FAILED_PRECONDITION)
 	c.checkReason("second copy", sendRequests(&request{Appends: valid[:5]}, &request{Appends: valid[5:]},
-		&request{Appends: valid}),
+		&request{Appends: valid}, &request{Log: log}), // The next request reports the failure of appends.
 		fairlogv1.Reason_FAILED_PRECONDITION)
 	c.requireNoError(sendRequests(&request{Log: log}))
 	c.checkStdout("read payments", "payment\n")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
@@ -42,7 +43,11 @@ func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*Histor
 	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
 	h.includePart(head)
 	for _, part := range h.packed {
-		if part.PreviousOffset > h.Log.EndOffset {
+		hasGap := part.PreviousOffset > h.Log.EndOffset
+		if hasGap && part.LogEpoch < metadata.GetLogEpoch(tenant) { // A discarded segment has replaced the packs before it.
+			continue
+		}
+		if hasGap {
 			return nil, newCorruptError(part.ObjectName, "continues tenant %q at offset %d, but the earlier objects end at offset %d",
 				tenant.Name, part.PreviousOffset, h.Log.EndOffset)
 		}

@@ -90,7 +90,9 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 // stored is committed, and unapplied entries can contradict it.
 func (g *group) hasSnapshotData() bool {
 	return len(g.copies.ListCopiedLogs()) > 0 || slices.ContainsFunc(g.state.ListLogIDs(), func(logID uint64) bool {
-		return g.node.store.Logs.GetEndOffset(logID) > g.state.Logs[logID].EndOffset
+		logs, log := g.node.store.Logs, g.state.Logs[logID]
+		needsChain := g.node.metadata.GetArchiveID() != "" && logs.GetStartOffset(logID) > log.GetLocalStart().Offset
+		return needsChain || logs.GetEndOffset(logID) > log.EndOffset
 	})
 }
 

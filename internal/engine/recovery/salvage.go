@@ -148,6 +148,10 @@ func (l *logSalvage) adoptTrim() {
 	if l.localStart.Offset > l.log.GetLocalStart().Offset {
 		l.log.Start = l.localStart
 	}
+	if l.log.Archive != nil { // The lost members can have replaced the packs by segments that the recovery discards.
+		l.log.Archive = new(*l.log.Archive)
+		l.log.Archive.Uploaded = l.log.Archive.Chained
+	}
 	l.fenceLaterKeys(nil)
 }
 

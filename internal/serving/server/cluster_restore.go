@@ -190,7 +190,7 @@ func (r *restoreStream) handleRequest(request *fairlogv1.RestoreLogRequest) *fai
 	return r.runStep(nodeapi.RestoreStep{Log: log, Ages: request.Ages})
 }
 
-// addAppends stores the appends that data completes.
+// addAppends starts to store the appends that data completes. A later request can get their failure.
 func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 	if len(r.partialAppend) > 0 {
 		data = append(r.partialAppend, data...)

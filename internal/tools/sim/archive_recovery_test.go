@@ -114,6 +114,20 @@ func TestDeletionKeepsTheDiscardedRecordsOfOtherTenantsInPacks(t *testing.T) {
 	})
 }
 
+// finishRun checks that a restore has every record.
+func TestRecoveryUploadsAgainWhatOnlyADiscardedSegmentHas(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.waitForArchive()
+		s.c.setIsolated(true)
+		s.store(s.newWrite(s.tenant, 1, objectBytes/2))
+		s.waitFor("the deletion of the packs", func() bool { return len(s.listObjects("packs/")) == 0 })
+		s.recoverFromC()
+		s.waitForArchive()
+		restored, _ := s.openBucketView().restoreTenant(s.tenant)
+		s.assertTrue(restored.EndOffset == s.tenant.endOffset, "a restore gives %+v, expected offset %d", restored, s.tenant.endOffset)
+	})
+}
+
 func TestRecoveryUnderLoadWithAnArchive(t *testing.T) {
 	for seed := range *recoverySeedCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

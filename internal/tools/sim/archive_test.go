@@ -232,3 +232,45 @@ func TestDisksThatFillDuringAnOutageEmptyAfterIt(t *testing.T) {
 		s.store(s.newPayment())
 	})
 }
+
+func TestFirstUploadsOfManyLogsShareACheckpoint(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.archive, sizes.storage.CheckpointInterval = archiver.Options{Interval: time.Second, MemoryBytes: 8 * objectBytes}, time.Hour
+	runScriptWith(t, sizes, func(s *script) {
+		s.waitForArchive()
+		s.bucket.isDown = true
+		for range 60 {
+			s.store(s.newWrite(s.addTenant(&fairlogv1.CreateTenantRequest{}), 1, objectBytes))
+		}
+		store := s.getTenantLeader().process.store
+		previousCount := store.GetCheckpointCount()
+		s.bucket.isDown = false
+		s.waitForArchive()
+		actual := store.GetCheckpointCount() - previousCount
+		s.assertTrue(actual <= 4, "the uploads of 60 logs took %d checkpoints, expected at most 4", actual)
+	})
+}
+
+func TestBacklogOfAnOutageIsUploadedOnceAndEvenly(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.archive = archiver.Options{Interval: time.Second}
+	runScriptWith(t, sizes, func(s *script) {
+		const appendCount, appendBytes = 16, 16 * 60000
+		getUploadedBytes := func() uint64 { return s.getTenantLeader().process.engine.GetReport().Archive.UploadedBytes }
+		s.waitForArchive()
+		s.bucket.isDown = true
+		s.appendRecords(1)
+		s.advance(3 * time.Second) // A pack is queued.
+		for range appendCount {
+			s.store(s.newWrite(s.tenant, 16, appendBytes/16))
+			s.advance(time.Second)
+		}
+		s.bucket.isDown = false
+		s.waitFor("the first segment", func() bool { return getUploadedBytes() > appendBytes })
+		s.advance(300 * time.Millisecond)
+		s.assertTrue(getUploadedBytes() < appendCount*appendBytes, "the rest of the backlog took under 300 ms, expected 16 MB/s")
+		s.waitForEviction()
+		actual := getUploadedBytes()
+		s.assertTrue(actual < (appendCount+1)*appendBytes, "uploaded bytes = %d, expected about %d", actual, appendCount*appendBytes)
+	})
+}
