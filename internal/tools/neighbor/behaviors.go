@@ -26,17 +26,17 @@ import (
 )
 
 const (
-	neighborTenant = "neighbor"
-	recordsPath    = "/v1/tenants/" + neighborTenant + "/records"
 	// The neighbor's log starts with the largest record, 64 of 16 KiB, and an append of the most records.
 	manyRecordsOffset = 65
 	initialEndOffset  = manyRecordsOffset + fairlogv1.MaxRecordCount
 )
 
 var (
-	payload     = make([]byte, fairlogv1.MaxPayloadBytes)
-	jsonPayload = base64.StdEncoding.EncodeToString(payload[:12<<20])
-	neighborTLS *tls.Config // Nil for plaintext.
+	neighborTenant = os.Getenv(tenantVariable)
+	recordsPath    = "/v1/tenants/" + neighborTenant + "/records"
+	payload        = make([]byte, fairlogv1.MaxPayloadBytes)
+	jsonPayload    = base64.StdEncoding.EncodeToString(payload[:12<<20])
+	neighborTLS    *tls.Config // Nil for plaintext.
 )
 
 // behavior makes some calls. It is repeated at once whatever they return, so it ignores every retry hint and window.

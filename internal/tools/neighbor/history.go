@@ -36,7 +36,7 @@ func init() {
 }
 
 // writeHistory appends the history of a behavior that has one.
-func writeHistory(ctx context.Context, admin *client.Client, behaviorName string) error {
+func writeHistory(ctx context.Context, admin *client.Client, tenant, behaviorName string) error {
 	if !strings.HasPrefix(behaviorName, diskPrefix) && !strings.HasPrefix(behaviorName, archivePrefix) {
 		return nil
 	}
@@ -44,7 +44,7 @@ func writeHistory(ctx context.Context, admin *client.Client, behaviorName string
 	for range historyRecordCount * historyRecordBytes / historyAppendBytes {
 		_, _ = rand.Read(random)
 		records := slices.Collect(slices.Chunk(hex.AppendEncode(nil, random), historyRecordBytes))
-		if _, err := admin.Append(ctx, client.AppendRequest{Tenant: neighborTenant, Records: records}); err != nil {
+		if _, err := admin.Append(ctx, client.AppendRequest{Tenant: tenant, Records: records}); err != nil {
 			return err
 		}
 	}

@@ -1,12 +1,12 @@
 // Command neighbor measures what one tenant's token can do to another tenant.
 //
-// For each behavior, a process of its own lets the tenant "neighbor" repeat valid calls on many connections.
-// Meanwhile the tenant "payer" appends 1,000 times a second, reads, does both through a follower, and connects anew.
+// For each behavior, a process of its own lets one tenant, the neighbor, repeat valid calls on many connections.
+// Meanwhile the payer appends 1,000 times a second, reads, does both through a follower, and connects anew.
 // The run fails if a call of the payer fails, if a p99 reaches 20 ms, or if a node exceeds its memory limit.
 //
 //	go run ./internal/tools/neighbor -binary ./fairlog -data-dir /dev/shm -node-cores 2 [BEHAVIOR...]
 //
-// With -endpoints it uses a running cluster, in which it creates and deletes the two tenants. Run it with the same
+// With -endpoints it uses a running cluster without other tenants, and creates and deletes its own. Run it with the same
 // behaviors on two machines: with -side payer on one, and -side neighbor on the other.
 package main
 
@@ -28,6 +28,8 @@ import (
 const (
 	latencyLimit = 20 * time.Millisecond
 	bothSides    = "both"
+	payerSide    = "payer"
+	neighborSide = "neighbor"
 )
 
 var (
@@ -65,7 +67,7 @@ func runCommand() (err error) {
 		}
 		return err
 	}
-	if isOneSide := *side == payerTenant || *side == neighborTenant; *side != bothSides && (!isOneSide || *endpoints == "") {
+	if isOneSide := *side == payerSide || *side == neighborSide; *side != bothSides && (!isOneSide || *endpoints == "") {
 		return fmt.Errorf("-side is %q: expected both, or with -endpoints payer or neighbor", *side)
 	}
 	names, allNames := flag.Args(), slices.Sorted(maps.Keys(behaviors))
@@ -95,10 +97,10 @@ func runBehavior(ctx context.Context, name string) error {
 		var measured *measurement
 		var callRate []byte
 		sides, ctx := errgroup.WithContext(ctx)
-		if *side != neighborTenant {
+		if *side != neighborSide {
 			sides.Go(func() (err error) { measured, err = c.measurePayer(ctx, name); return err })
 		}
-		if *side != payerTenant {
+		if *side != payerSide {
 			sides.Go(func() (err error) { callRate, err = c.runNeighborProcess(ctx, name); return err })
 		}
 		if err := sides.Wait(); err != nil {

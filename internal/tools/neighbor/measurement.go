@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -51,7 +52,10 @@ func (c *cluster) measurePayer(ctx context.Context, behaviorName string) (_ *mea
 	if err != nil {
 		return nil, err
 	}
-	for name, groupID := range map[string]uint32{payerTenant: nodes.Groups[0].Id, neighborTenant: nodes.findLastLedGroup()} {
+	// A reused name would make the node refuse reads without a tenant_id.
+	suffix := "-" + rand.Text()
+	payerName, neighborName := payerSide+suffix, neighborSide+suffix
+	for name, groupID := range map[string]uint32{payerName: nodes.Groups[0].Id, neighborName: nodes.findLastLedGroup()} {
 		request := &fairlogv1.CreateTenantRequest{Name: name, GroupId: groupID, RetentionAge: durationpb.New(time.Minute)}
 		created, createErr := c.admin.Cluster().CreateTenant(ctx, request)
 		if createErr != nil {
@@ -63,39 +67,39 @@ func (c *cluster) measurePayer(ctx context.Context, behaviorName string) (_ *mea
 			err = errors.Join(err, deleteErr)
 		}()
 	}
-	if err := c.prepareNeighbor(ctx, behaviorName); err != nil {
+	if err := c.prepareNeighbor(ctx, neighborName, behaviorName); err != nil {
 		return nil, err
 	}
-	return c.measureCalls(ctx, behaviorName)
+	return c.measureCalls(ctx, payerName, behaviorName)
 }
 
 // prepareNeighbor writes the records that the behaviors read, and then sets the neighbor's limit_rate.
-func (c *cluster) prepareNeighbor(ctx context.Context, behaviorName string) error {
-	_, err := c.admin.AppendRecord(ctx, neighborTenant, payload)
+func (c *cluster) prepareNeighbor(ctx context.Context, neighborName, behaviorName string) error {
+	_, err := c.admin.AppendRecord(ctx, neighborName, payload)
 	for index := 0; index < 64 && err == nil; index++ {
-		_, err = c.admin.AppendRecord(ctx, neighborTenant, payload[:16<<10])
+		_, err = c.admin.AppendRecord(ctx, neighborName, payload[:16<<10])
 	}
 	if err == nil {
 		_, err = c.admin.Append(ctx, client.AppendRequest{
-			Tenant: neighborTenant, Key: controlText, Records: emptyRecords, Headers: controlHeaders,
+			Tenant: neighborName, Key: controlText, Records: emptyRecords, Headers: controlHeaders,
 		})
 	}
 	if err == nil {
-		err = writeHistory(ctx, c.admin, behaviorName)
+		err = writeHistory(ctx, c.admin, neighborName, behaviorName)
 	}
 	if err == nil {
-		_, err = c.admin.Cluster().UpdateTenant(ctx, &fairlogv1.UpdateTenantRequest{Name: neighborTenant, LimitRate: limitRate})
+		_, err = c.admin.Cluster().UpdateTenant(ctx, &fairlogv1.UpdateTenantRequest{Name: neighborName, LimitRate: limitRate})
 	}
 	return err
 }
 
-func (c *cluster) measureCalls(ctx context.Context, behaviorName string) (*measurement, error) {
+func (c *cluster) measureCalls(ctx context.Context, payerName, behaviorName string) (*measurement, error) {
 	before, err := c.getLayout(ctx)
 	if err != nil {
 		return nil, err
 	}
 	config, measured := c.config, new(measurement)
-	if config.Token, err = c.createToken(ctx, payerTenant); err != nil {
+	if config.Token, err = c.createToken(ctx, payerName); err != nil {
 		return nil, err
 	}
 	var profiles errgroup.Group
@@ -105,7 +109,7 @@ func (c *cluster) measureCalls(ctx context.Context, behaviorName string) (*measu
 		}
 	}
 	stealBefore, _ := bench.ReadStealTime() // It is 0 without /proc.
-	measured.alone, measured.beside, err = runPayer(ctx, config, before.follower.GrpcAddress)
+	measured.alone, measured.beside, err = runPayer(ctx, config, payerName, before.follower.GrpcAddress)
 	stealAfter, _ := bench.ReadStealTime()
 	measured.stealPercent = 100 * (stealAfter - stealBefore).Seconds() / (aloneTime + *duration).Seconds()
 	if err := errors.Join(err, profiles.Wait()); err != nil {

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	payerTenant = "payer"
 	// The payer's calls are not scored for warmupTime. The neighbor starts at aloneTime.
 	warmupTime = 500 * time.Millisecond
 	aloneTime  = 2 * time.Second
@@ -68,6 +67,7 @@ func (r *payerResult) computeP99s() (p99s []time.Duration) {
 
 // payer appends and reads 1 KB with the SDK, and with unary calls that a follower forwards. Each call has one attempt.
 type payer struct {
+	tenant     string
 	config     client.Config
 	sdk        *client.Client
 	follower   fairlogv1.LogServiceClient
@@ -75,7 +75,9 @@ type payer struct {
 }
 
 // runPayer returns the results of the calls before the neighbor's start, and of those after it.
-func runPayer(ctx context.Context, config client.Config, followerAddress string) (alone, beside *payerResult, _ error) {
+func runPayer(
+	ctx context.Context, config client.Config, tenant, followerAddress string,
+) (alone, beside *payerResult, _ error) {
 	config.Retry.Attempts = 1
 	sdk, err := client.New(ctx, config)
 	if err != nil {
@@ -87,10 +89,10 @@ func runPayer(ctx context.Context, config client.Config, followerAddress string)
 		return nil, nil, err
 	}
 	defer func() { _ = follower.Close() }()
-	if err := sdk.LoadRoutes(ctx, payerTenant); err != nil {
+	if err := sdk.LoadRoutes(ctx, tenant); err != nil {
 		return nil, nil, err
 	}
-	p := &payer{config: config, sdk: sdk, follower: fairlogv1.NewLogServiceClient(follower)}
+	p := &payer{tenant: tenant, config: config, sdk: sdk, follower: fairlogv1.NewLogServiceClient(follower)}
 	warmup, alone, beside := new(payerResult), new(payerResult), new(payerResult)
 	var calls sync.WaitGroup
 	startTime := time.Now()
@@ -118,31 +120,31 @@ func (p *payer) makeCall(ctx context.Context, kind callKind) (err error) {
 	switch kind {
 	case directAppend:
 		var stored client.AppendResult
-		if stored, err = p.sdk.AppendRecord(ctx, payerTenant, payload[:1000]); err == nil {
+		if stored, err = p.sdk.AppendRecord(ctx, p.tenant, payload[:1000]); err == nil {
 			p.lastOffset.Store(stored.FirstOffset)
 		}
 	case directRead:
-		_, err = p.sdk.Read(ctx, client.ReadRequest{Tenant: payerTenant, Offset: readOffset, MaxBytes: 1})
+		_, err = p.sdk.Read(ctx, client.ReadRequest{Tenant: p.tenant, Offset: readOffset, MaxBytes: 1})
 	case oldRead:
-		_, err = p.sdk.Read(ctx, client.ReadRequest{Tenant: payerTenant, Offset: rand.N(readOffset + 1), MaxBytes: 1})
+		_, err = p.sdk.Read(ctx, client.ReadRequest{Tenant: p.tenant, Offset: rand.N(readOffset + 1), MaxBytes: 1})
 	case forwardedAppend:
 		request := newAppend(client.NewKey(), 1000)
-		request.Tenant = payerTenant
+		request.Tenant = p.tenant
 		_, err = p.follower.Append(ctx, request)
 	case forwardedRead:
-		_, err = p.follower.Read(ctx, &fairlogv1.ReadRequest{Tenant: payerTenant, Offset: readOffset, MaxBytes: 1})
+		_, err = p.follower.Read(ctx, &fairlogv1.ReadRequest{Tenant: p.tenant, Offset: readOffset, MaxBytes: 1})
 	default:
-		err = readOnNewClient(ctx, p.config)
+		err = p.readOnNewClient(ctx)
 	}
 	return err
 }
 
-func readOnNewClient(ctx context.Context, config client.Config) error {
-	reader, err := client.New(ctx, config)
+func (p *payer) readOnNewClient(ctx context.Context) error {
+	reader, err := client.New(ctx, p.config)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = reader.Close() }()
-	_, err = reader.Read(ctx, client.ReadRequest{Tenant: payerTenant})
+	_, err = reader.Read(ctx, client.ReadRequest{Tenant: p.tenant})
 	return err
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// The neighbor's process finds its token and its nodes in these variables.
+	// The neighbor's process finds its tenant, its token and its nodes in these variables.
+	tenantVariable   = "NEIGHBOR_TENANT"
 	tokenVariable    = "NEIGHBOR_TOKEN"
 	leaderVariable   = "NEIGHBOR_LEADER"
 	httpVariable     = "NEIGHBOR_LEADER_HTTP"
@@ -23,16 +24,17 @@ const (
 	payerStartTimeout = 5 * time.Minute
 )
 
-// previousPayerID is the payer's tenant_id during the previous behavior. A new local cluster reuses it.
-var previousPayerID uint64
+// previousSuffix ends the names of the previous behavior's tenants.
+var previousSuffix string
 
 // runNeighborProcess runs a behavior from aloneTime after the payer's start, and returns its calls per second.
 func (c *cluster) runNeighborProcess(ctx context.Context, behaviorName string) ([]byte, error) {
-	if err := c.waitForPayer(ctx); err != nil {
+	suffix, err := c.waitForPayer(ctx)
+	if err != nil {
 		return nil, err
 	}
 	startTime := time.Now().Add(aloneTime)
-	token, err := c.createToken(ctx, neighborTenant)
+	token, err := c.createToken(ctx, neighborSide+suffix)
 	if err != nil {
 		return nil, err
 	}
@@ -51,25 +53,34 @@ func (c *cluster) runNeighborProcess(ctx context.Context, behaviorName string) (
 		"-connections", fmt.Sprint(*connectionCount), "-duration", duration.String(), "-ca-file", c.caFile, behaviorName)
 	process := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	process.Stderr = os.Stderr
-	process.Env = append(os.Environ(), tokenVariable+"="+token, leaderVariable+"="+nodes.leader.GrpcAddress,
+	process.Env = append(os.Environ(), tenantVariable+"="+neighborSide+suffix, tokenVariable+"="+token,
+		leaderVariable+"="+nodes.leader.GrpcAddress,
 		httpVariable+"="+nodes.leader.HttpAddress, followerVariable+"="+nodes.follower.GrpcAddress)
 	time.Sleep(time.Until(startTime))
 	return process.Output()
 }
 
-// waitForPayer returns once a new payer has stored its first append.
-func (c *cluster) waitForPayer(ctx context.Context) error {
+// waitForPayer waits until a new payer has stored its first append, and returns the suffix of its name.
+func (c *cluster) waitForPayer(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, payerStartTimeout)
 	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(payerPollInterval) {
-		tenant, err := c.admin.Cluster().GetTenant(ctx, &fairlogv1.GetTenantRequest{Name: payerTenant})
-		isPrevious := *endpoints != "" && tenant.GetTenantId() == previousPayerID
-		if err == nil && !isPrevious && tenant.Usage.GetEndOffset() > 0 {
-			previousPayerID = tenant.TenantId
-			return nil
+	for ; ; time.Sleep(payerPollInterval) {
+		listed, err := c.admin.Cluster().ListTenants(ctx, &fairlogv1.ListTenantsRequest{})
+		if err != nil {
+			return "", fmt.Errorf("wait for the payer's first append: %w", err)
+		}
+		for _, tenant := range listed.Tenants {
+			suffix, isPayer := strings.CutPrefix(tenant.Name, payerSide)
+			if !isPayer || suffix == previousSuffix {
+				continue
+			}
+			detailed, _ := c.admin.Cluster().GetTenant(ctx, &fairlogv1.GetTenantRequest{Name: tenant.Name})
+			if detailed.GetUsage().GetEndOffset() > 0 {
+				previousSuffix = suffix
+				return suffix, nil
+			}
 		}
 	}
-	return fmt.Errorf("wait for the payer's first append: %w", ctx.Err())
 }
 
 // makeCommandPrefix keeps the neighbor's client, which would have a machine of its own, from the others' cores.
