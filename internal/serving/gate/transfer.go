@@ -1,5 +1,7 @@
 package gate
 
+import "time"
+
 // maxTransferCount limits a tenant's reads in storage. The size of each, up to 16 MiB, is charged only when it ends.
 const maxTransferCount = 4
 
@@ -37,3 +39,14 @@ func (t *Transfer) Finish() {
 		<-t.account.transfers
 	}
 }
+
+// largePageMemoryTime exceeds the debt that a tenant's concurrent reads can leave.
+const largePageMemoryTime = 10 * time.Second
+
+// RecordLargePage makes HasReadLargePage true for largePageMemoryTime.
+func (a *Account) RecordLargePage() {
+	a.largePageDeadline.Store(int64(ReadClock() + largePageMemoryTime))
+}
+
+// HasReadLargePage predicts whether the tenant's next page is large.
+func (a *Account) HasReadLargePage() bool { return int64(ReadClock()) < a.largePageDeadline.Load() }

@@ -100,7 +100,14 @@ func shouldForward(ctx context.Context, failure *fairlogv1.Failure) bool {
 func forwardRequest[Request, Response any](
 	ctx context.Context, s *Server, method func(*clientcore.Client, context.Context, Request) (*Response, error), request Request,
 ) (*Response, *fairlogv1.Failure) {
-	core, failure := s.peers.getClient()
+	return forwardThrough(ctx, s, s.peers, method, request)
+}
+
+func forwardThrough[Request, Response any](
+	ctx context.Context, s *Server, peers *peerClient,
+	method func(*clientcore.Client, context.Context, Request) (*Response, error), request Request,
+) (*Response, *fairlogv1.Failure) {
+	core, failure := peers.getClient()
 	if failure != nil {
 		return nil, failure
 	}

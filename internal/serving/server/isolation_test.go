@@ -216,3 +216,13 @@ func TestOperatorsAndOtherTenantsConnectAtTheConnectionLimit(t *testing.T) {
 		t.Errorf("problems = %q, expected the connection limit", status.Problems)
 	}
 }
+
+func TestLargePagesAreForwardedOnAConnectionOfTheirOwn(t *testing.T) {
+	f := startFixture(t)
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", strings.Repeat("x", 2*smallResponseBytes))))
+	must(f.follower.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"}))
+	f.follower.peers.close()
+	must(f.follower.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"}))
+	_, err := f.follower.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "beta"})
+	f.expectRefusal("a small page on the closed connection", err, fairlogv1.Reason_UNAVAILABLE)
+}

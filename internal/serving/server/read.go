@@ -203,8 +203,15 @@ func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequ
 		return 0, failure
 	}
 	defer target.account.Release(gate.ForwardedReads, 1)
-	response, failure := forwardRequest(ctx, s, (*clientcore.Client).ForwardRead, request)
+	peers := s.peers
+	if target.account.HasReadLargePage() {
+		peers = s.largePagePeers
+	}
+	response, failure := forwardThrough(ctx, s, peers, (*clientcore.Client).ForwardRead, request)
 	sizeBytes := response.SizeVT()
+	if sizeBytes > smallResponseBytes {
+		target.account.RecordLargePage()
+	}
 	target.account.ChargeWork(time.Duration(sizeBytes) * gate.ByteWork)
 	memoryBytes := min(sizeBytes, estimateRecordsMemory(response.GetRecords()))
 	if failure == nil && target.tryReserve(memoryBytes) {

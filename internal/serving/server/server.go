@@ -77,6 +77,8 @@ type Server struct {
 	verifier *auth.Verifier
 	peers    *peerClient
 	counters *counters
+	// largePagePeers forwards the reads of tenants with large pages, so that no small response queues behind one.
+	largePagePeers *peerClient
 
 	connections *connectionTable
 	gate        *gate.Gate
@@ -121,6 +123,7 @@ func New(options Options) (*Server, error) {
 	if s.peers, err = newPeerClient(options); err != nil {
 		return nil, err
 	}
+	s.largePagePeers = &peerClient{config: s.peers.config, metadata: s.metadata}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.grpcServer = s.newGRPCServer()
@@ -172,6 +175,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	}
 	s.markStopped()
 	s.peers.close()
+	s.largePagePeers.close()
 }
 
 // callEngine runs start on the event loop, in the turn of the caller's account, and waits
