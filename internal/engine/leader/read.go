@@ -85,35 +85,19 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 	runQuery(s, request.TenantID, done, func(t *tenant, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 		hasLedRecently := s.loop.Now() < t.term.unconfirmedTailDeadline
 		if request.Tailing && hasLedRecently && request.Offset < t.getApplied().EndOffset {
-			t.readInTurn(request, done)
+			t.readApplied(request, done)
 			return
 		}
 		t.confirmReads(func(failure *fairlogv1.Failure) {
 			if failure != nil {
 				done(nodeapi.ReadResult{}, failure)
+			} else if request.SinceTime != 0 {
+				t.readSince(request, done)
 			} else {
-				t.readInTurn(request, done)
+				t.readApplied(request, done)
 			}
 		})
 	})
-}
-
-func (t *tenant) readInTurn(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	start := func() {
-		switch {
-		case t.closed != nil:
-			done(nodeapi.ReadResult{}, t.closed)
-		case request.SinceTime != 0:
-			t.readSince(request, done)
-		default:
-			t.readApplied(request, done)
-		}
-	}
-	if request.Transfer == nil {
-		start()
-	} else {
-		request.Transfer.AwaitTurn(start)
-	}
 }
 
 func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
@@ -152,7 +136,9 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 		if failure == nil {
 			result.Appends = appends
 		}
-		done(result, failure)
+		if done(result, failure); request.Payer != nil {
+			s.logs.PauseReads(t.logID, request.Payer.GetDelay())
+		}
 	})
 }
 

@@ -164,14 +164,14 @@ type ReadRequest struct {
 	SinceTime int64 // If not 0, it replaces Offset by the first append with at least this commit time.
 	MaxBytes  int   // Of stored appends. Only the first append can exceed it.
 	// Tailing may skip the read barrier where the result has records. They are committed, but may not be the newest.
-	Tailing  bool
-	Transfer Transfer // May be nil.
+	Tailing bool
+	Payer   Payer // May be nil.
 }
 
-// Transfer lets the caller of a read delay its use of storage.
-type Transfer interface {
-	// AwaitTurn is called at most once. It runs start on the loop, at once or later.
-	AwaitTurn(start func())
+// Payer is charged for a read by the callback, because only the result shows its size.
+type Payer interface {
+	// GetDelay returns how long the tenant's queued reads must then wait.
+	GetDelay() time.Duration
 }
 
 // ReadResult has consecutive whole appends. The first can start below the requested offset.

@@ -76,8 +76,7 @@ type Account struct {
 	uncountedRefusals atomic.Uint64
 	largePageDeadline atomic.Int64 // Until when HasReadLargePage is true.
 	meter             workMeter
-	transfers         chan struct{} // A semaphore of maxTransferCount.
-	queue             accountQueue  // Protected by inbox.mutex.
+	queue             accountQueue // Protected by inbox.mutex.
 }
 
 // New returns a Gate whose pools are empty.
@@ -91,7 +90,7 @@ func New(options Options) *Gate {
 }
 
 func (g *Gate) newAccount(tenantID uint64) *Account {
-	account := &Account{gate: g, tenantID: tenantID, transfers: make(chan struct{}, maxTransferCount)}
+	account := &Account{gate: g, tenantID: tenantID}
 	account.weight.Store(minWeight)
 	account.meter.firstWaiter, account.meter.firstDecoder = make(chan struct{}, 1), make(chan struct{}, 1)
 	for resource := range account.holders {

@@ -76,6 +76,9 @@ func (a *Account) ChargeWork(work time.Duration) {
 // GetTotalWork returns all work that the account has been charged.
 func (a *Account) GetTotalWork() time.Duration { return time.Duration(a.meter.totalWork.Load()) }
 
+// GetDelay returns the time until the tenant has no debt. It implements nodeapi.Payer.
+func (a *Account) GetDelay() time.Duration { return max(a.meter.getDelay(), 0) }
+
 // AwaitWork waits until the tenant has no debt and then charges work, unless canceled is closed first.
 // Work that is charged meanwhile delays the callers that are already waiting too.
 func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {

@@ -32,27 +32,6 @@ func TestOnlyALastingBacklogPaysMoreWhileNoProcessorIsIdle(t *testing.T) {
 	}
 }
 
-func TestTransfersWaitForASlotAndForTheDebtOfEarlierOnes(t *testing.T) {
-	g, _, _ := newTestGate()
-	runOnRealLoop(t, g)
-	account, delays := g.GetAccount(1), make(chan time.Duration, maxTransferCount+1)
-	transfers := make([]*Transfer, maxTransferCount+1)
-	for index := range transfers {
-		transfers[index] = account.NewTransfer()
-		transfers[index].AwaitTurn(func() { delays <- account.meter.getDelay() })
-	}
-	if len(delays) != maxTransferCount {
-		t.Fatalf("%d transfers have started, expected %d", len(delays), maxTransferCount)
-	}
-	account.ChargeWork(5 * workBurstTime)
-	transfers[0].Finish()
-	for range maxTransferCount + 1 {
-		if delay := <-delays; delay > maxStartedWorkDelay {
-			t.Errorf("a transfer started at a delay of %v, expected at most %v", delay, maxStartedWorkDelay)
-		}
-	}
-}
-
 func TestPausedInboxQueueResumesOnceTheDebtIsPaid(t *testing.T) {
 	g, _, engine := newTestGate()
 	runOnRealLoop(t, g)

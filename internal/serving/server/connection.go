@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,7 +104,7 @@ func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.Loca
 func (c *connection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	switch payer := c.payer.Load(); {
-	case payer != nil && byteCount > 0:
+	case payer != nil && (byteCount > 0 || !errors.Is(err, os.ErrDeadlineExceeded)): // A disconnection is work too.
 		payer.AwaitWork(c.closed, gate.SocketReadWork+time.Duration(byteCount)*gate.ByteWork)
 	case payer == nil && c.unauthenticatedBytes.Add(int64(byteCount)) > maxUnauthenticatedBytes:
 		return 0, errUnauthenticatedBytes

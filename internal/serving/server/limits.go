@@ -47,7 +47,7 @@ func (s *Server) createLimits() error {
 	growDescriptorTable(min(2*s.connections.maxCount, int(min(descriptors.Cur, math.MaxInt32))))
 	s.gate = gate.New(gate.Options{
 		Loop: options.Loop, Engine: options.Engine, Metadata: options.Metadata,
-		CoreCount:       runtime.GOMAXPROCS(0),
+		CoreCount:       min(runtime.GOMAXPROCS(0), runtime.NumCPU()),
 		ConnectionCount: connectionCount,
 		CallCount:       min(cmp.Or(options.MaxCalls, DefaultMaxCalls), options.Memory.CallBytes/callBytes),
 		RequestBytes:    options.Memory.RequestBytes,

@@ -137,7 +137,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, t
 func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool, target *page) (int, *fairlogv1.Failure) {
 	query := nodeapi.ReadRequest{
 		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
-		MaxBytes: int(request.MaxBytes), Tailing: tailing,
+		MaxBytes: int(request.MaxBytes), Tailing: tailing, Payer: target.account,
 	}
 	if request.Since != nil {
 		query.SinceTime = max(int64(request.Since.AsTime().Sub(time.Unix(0, 0))), 1) // Sub saturates.
@@ -169,13 +169,10 @@ func (s *Server) readFromEngine(
 		if isClaimed.Swap(true) {
 			return
 		}
-		transfer := account.NewTransfer()
-		query.Transfer = transfer
 		s.engine.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 			byteCount := sumBodyBytes(result.Appends)
 			account.ChargeWork(time.Duration(len(result.Appends))*gate.ReadAppendWork + time.Duration(byteCount)*gate.ByteWork)
 			account.Release(gate.Reads, 1)
-			transfer.Finish()
 			done(result, failure)
 		})
 	})

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 )
@@ -29,6 +30,11 @@ const (
 type logReads struct {
 	queuedCount, activeCount int
 	virtualTime              float64 // Disk cost divided by weight.
+	isPaused                 bool
+}
+
+func (r *readRequest) canActivate() bool {
+	return r.flow.activeCount < maxLogActiveReadCount && !r.flow.isPaused
 }
 
 // readScheduler orders the reads that need a job by start-time fair queuing over logs. A read is
@@ -90,10 +96,23 @@ func (r *readScheduler) canReserve(sizeBytes int) bool {
 	return len(r.active) == 0 || sizeBytes <= smallReservationBytes || r.reservedBytes+sizeBytes <= r.maxReservedBytes
 }
 
+// PauseReads keeps a log's reads that need a job queued for delay, unless they are paused already.
+func (s *Store) PauseReads(logID uint64, delay time.Duration) {
+	log := s.logsByID.Get(logID)
+	if delay <= 0 || log == nil || log.reads.isPaused {
+		return
+	}
+	log.reads.isPaused = true
+	s.loop.After(delay, func() {
+		log.reads.isPaused = false
+		s.reads.activateReads()
+	})
+}
+
 func (r *readScheduler) activateReads() {
 	s := r.store
 	for len(r.active) < maxActiveReadCount && !s.isClosed {
-		index := selectRead(r.queued, func(queued *readRequest) bool { return queued.flow.activeCount < maxLogActiveReadCount })
+		index := selectRead(r.queued, (*readRequest).canActivate)
 		if index < 0 || !r.canReserve(r.queued[index].reservedBytes) {
 			return
 		}
