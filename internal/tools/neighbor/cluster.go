@@ -32,7 +32,7 @@ func withCluster(ctx context.Context, behaviorName string, use func(*cluster) er
 	options := localcluster.Options{
 		Binary: *binary, Directory: *dataDirectory, Temporary: true, TLS: *isTLSEnabled,
 		NodeCount: localNodeCount, GroupCount: *groupCount, NodeCoreCount: *nodeCoreCount,
-		ExtraArguments: []string{fmt.Sprint("--memory-limit=", *memoryLimit)},
+		ExtraArguments: []string{fmt.Sprint("--memory-limit=", *memoryLimit)}, EnableFaultInjection: *isDiskStalled,
 	}
 	if strings.HasPrefix(behaviorName, archivePrefix) {
 		archiveDirectory, err := os.MkdirTemp(*dataDirectory, "archive")
@@ -53,7 +53,16 @@ func withCluster(ctx context.Context, behaviorName string, use func(*cluster) er
 	if *isTLSEnabled {
 		authorityFile = filepath.Join(local.GetDescription().TLSDirectory, "ca.crt")
 	}
-	return withClient(ctx, local.GetEndpoints(), local.GetAdminToken(), authorityFile, use)
+	return withClient(ctx, local.GetEndpoints(), local.GetAdminToken(), authorityFile, func(c *cluster) error {
+		nodes, err := c.getLayout(ctx)
+		if err == nil && *isDiskStalled {
+			err = local.SetFaults(ctx, nodes.follower.Id%localNodeCount+1, &fairlogv1.SetFaultsRequest{DiskStall: true})
+		}
+		if err != nil {
+			return err
+		}
+		return use(c)
+	})
 }
 
 func withClient(ctx context.Context, addresses []string, token, authorityFile string, use func(*cluster) error) (err error) {

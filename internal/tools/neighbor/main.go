@@ -43,6 +43,7 @@ var (
 	dataDirectory = flag.String("data-dir", os.TempDir(), "directory under which the nodes' data is created and then deleted")
 	groupCount    = flag.Int("groups", 1, "groups of the local cluster")
 	isTLSEnabled  = flag.Bool("tls", false, "use TLS in the local cluster")
+	isDiskStalled = flag.Bool("stall-disk", false, "stall the disk of one follower of the local cluster")
 	nodeCoreCount = flag.Int("node-cores", 0, "pin each node to this many cores, and the neighbor to all others but one")
 
 	endpoints = flag.String("endpoints", "", "gRPC addresses of a running cluster, whose admin token is in $FAIRLOG_TOKEN")
