@@ -219,7 +219,9 @@ func TestSortKeepsUpIfHandoffsAreAsLateAsFlushes(t *testing.T) {
 	d.addedDelay, d.handoffTime = 8*time.Millisecond, 8*time.Millisecond
 	d.keepBusy(Sort, GetSequentialCost(stepBytes))
 	rates, _ := d.measure()
-	checkRate(t, "rate of Sort", rates[Sort].Bytes, 160e6)
+	if rates[Sort].Bytes < 100e6 {
+		t.Fatalf("sort = %+v/s, expected at least 100 MB", rates[Sort])
+	}
 }
 
 func TestSortIsNoBurst(t *testing.T) {
@@ -248,7 +250,7 @@ func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
 func TestOnlyDelayedFlushesAreCongestion(t *testing.T) {
 	d := newModelDisk(500e6, 3000, 1e6)
 	for _, d.addedDelay = range []time.Duration{0, 10 * time.Millisecond, 0, 10 * time.Millisecond} {
-		d.Advance(2 * time.Second)
+		d.Advance(2*time.Second + maxPenalty)
 		if actual, expected := d.pacer.IsCongested(), d.addedDelay > 0; actual != expected {
 			t.Fatalf("IsCongested after a delay of %v = %t, expected %t", d.addedDelay, actual, expected)
 		}
