@@ -22,7 +22,7 @@ const (
 )
 
 // Plan has the most memory that each component may hold, in bytes. The parts add up to 13/16 of
-// TotalBytes. The rest is for garbage, the metadata and the program itself.
+// TotalBytes, plus 1/32 of its first baseBytes. The rest is for garbage, the metadata and the program itself.
 type Plan struct {
 	TotalBytes int
 
@@ -47,7 +47,7 @@ func NewPlan(totalBytes int) Plan {
 		ReplicationBytes: queueScale / 16,
 		CacheBytes:       min(scaleBytes, maxCacheScaleBytes) / 8,
 	}
-	plan.KeyIndexBytes = totalBytes/16*13 -
+	plan.KeyIndexBytes = totalBytes/16*13 + min(totalBytes, baseBytes)/32 -
 		plan.ConnectionBytes - plan.CallBytes - plan.RequestBytes - plan.ReplicationBytes - plan.CacheBytes
 	return plan
 }

@@ -15,8 +15,9 @@ type build struct {
 	// scheduleStep, if set, decides when the next step is submitted to the pacer.
 	scheduleStep func(step func())
 	// done receives the durable run, or nil if there were no entries or an error.
-	done        func(output *run, err error)
-	droppedLogs []uint64 // Logs dropped since the inputs were chosen.
+	done               func(output *run, err error)
+	hasNarrowedFilters bool     // Memory lacked for some of the output's filters.
+	droppedLogs        []uint64 // Logs dropped since the inputs were chosen.
 }
 
 func (x *Index) newRunWriter(source entrySource) runWriter {

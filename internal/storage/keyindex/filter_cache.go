@@ -23,10 +23,13 @@ type filterState struct {
 	demands       map[uint64]demand
 	isMemoryShort bool // As of the last plan.
 
-	isPlanning     bool // A plan, its changes or planInterval is in progress.
-	isPlanOutdated bool
-	isWarmingUp    bool
-	hasIdleTimer   bool
+	isPlanning         bool // A plan, its changes or planInterval is in progress.
+	isPlanOutdated     bool
+	isPlanUrgent       bool
+	isAwaitingInterval bool
+	planTimerCount     uint64 // Only the last timer ends planInterval.
+	isWarmingUp        bool
+	hasIdleTimer       bool
 }
 
 // IsWarmingUp reports whether the filters are still being loaded after Open, so that most lookups would read the disk.
@@ -66,7 +69,7 @@ func (x *Index) keepBuiltFilters(b *build) {
 		remainingGroupCount := (r.getPartitionCount() - partitionIndex) * int(built.groupCount)
 		freeBytes := (x.getFilterBudgetBytes()-x.getFilterBytes()+r.filterBytes)/2 - r.filterBytes
 		if columnCount := max(freeBytes, 0) / remainingGroupCount; columnCount < int(built.columnCount) {
-			built = built.narrowTo(columnCount)
+			built, b.hasNarrowedFilters = built.narrowTo(columnCount), true
 		}
 		r.setFilter(partitionIndex, built)
 	}
@@ -81,12 +84,26 @@ func (x *Index) requestFilterPlan() {
 	}
 }
 
+// expediteFilterPlan makes the requested plan skip planInterval. While memory is short, a merge's output has
+// narrow filters or none until that plan, and most lookups read the disk.
+func (x *Index) expediteFilterPlan() {
+	x.isPlanUrgent = true
+	x.endPlanInterval()
+}
+
+func (x *Index) endPlanInterval() {
+	if x.isAwaitingInterval {
+		x.isAwaitingInterval = false
+		x.startFilterPlan()
+	}
+}
+
 func (x *Index) startFilterPlan() {
 	if x.isPlanning = x.isPlanOutdated && !x.closed; !x.isPlanning {
 		x.scheduleIdlePlan()
 		return
 	}
-	x.isPlanOutdated = false
+	x.isPlanOutdated, x.isPlanUrgent = false, false
 	planner := &filterPlanner{demands: maps.Clone(x.demands), now: x.loop.Now()}
 	buildBytes := x.getFilterBytes()
 	for _, r := range slices.Backward(x.runs) {
@@ -120,10 +137,17 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 	if len(changes) == 0 || x.closed {
 		delay := planInterval
 		x.isWarmingUp = x.isWarmingUp && isPartial
-		if isPartial {
+		if isPartial || x.isPlanUrgent {
 			x.isPlanOutdated, delay = true, 0
 		}
-		x.loop.After(delay, x.startFilterPlan)
+		x.planTimerCount++
+		number := x.planTimerCount
+		x.isAwaitingInterval = true
+		x.loop.After(delay, func() {
+			if x.planTimerCount == number {
+				x.endPlanInterval()
+			}
+		})
 		return
 	}
 	runningCount := 0

@@ -128,6 +128,9 @@ func (x *Index) startMerge(inputs []*run) {
 		case err == nil:
 			start := slices.Index(x.runs, inputs[0])
 			x.replaceRuns(start, start+len(inputs), output, b.droppedLogs)
+			if b.hasNarrowedFilters {
+				x.expediteFilterPlan()
+			}
 		case vfs.IsNoSpace(err):
 			x.postponeMerge(inputs)
 		default:
