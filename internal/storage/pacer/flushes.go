@@ -17,6 +17,9 @@ func (p *Pacer) SetLatencyTarget(latencyTarget time.Duration) {
 // GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A
 // flush waits for a whole operation, and each job waits for a turn of the event loop.
 func (p *Pacer) GetJobBytes() int {
+	if p.IsIdle() {
+		return maxJobCount * OperationBytes
+	}
 	sizeBytes := int(p.writeRate * min(p.window.delayTarget, idleTimeout).Seconds())
 	if sizeBytes >= OperationBytes {
 		return sizeBytes - sizeBytes%OperationBytes

@@ -42,6 +42,7 @@ type tokenBucket struct {
 	bytes, operations resourceLimit
 	// areBytesSuspected says which bucket is taken for the empty one. A stall does not show that.
 	areBytesSuspected bool
+	replacedRate      float64 // The suspect's limit before it was last lowered.
 	// previousEnd and previousShare are the end and the stalled share of the last complete series.
 	previousEnd    time.Duration
 	previousShare  float64
@@ -105,7 +106,7 @@ func (b *tokenBucket) getSuspect() *resourceLimit {
 }
 
 // lowerLimit ends a series. It limits the suspected resource, or the other one if the evidence clears the suspect.
-// If neither limit has shortened the stalls, they have another cause, and both limits are lifted.
+// A limit that has not shortened the stalls is undone. If neither has, they have another cause, and both are lifted.
 func (b *tokenBucket) lowerLimit() {
 	series := &b.series
 	seconds, stalledShare := (series.end - series.start).Seconds(), float64(series.stalledTime)/float64(series.end-series.start)
@@ -118,11 +119,15 @@ func (b *tokenBucket) lowerLimit() {
 		b.bytes.rate, b.operations.rate = math.Inf(1), math.Inf(1)
 		return
 	}
+	if b.unchangedCount == 1 {
+		b.getSuspect().rate = b.replacedRate
+	}
 	if isRepeated {
 		b.areBytesSuspected = !b.areBytesSuspected
 	} else if suspect := b.getSuspect(); float64(suspect.usage)/seconds < suspect.rate {
 		b.areBytesSuspected = b.bytes.usage > b.operations.usage*OperationCostBytes
 	}
+	b.replacedRate = b.getSuspect().rate
 	b.getSuspect().rate = limitFactor * float64(max(b.getSuspect().usage, 1)) / seconds
 }
 

@@ -126,6 +126,22 @@ func TestBucketIsRecognizedRightAfterPeriodicStallsOfAnotherCause(t *testing.T) 
 	}
 }
 
+func TestLimitOfTheWrongResourceIsUndone(t *testing.T) {
+	const flushTime = 250 * time.Microsecond
+	loop, getStall := eventloop.NewManual(), newOperationBucket(3000)
+	pacer := New(loop)
+	for lastEnd := loop.Now(); loop.Now() < 10*time.Second; {
+		deviceTime := flushTime + getStall(loop.Now())
+		loop.Advance(max(deviceTime, pacer.GetFlushInterval()))
+		// At 200 MB/s the operations are so large that bytes are suspected first.
+		pacer.RecordFlush(Flush{SizeBytes: int(200e6 * (loop.Now() - lastEnd).Seconds()), DeviceTime: deviceTime, Baseline: flushTime})
+		lastEnd = loop.Now()
+	}
+	if pacer.IsCongested() || pacer.GetFlushInterval() == 0 {
+		t.Fatalf("bucket = %+v, expected a limit of operations that leaves room for sorts", pacer.bucket)
+	}
+}
+
 func TestReadsStayWithinATokenBucketOfBytes(t *testing.T) {
 	d := newModelDisk(2000e6, 100_000, 70e6)
 	d.bucketByteRate = 125e6
