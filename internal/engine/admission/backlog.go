@@ -2,8 +2,9 @@ package admission
 
 import "time"
 
-// A tenant whose point appends wait is in two queues. The promotion queue serves it at its share, and the point queue
-// at the fair rate. Service by either counts in both, so it gets the larger of the two rates.
+// A tenant whose point appends wait within its share is in the in-share queue. A backlogged one is in two queues: the
+// promotion queue serves it at its share, and the point queue at the fair rate. Service by either counts in both, so it
+// gets the larger of the two rates.
 
 // schedulePoints puts the tenant in the queues that its point appends wait in.
 func (t *Tenant) schedulePoints() {
@@ -15,14 +16,25 @@ func (t *Tenant) schedulePoints() {
 		t.pointEntry.leaveQueue()
 		t.points.limitedUntil = s.now + t.estimateLimitDelay(0) + time.Microsecond
 		t.shareEntry.moveTo(&g.limitedTenants, float64(t.points.limitedUntil))
+	case !t.IsBacklogged():
+		t.pointEntry.leaveQueue()
+		g.schedule(inShareQueue, &t.shareEntry, t.getInShareTag())
 	case t.pointEntry.queue == nil:
 		g.schedule(pointQueue, &t.pointEntry, max(t.pointEntry.tag, s.pointTime))
-		startTime := s.promotionTime
-		if t.isSteady() { // It keeps the tokens of its bucket.
-			startTime -= s.getSeconds(burstTime) - t.shareBucket.spent/t.shareRate
-		}
-		t.schedulePromotion(startTime)
+		t.schedulePromotion(s.promotionTime)
 	}
+}
+
+// getInShareTag returns the time in seconds at which the share will have covered all that the tenant has sent, so a
+// burst waits behind steady writers. While the shares exceed the capacity, the tenants that are furthest above their
+// guaranteed rates wait behind all others.
+func (t *Tenant) getInShareTag() float64 {
+	s := t.group.scheduler
+	leadSeconds := (t.shareBucket.spent + float64(t.points.SizeBytes)) / t.shareRate
+	if s.now < t.group.path.inShare.saturatedUntil {
+		leadSeconds += s.getSeconds(shortDelay * t.shareRate / t.guaranteedRate)
+	}
+	return s.now.Seconds() + leadSeconds
 }
 
 // schedulePromotion makes the oldest append due once the share has covered it, counted from startTime.
@@ -30,15 +42,7 @@ func (t *Tenant) schedulePromotion(startTime float64) {
 	t.group.schedule(promotionQueue, &t.shareEntry, startTime+float64(t.points.GetFirst().Cost)/t.shareRate)
 }
 
-func (t *Tenant) dequeuePromotion() *Item {
-	band := OverShare
-	if t.canUseInShareBand() {
-		band = InShare
-	}
-	return t.dequeueWaitingPoint(band)
-}
-
-// dequeueWaitingPoint is dequeuePoint for a tenant in both queues. The lead that it gains in each is bounded.
+// dequeueWaitingPoint is dequeuePoint for a tenant in a queue. The lead that it gains in each is bounded.
 func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	s := t.group.scheduler
 	if item := t.points.GetFirst(); item.Deadline != 0 && s.now >= item.Deadline {
@@ -47,16 +51,14 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	}
 	t.refillBuckets()
 	item := t.dequeuePoint(band)
-	t.waitedAt = s.now
-	startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
-	t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
-	if t.schedulePoints(); t.pointEntry.queue != nil {
-		startTime := min(t.shareEntry.tag, s.promotionTime)
-		if !t.isSteady() { // It must not stay ahead of the steady tenants.
-			startTime = max(startTime, s.promotionTime-s.getSeconds(steadyBurstTime))
+	if t.pointEntry.queue != nil {
+		startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
+		t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
+		if !t.points.IsEmpty() {
+			t.schedulePromotion(min(t.shareEntry.tag, s.promotionTime))
 		}
-		t.schedulePromotion(startTime)
 	}
+	t.schedulePoints()
 	return item
 }
 

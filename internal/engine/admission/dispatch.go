@@ -18,7 +18,7 @@ func (s *Scheduler) HasQueuedItems() bool {
 func (s *Scheduler) StartRound(now time.Duration) {
 	elapsed := now - s.now
 	s.now = now
-	s.refreshWindows()
+	s.refreshPaths()
 	for _, g := range s.groups {
 		for len(g.limitedTenants) > 0 && g.limitedTenants[0].tag <= float64(now) {
 			t := g.limitedTenants[0].tenant
@@ -34,37 +34,26 @@ func (s *Scheduler) StartRound(now time.Duration) {
 	s.advanceClocks(elapsed)
 }
 
-func (s *Scheduler) refreshWindows() {
-	period := s.getTime(probePeriod)
-	probeStart := s.now - (s.now+s.probeClockOffset)%period
-	s.inShare.outstandingBytes, s.commitLag = 0, 0
-	s.inShare.startProbe(probeStart, period)
-	for _, g := range s.groups {
-		g.isBlocked = g.source.IsBlocked()
-		g.members = g.source.AppendMembers(g.members[:0])
-		s.localPath = &g.members[0].Window.PathDelay
-		for _, member := range g.members {
-			for band := range member.Window.bands {
-				member.Window.bands[band].outstandingBytes = 0
-			}
-			member.Window.startProbe(probeStart, period)
-		}
+func (s *Scheduler) refreshPaths() {
+	for _, p := range s.paths {
+		p.groupCount, p.commitLag, p.mustGiveWay = 0, 0, false
+		p.windows[OverShare].outstandingBytes, p.windows[Bulk].outstandingBytes = 0, 0
 	}
-	s.isCatchingUp = [bandCount]bool{}
 	for _, g := range s.groups {
-		g.countOutstanding(s.now)
-		for band := OverShare; band < bandCount; band++ {
-			s.isCatchingUp[band] = s.isCatchingUp[band] || g.isCatchingUp(band)
-		}
+		g.readSource()
+	}
+	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return p.groupCount == 0 })
+	for _, p := range s.paths {
+		p.startRound(s)
 	}
 }
 
 func (s *Scheduler) advanceClocks(elapsed time.Duration) {
 	promotionTime := s.promotionTime + elapsed.Seconds()
 	s.hasOverduePromotion = false
-	if first := s.findLowestTag(promotionQueue); first != nil && first.tenant.IsBacklogged() {
-		s.hasOverduePromotion = promotionTime > first.tag+s.getSeconds(1)
-		promotionTime = min(promotionTime, first.tag+s.getSeconds(steadyBurstTime))
+	if first := s.findLowestTag(promotionQueue); first != nil {
+		s.hasOverduePromotion = promotionTime > first.tag+s.latencyTarget.Seconds()
+		promotionTime = min(promotionTime, first.tag+s.getSeconds(maxLagTime))
 	}
 	s.promotionTime = max(s.promotionTime, promotionTime)
 	if first := s.findLowestTag(pointQueue); first != nil {
@@ -80,8 +69,13 @@ func (s *Scheduler) DequeueItem() *Item {
 	if item := s.dequeueArrival(); item != nil {
 		return item
 	}
-	if t := s.findNextTenant(promotionQueue); t != nil {
-		return t.dequeuePromotion()
+	for kind := inShareQueue; kind <= promotionQueue; kind++ {
+		if t := s.findNextTenant(kind); t != nil {
+			if kind == inShareQueue && t.group.hasInShareRoom() {
+				return t.dequeueWaitingPoint(InShare)
+			}
+			return t.dequeueWaitingPoint(OverShare)
+		}
 	}
 	if item := s.dequeueInFairOrder(); item != nil {
 		return item
@@ -109,12 +103,15 @@ func (s *Scheduler) dequeueInFairOrder() *Item {
 // FindPacingDeadline returns when pacing may release a queued item, or 0 if it holds none. The caller starts a round then.
 func (s *Scheduler) FindPacingDeadline() (deadline time.Duration) {
 	for _, g := range s.groups {
-		hasQueue := [bandCount]bool{OverShare: len(g.queues[pointQueue]) > 0, Bulk: len(g.queues[chunkQueue]) > 0}
-		for _, member := range g.members {
-			for band := OverShare; band < bandCount; band++ {
-				if window := &member.Window.bands[band]; hasQueue[band] && window.isPacing(s.now) {
-					deadline = min(cmp.Or(deadline, window.pacedUntil), window.pacedUntil)
-				}
+		if g.path == nil || g.isBlocked || g.isStalled {
+			continue
+		}
+		for kind, queue := range g.queues[:firstUploadQueue] {
+			if len(queue) == 0 {
+				continue
+			}
+			if releaseTime := g.getReleaseTime(queueKind(kind)); releaseTime > s.now {
+				deadline = min(cmp.Or(deadline, releaseTime), releaseTime)
 			}
 		}
 	}

@@ -64,12 +64,14 @@ func TestGroupThatDoesNotCommitIsBoundedAndStopsNoOther(t *testing.T) {
 	f.enqueuePoints(healthyTenant, f.manualGroup, 1, 1000)
 	f.runRounds(time.Second)
 	stalled.credits.RecordCommit(f.now, stalled.lastIndex)
-	f.enqueuePoints(stalledTenant, stalled, 2000, 1000)
-	f.runRounds(time.Second)
-	f.enqueuePoints(healthyTenant, f.manualGroup, 1000, 1000) // A burst, which may not exceed the window.
+	for range 1000 { // At its share. The band admits it until the group counts as stalled.
+		f.enqueuePoints(stalledTenant, stalled, 10, 1000)
+		f.runRounds(time.Millisecond)
+	}
+	f.enqueuePoints(healthyTenant, f.manualGroup, 1000, 1000)
 	admittedBytes := f.runRounds(time.Millisecond)
-	if _, uncommittedBytes := f.scheduler.Audit(); admittedBytes < 100_000 || uncommittedBytes > 512<<10 {
-		t.Errorf("the healthy group admitted %d bytes and the stalled one holds %d, expected at least 100000 and at most 512 KiB",
+	if _, uncommittedBytes := f.scheduler.Audit(); admittedBytes < 100_000 || uncommittedBytes > 2.2e6 {
+		t.Errorf("the healthy group admitted %d bytes and the stalled one holds %d, expected at least 100000 and at most 2200000",
 			admittedBytes, uncommittedBytes)
 	}
 }
@@ -83,26 +85,6 @@ func TestSmallWindowIsSpentOnFewGroups(t *testing.T) {
 	items := f.runRound()[:20]
 	if slices.ContainsFunc(items, func(item *admission.Item) bool { return item.Owner != items[0].Owner }) {
 		t.Error("the first 20 appends belong to several groups, expected one")
-	}
-}
-
-func TestReplicaThatIsBehindLimitsTheWorkBeyondTheShares(t *testing.T) {
-	type condition struct{ isBulk, isSlow bool }
-	for test, isLimited := range map[condition]bool{{false, false}: true, {true, false}: true, {true, true}: true, {false, true}: false} {
-		f := newFixture()
-		behind := &f.addGroup().members[2]
-		behind.State, behind.Window.Slow = admission.Behind, test.isSlow
-		tenant := f.credits.AddTenant(admission.Share{})
-		for range 10_000 {
-			if item := (&admission.Item{Cost: 64 << 10, Owner: f.manualGroup}); test.isBulk {
-				tenant.EnqueueChunk(item)
-			} else {
-				tenant.EnqueuePoint(item)
-			}
-		}
-		if bytesPerRound := f.runRounds(100*time.Millisecond) / 100; bytesPerRound <= 128<<10 != isLimited {
-			t.Errorf("%+v: %d bytes per round trip, expected a limit of 128 KiB = %t", test, bytesPerRound, isLimited)
-		}
 	}
 }
 

@@ -36,9 +36,10 @@ type Source interface {
 
 // ledgerEntry is the cumulative cost of each band up to a Raft index.
 type ledgerEntry struct {
-	index      uint64
-	proposedAt time.Duration
-	cumulative [bandCount]int
+	index        uint64
+	proposedAt   time.Duration
+	cumulative   [bandCount]int
+	inShareBytes int // Of this entry, in any band.
 }
 
 // Group is the admission state of a group for one leader term.
@@ -55,40 +56,45 @@ type Group struct {
 	queuedChunkBytes int
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
+	inShareBytes   int            // Of the next entry.
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
 	committedCount int            // Of ledger.
 
 	// As of the last Scheduler.StartRound.
 	members       []Member
+	path          *path
 	isBlocked     bool
 	hasLateMember bool // A replica that is neither slow nor stalled lags by more than maxLagTime.
+	needsSlowDisk bool // Every majority has a slow disk.
 	isStalled     bool // Its oldest uncommitted entry has reached stallTime.
 }
 
 // RecordAdmission states that a dequeued item has joined the group's next entry.
 func (g *Group) RecordAdmission(item *Item) {
 	g.cumulative[item.band] += item.Cost
-	if item.band == InShare {
-		g.scheduler.inShare.addOutstanding(item.Cost)
-		g.scheduler.inShareRate.Add(g.scheduler.now, item.Cost)
-		return
+	if item.band != Bulk && !item.isOverShare {
+		g.inShareBytes += item.Cost
 	}
-	for index := range g.members {
-		if member := &g.members[index]; member.State == Current {
-			member.Window.bands[item.band].recordAdmission(g.scheduler, item.Cost)
-		}
+	if item.band == InShare {
+		g.path.inShare.tokens -= float64(item.Cost)
+	} else {
+		g.path.windows[item.band].recordAdmission(g.scheduler, item.Cost)
 	}
 }
 
 // RecordProposal states that the entry at index holds all that the group has admitted so far.
 func (g *Group) RecordProposal(now time.Duration, index uint64) {
-	g.ledger = append(g.ledger, ledgerEntry{index: index, proposedAt: now, cumulative: g.cumulative})
+	g.ledger = append(g.ledger, ledgerEntry{index: index, proposedAt: now, cumulative: g.cumulative, inShareBytes: g.inShareBytes})
+	g.inShareBytes = 0
 }
 
 // RecordCommit states that the entries up to index are committed.
 func (g *Group) RecordCommit(now time.Duration, index uint64) {
 	for g.committedCount < len(g.ledger) && g.ledger[g.committedCount].index <= index {
-		g.scheduler.inShare.recordCommit(g.scheduler.timing, now, g.ledger[g.committedCount].proposedAt)
+		entry := &g.ledger[g.committedCount]
+		if g.path != nil {
+			g.path.recordCommit(g.scheduler, now, entry)
+		}
 		g.committedCount++
 	}
 	g.pruneLedger(now)
@@ -107,7 +113,7 @@ func (g *Group) RecordProgress(now time.Duration, window *Window, previousIndex,
 		if entry.index > durableIndex {
 			return
 		}
-		window.recordAcknowledgment(g.scheduler, now, entry.proposedAt)
+		window.recordDelay(now, entry.proposedAt)
 	}
 }
 
@@ -128,33 +134,45 @@ func (g *Group) getAgeAfter(now time.Duration, position int) time.Duration {
 	return now - g.ledger[position+1].proposedAt
 }
 
-// countOutstanding adds what the group has outstanding to its replicas' windows.
-func (g *Group) countOutstanding(now time.Duration) {
-	s, committed := g.scheduler, g.committedCount-1
-	if g.isStalled = g.getAgeAfter(now, committed) > s.getTime(stallTime)+s.inShare.baseline; !g.isStalled {
-		s.commitLag = max(s.commitLag, g.getAgeAfter(now, committed))
-		s.inShare.addOutstanding(g.cumulative[InShare] - g.ledger[committed].cumulative[InShare])
+// readSource brings the group's state up to date, and adds what it has outstanding to its path.
+func (g *Group) readSource() {
+	s := g.scheduler
+	g.isBlocked, g.members = g.source.IsBlocked(), g.source.AppendMembers(g.members[:0])
+	if g.path == nil || !g.path.hasMembers(g.members) {
+		g.path = s.getPath(g.members)
 	}
-	g.hasLateMember = false
-	for index := range g.members {
-		member := &g.members[index]
-		if member.State != Current {
-			continue
-		}
-		durable := g.findInLedger(member.DurableIndex)
-		lag := g.getAgeAfter(now, durable) - member.Window.baseline
-		if lag > s.getTime(stallTime) {
-			member.State = Unreachable
-			continue
-		}
-		// A replica that the commits wait for is not late, because its window already limits the bands.
-		lagBehindCommits := g.getAgeAfter(now, durable) - g.getAgeAfter(now, committed)
-		isLate := min(lag, lagBehindCommits) > s.getTime(maxLagTime) && !member.Window.Slow
-		g.hasLateMember = g.hasLateMember || isLate
+	g.path.groupCount++
+	committed := g.committedCount - 1
+	commitLag := g.getAgeAfter(s.now, committed)
+	if g.isStalled = commitLag > s.getTime(stallTime)+g.path.baseline; !g.isStalled {
+		g.path.commitLag = max(g.path.commitLag, commitLag)
 		for band := OverShare; band < bandCount; band++ {
-			member.Window.bands[band].addOutstanding(g.cumulative[band] - g.ledger[durable].cumulative[band])
+			g.path.windows[band].addOutstanding(g.cumulative[band] - g.ledger[committed].cumulative[band])
 		}
 	}
+	g.readMembers(commitLag)
+}
+
+func (g *Group) readMembers(commitLag time.Duration) {
+	s, slowMargin := g.scheduler, 0
+	g.hasLateMember = false
+	for _, member := range g.members {
+		if member.IsVoter && member.Window.Slow {
+			slowMargin++
+		} else if member.IsVoter {
+			slowMargin--
+		}
+		switch {
+		case member.Window.Slow:
+		case member.State == Behind:
+			g.path.mustGiveWay = true
+		case member.State == Current && member.DurableIndex < g.ledger[g.committedCount-1].index:
+			lag := g.GetLag(s.now, member.DurableIndex) - max(member.Window.baseline, commitLag)
+			g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime) && lag < s.getTime(stallTime)
+		}
+	}
+	g.needsSlowDisk = slowMargin >= 0
+	g.path.mustGiveWay = g.path.mustGiveWay || g.hasLateMember || g.needsSlowDisk
 }
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
@@ -165,45 +183,34 @@ func (g *Group) canServe(kind queueKind) bool {
 		return false
 	case g.scheduler.policy == None || kind >= firstUploadQueue:
 		return true
-	case kind == chunkQueue:
-		return g.hasSpareRoom(Bulk)
 	default:
-		return kind == promotionQueue && queue[0].tenant.canUseInShareBand() || g.hasSpareRoom(OverShare)
+		return kind == inShareQueue && g.hasInShareRoom() || g.hasWindowRoom(kind)
 	}
 }
 
-// hasInShareRoom reports whether the group commits, and less than maxBytes of in-share appends are outstanding.
-func (g *Group) hasInShareRoom(maxBytes float64) bool {
-	s := g.scheduler
-	return !g.isBlocked && !g.isStalled && float64(s.inShare.outstandingBytes) < maxBytes
+func (g *Group) hasInShareRoom() bool {
+	return !g.isBlocked && !g.isStalled && g.path.inShare.hasTokens()
 }
 
-// hasSpareRoom reports whether band has room on a majority. It also waits for the probe of every healthy replica, and
-// is not far ahead of any, since another group's majority may depend on that disk.
-func (g *Group) hasSpareRoom(band Band) bool {
-	s, isCatchingUp, margin := g.scheduler, g.scheduler.isCatchingUp[band], 0
-	for _, member := range g.members {
-		switch window := member.Window; {
-		case member.State == Current && !window.Slow && window.isPausedByProbe(s.now, band):
-			return false
-		case !member.IsVoter:
-		case member.State == Current && window.hasRoom(s, band, isCatchingUp):
-			margin++
-		default:
-			margin--
-		}
+// hasWindowRoom reports whether its window may take an item from the queue of kind.
+func (g *Group) hasWindowRoom(kind queueKind) bool {
+	now, w := g.scheduler.now, &g.path.windows[kind.getBand()]
+	// Work beyond the shares does not get far ahead of a healthy replica, on which the next commit may depend. Nor does
+	// it add to the queue of a slow device, which a probe cannot tell from a long path.
+	isSuspended := kind >= pointQueue && (g.hasLateMember || g.needsSlowDisk)
+	sizeBytes := w.sizeBytes
+	if isSuspended || now < g.path.probeEnd {
+		sizeBytes = minWindowBytes
 	}
-	return margin > 0 && !g.hasLateMember
+	return !g.isStalled && float64(w.outstandingBytes) < sizeBytes && now >= w.pacedUntil
 }
 
-// isCatchingUp reports whether band gives way to a replica that is behind. Only bulk work does so for a slow one.
-func (g *Group) isCatchingUp(band Band) bool {
-	for index := range g.members {
-		if member := &g.members[index]; member.State == Behind && (band == Bulk || !member.Window.Slow) {
-			return true
-		}
+// getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.
+func (g *Group) getReleaseTime(kind queueKind) time.Duration {
+	if kind == inShareQueue {
+		return g.path.inShare.getRefillTime()
 	}
-	return false
+	return g.path.windows[kind.getBand()].pacedUntil
 }
 
 // schedule puts entry in the queue of kind with tag.

@@ -223,3 +223,25 @@ func TestPaymentsStayFastWhenTheProcessorsAreTheBottleneck(t *testing.T) {
 	payments.expectLatency(t, maxP99)
 	floods.expectGoodput(t, 0.85*capacity-payments.getGoodput())
 }
+
+func TestPaymentsStayFastWhenEstablishedTenantsDoubleTheirRates(t *testing.T) {
+	t.Parallel()
+	c, payments := startPayments(smallDisk)
+	others := c.addPopulation(load{tenantCount: 200, rate: 20_000, cost: 5000})
+	c.runFor(3 * time.Second)
+	others.rate *= 2
+	c.runFor(3 * time.Second)
+	payments.expectLatency(t, latencyTarget)
+	others.expectGoodput(t, 0.8*smallDisk.bandwidth)
+}
+
+func TestEstablishedTenantsGiveWayWhenTheDisksSlowDown(t *testing.T) {
+	t.Parallel()
+	c, payments := startPayments(hardware{flushLatency: time.Millisecond, bandwidth: 300e6})
+	c.addPopulation(load{tenantCount: 200, rate: 20_000, cost: 10_000})
+	c.runFor(3 * time.Second)
+	c.changeHardware(func(machine *hardware) { machine.bandwidth = 100e6 })
+	c.runFor(3 * time.Second)
+	c.runFor(2 * time.Second)
+	payments.expectLatency(t, maxP99)
+}

@@ -45,11 +45,12 @@ type cluster struct {
 
 type node struct {
 	hardware
-	cluster   *cluster
-	index     int
-	scheduler *admission.Scheduler
-	windows   [nodeCount]*admission.Window
-	fairRates [nodeCount]float64 // From the last status of each neighbor.
+	cluster     *cluster
+	index       int
+	clockOffset time.Duration
+	scheduler   *admission.Scheduler
+	windows     [nodeCount]*admission.Window
+	fairRates   [nodeCount]float64 // From the last status of each neighbor.
 	// state and isSlow are what the leaders know of the node.
 	state  admission.MemberState
 	isSlow bool
@@ -81,6 +82,7 @@ func newCluster(policy admission.Policy, machine hardware) *cluster {
 	c := &cluster{random: rand.New(rand.NewPCG(*seed, 2))}
 	for index := range c.nodes {
 		n := &node{hardware: machine, cluster: c, index: index, scheduler: admission.NewScheduler(policy, latencyTarget)}
+		n.clockOffset = time.Duration(c.random.IntN(1000)) * time.Millisecond
 		for peer := range n.windows {
 			n.windows[peer] = admission.NewWindow()
 		}
@@ -114,7 +116,7 @@ func (g *group) AppendMembers(members []admission.Member) []admission.Member {
 
 // getTime returns the node's clock. The nodes have started at different times.
 func (n *node) getTime() time.Duration {
-	return n.cluster.now + time.Duration(n.index)*213*time.Millisecond
+	return n.cluster.now + n.clockOffset
 }
 
 // changeHardware calls change for each node.

@@ -1,96 +1,122 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
-// PathDelay estimates the time from a proposal to one node's durable acknowledgment, which covers the queues of the
-// network, both event loops and the disk.
+// PathDelay estimates the time from a proposal to its commit, or to one node's durable acknowledgment. That covers the
+// queues of the network, the event loops and the disks.
 //
 // Its baseline is that time without over-share and bulk work. No leader can infer it, because the other leaders' queues
 // look like a slow path. So it is measured in probes, during which all leaders hold that work back together.
 type PathDelay struct {
-	roundStart  time.Duration
-	round       delaySum
-	roundDelays [standingRoundCount]time.Duration // The means of the last round trips, newest first.
+	roundStart time.Duration
+	round      delaySamples
+	rounds     [standingRoundCount]delaySamples // The last round trips, newest first.
 
 	// The probe lets the queue drain until sampleStart, and samples the entries that are proposed until probeEnd.
 	probeStart, sampleStart, probeEnd time.Duration
-	probe                             delaySum
+	probe                             delaySamples
 	isSampling                        bool
-	probeDelays                       [3]time.Duration // Newest first.
-	baseline                          time.Duration    // The median of probeDelays, as one can meet a stall.
+	probeDelays                       [probeCount]time.Duration // Newest first.
+	peakDelay                         time.Duration             // The highest delay in a probe. It decays.
+	finishedProbeCount                int                       // Up to probeCount.
+	baseline                          time.Duration
 }
 
-type delaySum struct {
-	total       time.Duration
-	sampleCount int
+type delaySamples struct {
+	total, lowest, highest time.Duration
+	sampleCount            int
 }
 
-func (s *delaySum) add(delay time.Duration) {
-	s.total += delay
+func (s *delaySamples) addSample(delay time.Duration) {
+	if s.sampleCount == 0 || delay < s.lowest {
+		s.lowest = delay
+	}
+	s.total, s.highest = s.total+delay, max(s.highest, delay)
 	s.sampleCount++
 }
 
-func (s *delaySum) takeMean() time.Duration {
-	mean := s.total / time.Duration(s.sampleCount)
-	*s = delaySum{}
-	return mean
-}
+func (s *delaySamples) getMean() time.Duration { return s.total / time.Duration(max(s.sampleCount, 1)) }
 
 // GetDelays returns the mean delay of the last round trip, and the baseline. Each is 0 until it has been measured.
-func (p *PathDelay) GetDelays() (delay, baseline time.Duration) { return p.roundDelays[0], p.baseline }
+func (p *PathDelay) GetDelays() (delay, baseline time.Duration) {
+	return p.rounds[0].getMean(), p.baseline
+}
 
 // GetDelaySince returns the mean delay of the last round trip if that ended at or after since, and otherwise 0.
 func (p *PathDelay) GetDelaySince(since time.Duration) time.Duration {
 	if p.roundStart < since {
 		return 0
 	}
-	return p.roundDelays[0]
+	return p.rounds[0].getMean()
 }
 
-// GetStandingDelay returns the lowest delay of the last round trips, which a single stall does not raise.
-func (p *PathDelay) GetStandingDelay() time.Duration { return slices.Min(p.roundDelays[:]) }
+// getStandingDelay returns the lowest delay of the last round trips, which neither jitter nor a stall raises.
+func (p *PathDelay) getStandingDelay() time.Duration {
+	lowest := p.rounds[0].lowest
+	for _, round := range p.rounds[1:] {
+		lowest = min(lowest, round.lowest)
+	}
+	return lowest
+}
 
-// startProbe begins the probe that is due at start, unless it has begun. It takes at most a quarter of period.
-func (p *PathDelay) startProbe(start, period time.Duration) {
-	if start > p.probeStart {
-		drainTime := min(slices.Max(p.roundDelays[:]), period/8)
+func (p *PathDelay) getHighestMean() (highest time.Duration) {
+	for index := range p.rounds {
+		highest = max(highest, p.rounds[index].getMean())
+	}
+	return highest
+}
+
+// startProbe begins the probe that is due at start, unless it has begun.
+func (p *PathDelay) startProbe(t timing, start time.Duration) {
+	if start > p.probeStart || p.finishedProbeCount == 0 {
+		drainTime := min(max(p.rounds[0].highest, p.baseline), t.getTime(maxLagTime))
 		p.probeStart, p.sampleStart, p.probeEnd = start, start+drainTime, start+2*drainTime
 		p.isSampling = true
+		p.peakDelay = scaleDuration(p.peakDelay, math.Exp(-divideDurations(t.getTime(probePeriod), 2*memoryTime)))
 	}
 }
 
-// recordDelay adds a sample, and reports whether it ends a round trip: whether its entry was proposed after the last one.
-func (p *PathDelay) recordDelay(now, proposedAt time.Duration) (endsRound bool) {
+// extendProbe postpones the samples while an entry from before the probe is outstanding. Otherwise a queue that is too
+// long for the probe would raise the baseline, and that the queue, without bound.
+func (p *PathDelay) extendProbe(now, oldestProposedAt time.Duration) {
+	if p.isSampling && oldestProposedAt < p.probeStart && now > p.sampleStart {
+		p.sampleStart, p.probeEnd = now, now+p.probeEnd-p.sampleStart
+	}
+}
+
+// recordDelay adds a sample. If its entry was proposed after the last round trip, it ends the next one, and
+// recordDelay returns the duration of that. Otherwise it returns 0.
+func (p *PathDelay) recordDelay(now, proposedAt time.Duration) (roundTime time.Duration) {
 	delay := max(now-proposedAt, 1)
 	if p.isSampling && proposedAt >= p.sampleStart {
 		p.recordProbeSample(delay, proposedAt >= p.probeEnd)
 	}
-	p.round.add(delay)
+	p.round.addSample(delay)
 	if proposedAt < p.roundStart {
-		return false
+		return 0
 	}
-	copy(p.roundDelays[1:], p.roundDelays[:])
-	p.roundDelays[0], p.roundStart = p.round.takeMean(), now
-	return true
+	roundTime = max(now-p.roundStart, 1)
+	copy(p.rounds[1:], p.rounds[:])
+	p.rounds[0], p.round, p.roundStart = p.round, delaySamples{}, now
+	return roundTime
 }
 
 func (p *PathDelay) recordProbeSample(delay time.Duration, isAfterProbe bool) {
 	if !isAfterProbe || p.probe.sampleCount == 0 {
-		p.probe.add(delay)
+		p.probe.addSample(delay)
 	}
 	if !isAfterProbe {
 		return
 	}
-	probeDelay := p.probe.takeMean()
+	p.peakDelay = max(p.probe.highest, p.peakDelay)
 	copy(p.probeDelays[1:], p.probeDelays[:])
-	p.probeDelays[0], p.isSampling = probeDelay, false
-	if p.probeDelays[1] == 0 {
-		p.probeDelays[1] = probeDelay
-	}
+	p.probeDelays[0], p.probe, p.isSampling = p.probe.getMean(), delaySamples{}, false
+	p.finishedProbeCount = min(p.finishedProbeCount+1, probeCount)
 	sorted := p.probeDelays
-	slices.Sort(sorted[:])
-	p.baseline = min(sorted[len(sorted)/2], 2*probeDelay) // A stall can only lengthen a probe.
+	slices.Sort(sorted[:p.finishedProbeCount])
+	p.baseline = min(sorted[(p.finishedProbeCount-1)/2], 2*p.probeDelays[0]) // A stall can only lengthen a probe.
 }

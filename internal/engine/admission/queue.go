@@ -64,8 +64,11 @@ func (f *flow) pop() *Item {
 type queueKind uint8
 
 const (
-	// promotionQueue has the tenants whose point appends wait, by the time at which their share covers the next one.
-	promotionQueue queueKind = iota
+	// inShareQueue has the tenants whose point appends wait within their share, by the time at which the share
+	// will have covered all that they have sent. So bursts and closed loops wait behind steady writers.
+	inShareQueue queueKind = iota
+	// promotionQueue has the backlogged tenants, by the time at which their share covers their next append.
+	promotionQueue
 	// pointQueue has the same tenants in start-time fair order.
 	pointQueue
 	// chunkQueue has the tenants with bulk work, in start-time fair order.
@@ -75,6 +78,14 @@ const (
 	furtherUploadQueue
 	queueKindCount
 )
+
+// getBand returns the band whose window serves the queue.
+func (k queueKind) getBand() Band {
+	if k == chunkQueue {
+		return Bulk
+	}
+	return OverShare
+}
 
 // queueEntry is a tenant's position in a tenantQueue. It keeps its tag while it is in none.
 type queueEntry struct {

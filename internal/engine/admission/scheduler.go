@@ -53,16 +53,16 @@ const unlimitedRate = 1e18
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
 	timing
-	policy Policy
-	groups []*Group
-	now    time.Duration // Of the last StartRound.
+	policy        Policy
+	pointCapacity float64
+	groups        []*Group
+	paths         []*path
+	now           time.Duration // Of the last StartRound.
 
 	// arrivals has the tenants whose queue was empty before their last append, from arrivalIndex on. While the windows
 	// have room, they are served in this order and never enter a tenantQueue.
 	arrivals     []*Tenant
 	arrivalIndex int
-	// isCatchingUp covers all groups, since those that have caught up would take the capacity that the others leave.
-	isCatchingUp [bandCount]bool
 	// candidates has the groups that may have an item to dequeue in this round.
 	candidates [queueKindCount][]*Group
 
@@ -76,13 +76,10 @@ type Scheduler struct {
 	servedGroup        *Group
 	servedQuantumBytes int
 
-	localPath        *PathDelay // To this node's own disk.
-	inShare          inShareWindow
-	inShareRate      Rate
-	commitLag        time.Duration // The age of the oldest uncommitted entry of the groups that are not stalled.
 	fairRate         fairRateMeter
 	neighborFairRate float64
-	lowestFairRate   float64 // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
+	lowestFairRate   float64       // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
+	uncontendedAt    time.Duration // When lowestFairRate was last unlimitedRate.
 	probeClockOffset time.Duration
 	uploads          uploadSlots
 }
@@ -102,8 +99,7 @@ type fairRateMeter struct {
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
-		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, localPath: &PathDelay{},
-		inShare: inShareWindow{bandWindow: bandWindow{sizeBytes: maxPointBytes}},
+		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, pointCapacity: 64e6,
 	}
 }
 
@@ -161,29 +157,26 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 		average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
 	}
 	s.lowestFairRate = min(cmp.Or(s.GetFairRate(), unlimitedRate), cmp.Or(neighborFairRate, unlimitedRate))
-}
-
-// getUsualLoadBytes returns what twice the usual in-share rate has outstanding at the present delay.
-// Up to that, a stall or a rise of the delay makes no established tenant wait.
-func (s *Scheduler) getUsualLoadBytes() float64 {
-	return s.inShareRate.Get(s.now) * steadyWindowFactor * s.commitLag.Seconds()
+	if s.lowestFairRate == unlimitedRate {
+		s.uncontendedAt = now
+	}
 }
 
 func (s *Scheduler) hasWaitingPoints() bool {
 	return slices.ContainsFunc(s.groups, func(g *Group) bool { return len(g.queues[pointQueue]) > 0 && !g.isBlocked })
 }
 
-// getOverShareAllowance divides a disk among its leaders: the window of the one with the higher allowance grows at the
-// expense of the others'. It is higher for a leader that owes a backlogged tenant its share, and lower for one whose
-// backlog is served faster than a neighbor's.
-func (s *Scheduler) getOverShareAllowance() float64 {
-	// The latest rate is noisy, and the average alone would yield for too long.
-	switch fairRate := min(s.fairRate.latest, s.fairRate.average); {
-	case s.hasOverduePromotion:
-		return queueAllowances[InShare]
-	case s.neighborFairRate > 0 && fairRate > s.neighborFairRate:
-		return queueAllowances[OverShare] * max(s.neighborFairRate/fairRate, 0.5)
-	default:
-		return queueAllowances[OverShare]
+// getNeighborFactor divides a disk among its leaders. It lowers the over-share allowance of one whose backlog is served
+// faster than a neighbor's, so that the neighbor's window grows at its expense.
+func (s *Scheduler) getNeighborFactor() float64 {
+	if s.hasOverduePromotion && s.neighborFairRate > 0 && s.fairRate.average > s.neighborFairRate {
+		return 2
 	}
+	// The latest rate is noisy, and the average alone would yield for too long.
+	fairRate := min(s.fairRate.latest, s.fairRate.average)
+	if s.neighborFairRate == 0 || fairRate <= s.neighborFairRate {
+		return 1
+	}
+	ratio := s.neighborFairRate / fairRate
+	return ratio * ratio
 }

@@ -94,19 +94,3 @@ func TestDeliveredReservationIsNotHeldAgainstItsTenant(t *testing.T) {
 		t.Errorf("the tenant got %d of 1000 appends without its reservation, expected about half", counts[1001])
 	}
 }
-
-func TestNewTenantDoesNotExceedTheInShareWindow(t *testing.T) {
-	f := newFixture()
-	established := f.credits.AddTenant(largeShare)
-	f.writeAtRate(established, 10e6, 0)
-	f.members[1].State, f.members[2].State = admission.Unreachable, admission.Unreachable // No other band has room.
-	for range 100 {                                                                       // The commits stall.
-		f.enqueuePoints(established, f.manualGroup, 1, 10_000)
-		if f.now += time.Millisecond; len(f.runRound()) != 1 {
-			t.Fatalf("the established tenant waits at %v", f.now)
-		}
-	}
-	if f.enqueuePoints(f.credits.AddTenant(largeShare), f.manualGroup, 1, 1000); len(f.runRound()) != 0 {
-		t.Error("the new tenant's append was admitted")
-	}
-}

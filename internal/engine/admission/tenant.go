@@ -20,15 +20,13 @@ type Tenant struct {
 
 	// establishedRate counts the point appends that were within the share or did not wait, so it decays during a backlog.
 	establishedRate Rate
-	activeSince     time.Duration // When establishedRate was last 0.
-	shareRate       float64       // As of the last refillBuckets.
-	keptShareRate   float64       // The highest shareRate since no tenant was backlogged.
+	shareRate       float64 // As of the last refillBuckets.
+	keptShareRate   float64 // The highest shareRate since no tenant was backlogged.
 	shareBucket     Bucket
 
 	points    flow
-	isArrival bool          // It is in Scheduler.arrivals.
-	waitedAt  time.Duration // When a point append last left a tenantQueue.
-	// shareEntry is in the promotion queue or Group.limitedTenants.
+	isArrival bool // It is in Scheduler.arrivals.
+	// shareEntry is in the in-share queue, the promotion queue or Group.limitedTenants.
 	shareEntry, pointEntry queueEntry
 	pointLimit, bulkLimit  Bucket
 
@@ -51,6 +49,9 @@ func (g *Group) AddTenant(share Share) *Tenant {
 func (t *Tenant) SetShare(share Share) {
 	t.weight, t.guaranteedRate = float64(max(share.Weight, 1)), float64(max(share.GuaranteedRate, 1))
 	t.limitRate, t.maxShareRate = float64(share.LimitRate), pointCapacityFactor*float64(share.PointCapacity)
+	if share.PointCapacity > 0 {
+		t.group.scheduler.pointCapacity = float64(share.PointCapacity)
+	}
 	if t.limitRate > 0 {
 		t.maxShareRate = min(t.maxShareRate, t.limitRate)
 	}
@@ -80,14 +81,12 @@ func (t *Tenant) EnqueuePoint(item *Item) {
 // refillBuckets brings the share and the buckets up to date.
 func (t *Tenant) refillBuckets() {
 	now := t.group.scheduler.now
-	if t.establishedRate.Add(now, 0); t.establishedRate.perSecond == 0 {
-		t.activeSince = now
-	}
+	t.establishedRate.Add(now, 0)
 	t.shareRate = t.GetShareRate(now)
 	if t.group.scheduler.lowestFairRate == unlimitedRate || t.shareRate > t.keptShareRate {
 		t.keptShareRate = t.shareRate
 	}
-	if t.shareEntry.queue != nil { // The share of a waiting tenant goes to its promotions.
+	if t.shareEntry.queue != nil { // A tenant that waits earns no tokens, so a lasting queue becomes a backlog.
 		t.shareBucket.updatedAt = now
 	}
 	t.shareBucket.refill(now, t.shareRate)
@@ -120,42 +119,7 @@ func (t *Tenant) canPassOnArrival() bool {
 	if t.group.scheduler.policy == None {
 		return !t.isOverLimit() && !t.group.isBlocked
 	}
-	return t.canUseInShareBand()
-}
-
-func (t *Tenant) canUseInShareBand() bool {
-	g := t.group
-	if t.IsBacklogged() || g.scheduler.inShare.newTenantBytes >= idleWindowBytes && t.isNew() {
-		return false
-	}
-	windowBytes := g.scheduler.inShare.sizeBytes
-	if g.hasInShareRoom(windowBytes) || t.isSteady() && g.hasInShareRoom(steadyWindowFactor*windowBytes) {
-		return true
-	}
-	// A delay that the probes have seen too can be the queue of floods that have grown slowly.
-	mayCauseDelay := t.isBusy() && g.scheduler.commitLag < 2*g.scheduler.inShare.baseline
-	return !t.isNew() && !mayCauseDelay && g.hasInShareRoom(g.scheduler.getUsualLoadBytes())
-}
-
-// isNew reports whether the tenant has just begun to write. The first bursts of floods that start together add up to
-// any size, so all new tenants share one small budget.
-func (t *Tenant) isNew() bool {
-	s := t.group.scheduler
-	return s.now-t.activeSince < s.getTime(burstTime)
-}
-
-// isSteady reports whether the tenant precedes the others when the in-share window is full.
-// Bursts can fill it, and so can the shares of floods that have grown slowly.
-func (t *Tenant) isSteady() bool {
-	s := t.group.scheduler
-	isBursting := t.getLeadBytes() > t.shareRate*s.getSeconds(steadyBurstTime)
-	fillsWindow := s.now-t.waitedAt < s.getTime(burstTime) && t.isBusy()
-	return !t.isNew() && !isBursting && !fillsWindow
-}
-
-// isBusy reports whether the tenant writes at about the fair rate or more. Without a backlog, that is the highest rate.
-func (t *Tenant) isBusy() bool {
-	return t.getRatePerWeight() > busyRateFactor*t.group.scheduler.fairRate.average
+	return len(t.group.scheduler.candidates[inShareQueue]) == 0 && !t.IsBacklogged() && t.group.hasInShareRoom()
 }
 
 func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
@@ -169,10 +133,7 @@ func (t *Tenant) dequeuePoint(band Band) *Item {
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	if band == InShare && t.isNew() {
-		s.inShare.newTenantBytes += item.Cost
-	}
-	if !isOverShare || s.now-item.ArrivedAt <= s.getTime(minBaseline) {
+	if s.now-item.ArrivedAt <= s.getTime(shortDelay) {
 		t.establishedRate.Add(s.now, item.Cost)
 		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
 	}

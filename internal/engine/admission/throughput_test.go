@@ -212,3 +212,24 @@ func TestBacklogDrainsOverALongPathDuringCatchUp(t *testing.T) {
 		}
 	})
 }
+
+func TestPaymentsThatFitAreNotThrottledOnANoisyHost(t *testing.T) {
+	t.Parallel()
+	run := func(policy admission.Policy) (time.Duration, *population) {
+		c := newCluster(policy, hardware{
+			flushLatency: 2 * time.Millisecond, bandwidth: 400e6, linkDelay: time.Millisecond, jitter: time.Millisecond, stealFraction: 0.2,
+		})
+		c.runFor(time.Second)
+		payments := c.addPopulation(load{tenantCount: 700, weight: 4, rate: 24_000, cost: 5000})
+		if policy == admission.Fair {
+			c.addPopulation(importLoad)
+		}
+		c.runFor(2 * time.Second)
+		payments.expectLatency(t, admission.MaxQueueTime/2)
+		c.runFor(6 * time.Second)
+		return payments.getWorstP99(), payments
+	}
+	referenceP99, _ := run(admission.None)
+	_, payments := run(admission.Fair)
+	payments.expectLatency(t, referenceP99*5/4)
+}

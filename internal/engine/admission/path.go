@@ -1,0 +1,118 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// path controls the load that this node's leaders put on one set of replicas. It follows the delay of their commits,
+// which is what tenants see, and which depends on no single replica.
+type path struct {
+	PathDelay
+	replicas []*Window
+
+	inShare inSharePacer
+	windows [bandCount]window // Of OverShare and Bulk.
+
+	// As of the last Scheduler.StartRound.
+	groupCount int
+	commitLag  time.Duration // The age of the oldest uncommitted entry of the groups that are not stalled.
+	// mustGiveWay is set while a replica lags or the commits need a slow disk. It covers all groups, since the others
+	// would take the capacity that one leaves.
+	mustGiveWay bool
+}
+
+// Window is what a node knows of one replica's disk.
+type Window struct {
+	PathDelay
+	// Slow is set while the disk's fsync service time is far above normal.
+	Slow bool
+
+	sizeBytes int
+}
+
+// NewWindow returns the window of an idle disk.
+func NewWindow() *Window { return &Window{} }
+
+// GetSize returns the larger of the over-share and bulk windows, in bytes of cost.
+func (w *Window) GetSize() int { return w.sizeBytes }
+
+// getPath returns the path to members, which it creates at the first call.
+func (s *Scheduler) getPath(members []Member) *path {
+	if index := slices.IndexFunc(s.paths, func(p *path) bool { return p.hasMembers(members) }); index >= 0 {
+		return s.paths[index]
+	}
+	idle := window{sizeBytes: maxPointBytes, slack: 1}
+	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}}
+	for _, member := range members {
+		p.replicas = append(p.replicas, member.Window)
+	}
+	s.paths = append(s.paths, p)
+	return p
+}
+
+func (p *path) hasMembers(members []Member) bool {
+	for _, member := range members {
+		if !slices.Contains(p.replicas, member.Window) {
+			return false
+		}
+	}
+	return len(members) == len(p.replicas)
+}
+
+// startRound starts the probes that are due, and refills the in-share band.
+func (p *path) startRound(s *Scheduler) {
+	probeStart := s.now - s.GetProbeClock(s.now)%s.getTime(probePeriod)
+	if probeStart > p.probeStart {
+		p.inShare.startProbe(s.timing, &p.PathDelay, p.commitLag)
+	}
+	p.startProbe(s.timing, probeStart)
+	p.extendProbe(s.now, s.now-p.commitLag)
+	for _, replica := range p.replicas {
+		replica.startProbe(s.timing, probeStart)
+		replica.sizeBytes = int(max(p.windows[OverShare].sizeBytes, p.windows[Bulk].sizeBytes))
+	}
+	p.inShare.refillTokens(s, p.commitLag, s.now < p.probeEnd)
+}
+
+// recordCommit adds the sample of one entry, and resizes the windows once per round trip.
+func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry) {
+	p.inShare.commitRate.Add(now, entry.inShareBytes)
+	isProbeRound, wasSampling := p.roundStart < p.probeEnd, p.isSampling
+	roundTime := p.recordDelay(now, entry.proposedAt)
+	if wasSampling && !p.isSampling {
+		p.inShare.finishProbe(s.timing, &p.PathDelay)
+	}
+	if roundTime == 0 {
+		return
+	}
+	p.adjustSlacks(s, now, roundTime)
+	if !isProbeRound {
+		p.resizeWindows(s)
+	}
+}
+
+// adjustSlacks makes the windows give way to a replica that catches up, and after a late commit. A commit is not late
+// if the probes have such delays too, because less load would not cure them.
+func (p *path) adjustSlacks(s *Scheduler, now, roundTime time.Duration) {
+	isLate := p.rounds[0].highest > max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
+	mustGiveWay := isLate || p.mustGiveWay
+	// The backlog of a step in load or of an election must drain before its appends expire.
+	hasLastingBacklog := now-s.uncontendedAt > MaxQueueTime
+	p.windows[OverShare].adjustSlack(mustGiveWay && hasLastingBacklog, roundTime)
+	p.windows[Bulk].adjustSlack(mustGiveWay, roundTime)
+}
+
+func (p *path) resizeWindows(s *Scheduler) {
+	overShare, bulk := &p.windows[OverShare], &p.windows[Bulk]
+	// However noisy the delay, the windows keep the rate that the in-share band may use and does not.
+	unusedBytes := p.inShare.getUnusedRate() * min(p.baseline, s.getTime(maxLagTime)).Seconds()
+	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), unusedBytes)
+	// A large bulk window may add less delay, or it would starve a leader whose path is slightly longer.
+	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/bulk.sizeBytes, 1)))
+	bulkLimit := s.getDelayLimit(p.baseline, bulkDelay*bulk.slack*sizeFactor)
+	overShareLimit := s.getDelayLimit(p.baseline, overShareDelay*overShare.slack*s.getNeighborFactor())
+	bulk.resize(s.timing, &p.PathDelay, bulkLimit, minBulkBytes)
+	overShare.resize(s.timing, &p.PathDelay, overShareLimit, unusedBytes)
+}
