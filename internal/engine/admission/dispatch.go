@@ -71,7 +71,7 @@ func (s *Scheduler) DequeueItem() *Item {
 	}
 	for kind := inShareQueue; kind <= promotionQueue; kind++ {
 		if t := s.findNextTenant(kind); t != nil {
-			if kind == inShareQueue && t.group.hasInShareRoom() {
+			if kind == inShareQueue && t.hasInShareRoom() {
 				return t.dequeueWaitingPoint(InShare)
 			}
 			return t.dequeueWaitingPoint(OverShare)

@@ -184,12 +184,8 @@ func (g *Group) canServe(kind queueKind) bool {
 	case g.scheduler.policy == None || kind >= firstUploadQueue:
 		return true
 	default:
-		return kind == inShareQueue && g.hasInShareRoom() || g.hasWindowRoom(kind)
+		return kind == inShareQueue && queue[0].tenant.hasInShareRoom() || g.hasWindowRoom(kind)
 	}
-}
-
-func (g *Group) hasInShareRoom() bool {
-	return !g.isBlocked && !g.isStalled && g.path.inShare.hasTokens()
 }
 
 // hasWindowRoom reports whether its window may take an item from the queue of kind.
@@ -208,7 +204,7 @@ func (g *Group) hasWindowRoom(kind queueKind) bool {
 // getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.
 func (g *Group) getReleaseTime(kind queueKind) time.Duration {
 	if kind == inShareQueue {
-		return g.path.inShare.getRefillTime()
+		return g.path.inShare.getRefillTime(g.queues[kind][0].tenant.points.GetFirst().Cost)
 	}
 	return g.path.windows[kind.getBand()].pacedUntil
 }

@@ -76,11 +76,9 @@ func (p *inSharePacer) getGain(isDelayed, isProbing bool) float64 {
 	}
 }
 
-func (p *inSharePacer) hasTokens() bool { return p.tokens > 0 }
-
-// getRefillTime returns the time from which hasTokens holds.
-func (p *inSharePacer) getRefillTime() time.Duration {
-	return p.refilledAt + convertToDuration(-p.tokens/p.rate) + 1
+// getRefillTime returns the time from which the tokens cover cost.
+func (p *inSharePacer) getRefillTime(cost int) time.Duration {
+	return p.refilledAt + convertToDuration((float64(cost)-p.tokens)/p.rate) + 1
 }
 
 func (p *inSharePacer) getUnusedRate() float64 { return max(p.rate-p.usualRate, 0) }

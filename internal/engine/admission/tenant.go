@@ -119,7 +119,14 @@ func (t *Tenant) canPassOnArrival() bool {
 	if t.group.scheduler.policy == None {
 		return !t.isOverLimit() && !t.group.isBlocked
 	}
-	return len(t.group.scheduler.candidates[inShareQueue]) == 0 && !t.IsBacklogged() && t.group.hasInShareRoom()
+	return len(t.group.scheduler.candidates[inShareQueue]) == 0 && !t.IsBacklogged() && t.hasInShareRoom()
+}
+
+// hasInShareRoom reports whether the in-share band may take the oldest point append. The band takes on no debt, for
+// which the next tenant would wait.
+func (t *Tenant) hasInShareRoom() bool {
+	g := t.group
+	return !g.isBlocked && !g.isStalled && g.path.inShare.tokens >= float64(t.points.GetFirst().Cost)
 }
 
 func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
