@@ -66,7 +66,8 @@ func (n *Node) sendEntries() {
 		}
 		// One slow flush must not make a follower fall behind, because the other follower may fail next.
 		isPersistentlySlow := p.Status.Slow && n.balance.leaders.IsSlow(p.ID)
-		isSpare := isCatchUp && !isUrgent || isPersistentlySlow && g.hasFastQuorum()
+		isSpare := isCatchUp && !isUrgent || isPersistentlySlow && g.hasFastQuorum() ||
+			n.peers.IsCongested(p) && g.hasQuorumWithoutQueues()
 		if isSpare {
 			budgetBytes = min(budgetBytes, p.Link.GetFreeBytes())
 		}
@@ -92,6 +93,14 @@ func (n *Node) sendEntries() {
 func (g *group) hasFastQuorum() bool {
 	return g.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
 		return g.replica.IsCurrent(replicaID) && !g.node.getPeer(metadata.GetNodeID(replicaID)).Status.Slow
+	})
+}
+
+// hasQuorumWithoutQueues reports whether the group commits without its slow disks and the links that have a queue.
+func (g *group) hasQuorumWithoutQueues() bool {
+	return g.replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+		p := g.node.getPeer(metadata.GetNodeID(replicaID))
+		return g.replica.IsCurrent(replicaID) && !p.Status.Slow && !g.node.peers.HasQueue(p)
 	})
 }
 

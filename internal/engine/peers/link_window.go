@@ -73,11 +73,14 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 	w.roundStart, w.roundDelay, w.roundPeakBytes = now, 0, w.inFlightBytes
 }
 
-// ConfirmSpareBytes sends the pings that follow spare bytes. It is called after FlushOutboxes.
+// ConfirmSpareBytes sends the pings that follow spare bytes, and probes each busy link. It is called after FlushOutboxes.
 func (s *Set) ConfirmSpareBytes() {
 	for _, p := range s.peers {
+		if p.InFlightBytes >= minLinkWindowBytes {
+			s.startQueueProbe(s.config.Loop.Now(), p)
+		}
 		if p.Link.needsPing() {
-			s.sendPing(p)
+			s.sendPing(p, func() {})
 		}
 	}
 }
@@ -89,13 +92,13 @@ func (s *Set) MeasureLinks(now time.Duration) {
 		if !p.IsHeard(now, calleeSilenceTimeout) && p.heardAt > 0 {
 			p.Link.sizeBytes = minLinkWindowBytes
 		} else if p.heardAt > 0 && p.SharesGroup {
-			s.sendPing(p)
+			s.startQueueProbe(now, p)
 		}
 	}
 }
 
 // sendPing takes any answer for the echo, including the refusal of a node that does not know the method.
-func (s *Set) sendPing(p *Peer) {
+func (s *Set) sendPing(p *Peer, done func()) {
 	sentAt, coveredBytes := s.config.Loop.Now(), p.Link.unpingedBytes
 	p.Link.unpingedBytes = 0
 	s.Call(p.ID, &peerpb.Request{Method: peerpb.Request_PING}, calleeSilenceTimeout, func(echo *peerpb.Response) {
@@ -104,5 +107,6 @@ func (s *Set) sendPing(p *Peer) {
 		}
 		p.Link.inFlightBytes -= coveredBytes
 		p.Link.recordPing(s.config.Loop.Now(), sentAt, s.config.Metadata.GetLatencyTarget())
+		done()
 	})
 }

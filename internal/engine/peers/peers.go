@@ -91,6 +91,7 @@ type Peer struct {
 	isSelf       bool
 	heardAt      time.Duration // 0 if never.
 	statusSentAt time.Duration
+	queueProbe   queueProbe
 	arrivals     arrivalHistory
 	pages        []outgoingPage // One for each of the peer's running fetches.
 	outboxes     [transport.ClassCount]outbox

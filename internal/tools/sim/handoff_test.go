@@ -169,3 +169,32 @@ func TestQuorumTrafficGoesFirstOnASaturatedLink(t *testing.T) {
 		s.assertTrue(lagCount < 100, "the replica is %d entries behind, expected it to have caught up", lagCount)
 	})
 }
+
+// Node c leads the payments, and follows a group that writes twice what c's link carries.
+func TestSpareEntriesDoNotFillTheLinkOfAnotherLeader(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.storage.SegmentBytes = 2, 8<<20
+	runScriptWith(t, sizes, func(s *script) {
+		busyTenant := s.addTenant(&fairlogv1.CreateTenantRequest{Name: "busy", GroupId: 2})
+		s.waitFor("node a to lead group 2", func() bool {
+			leaderID := s.a.process.engine.GetLeader(2)
+			if leaderID != 0 && leaderID != s.a.id {
+				s.transferLeader(s.getMachine(leaderID), 2, s.a.id)
+			}
+			return leaderID == s.a.id
+		})
+		s.moveLeader(s.c)
+		payments := s.startPayments(paymentInterval)
+		s.repeat(paymentInterval, func() {
+			if s.workload.isRunning {
+				s.sendLoadWrite(&load{}, s.newWrite(busyTenant, 1, 32_000), func() {})
+			}
+		})
+		s.advance(time.Second)
+		s.c.ingressBandwidth = 8e6
+		s.advance(time.Second)
+		s.expectLatency(payments, 2*time.Second)
+		s.assertTrue(s.waitForLeader() == s.c, "node %d leads, expected node %d", s.waitForLeader().id, s.c.id)
+		s.c.ingressBandwidth = 0
+	})
+}

@@ -105,7 +105,8 @@ func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte, buf
 	if receiver := s.getMachine(nodeID); receiver.process == nil && receiver.resetsConnections {
 		p.receiveReset(receiver)
 	}
-	l.busyUntil[class] = max(l.busyUntil[class], p.machine.queueForEgress(len(frame))) + time.Duration(float64(len(frame))/s.settings.linkBandwidth*float64(time.Second))
+	dequeuedAt := s.getMachine(nodeID).queueForIngress(p.machine.queueForEgress(len(frame)), len(frame))
+	l.busyUntil[class] = max(l.busyUntil[class], dequeuedAt) + time.Duration(float64(len(frame))/s.settings.linkBandwidth*float64(time.Second))
 	l.lastArrival[class] = max(l.lastArrival[class], l.busyUntil[class]+s.drawNetworkDelay()+l.extraDelay)
 	delay := l.lastArrival[class] - s.now
 	if s.drawChance(s.network.duplicationRate) {

@@ -7,8 +7,10 @@ import (
 
 // networkInterface is the part of a machine's network that all its connections share.
 type networkInterface struct {
-	egressBandwidth float64 // Bytes per second through one FIFO queue; 0 for no limit.
-	egressBusyUntil time.Duration
+	egressBandwidth  float64 // Bytes per second through one FIFO queue; 0 for no limit.
+	egressBusyUntil  time.Duration
+	ingressBandwidth float64 // Likewise.
+	ingressBusyUntil time.Duration
 	// resetsConnections makes the machine answer a frame with a TCP reset while it has no process, as after a reboot.
 	resetsConnections bool
 	resetSenders      []*process
@@ -22,6 +24,16 @@ func (m *machine) queueForEgress(frameBytes int) time.Duration {
 	sendTime := time.Duration(float64(frameBytes) / m.egressBandwidth * float64(time.Second))
 	m.egressBusyUntil = max(m.egressBusyUntil, m.simulation.now) + sendTime
 	return m.egressBusyUntil
+}
+
+// queueForIngress returns the time at which the machine has received a frame that reaches its queue at arrivalTime.
+func (m *machine) queueForIngress(arrivalTime time.Duration, frameBytes int) time.Duration {
+	if m.ingressBandwidth == 0 {
+		return arrivalTime
+	}
+	receiveTime := time.Duration(float64(frameBytes) / m.ingressBandwidth * float64(time.Second))
+	m.ingressBusyUntil = max(m.ingressBusyUntil, arrivalTime) + receiveTime
+	return m.ingressBusyUntil
 }
 
 // receiveReset ends p's connection to an earlier process of receiver, after a round trip.
