@@ -29,6 +29,37 @@ The first two rows alternated. The third ran afterwards, from a later commit and
 Wrong guess: that the slow flag identifies a spare replica. One flush sets it. In the two bad runs the second node's disk had an fsync p99 near 20 ms, and
 that node ended up needing snapshots. The likely cause is that it was limited and fell behind, so that the quorum had to wait for it when the third node failed.
 
+## Pages
+Snapshots and moves fetch pages of 1 to 4 MiB, and one took up to 120 ms of a 280 Mbit/s link. In the simulator, a refill over a link that carries three copies
+of the payments left 79 of 500 unanswered within their second.
+
+| Option | Assessment |
+|---|---|
+| Pages no larger than the window | Not built. At 16 KiB, a copy would cost the source's disk 256 times the reads |
+| **Send each page in parts, as spare bytes** | The worst second's p99 is 12.6 ms. The caller asks for parts, so a node of the first release is unaffected |
+
+## A follower's inbound link
+One of three machines was capped at 200 Mbit/s each way, at 37,500 writes/s and 10 MB/s of imports. Its disk was fast, so it was no spare follower. The other two leaders
+sent it 40 MB/s, its pings took over a second, and the groups that it led lost their leader.
+
+| Signal | Assessment |
+|---|---|
+| One slow ping | Not built. These links stall for 130 ms several times a minute, and a follower that is behind cannot hide the other one's stall |
+| The health verdict | Not built. It takes over a second for a slow link, and the election timeout ends first |
+| **A queue above 60 ms that has grown during a round trip, while the other follower has none** | Below |
+
+| | Longest outage, ms | Refused | Unknown | Seconds with a p99 over 100 ms |
+|---|---|---|---|---|
+| Before, one run | 1,249 | 2,295 | 964 | 7 |
+| After, on two sets of machines | 98; 327 | 0; 0 | 0; 0 | 3; 2 |
+
+## Growth of the window
+The added pings made the simulator's catch-up test fail with 24 ms. Its trace showed an old fault: the window grew by the ratio of the limit to the round's *lowest* delay, and the first
+ping of a burst sees no queue. It swung between 105 and 427 KiB. Growth by the highest delay gives 10 to 13 ms in the three link tests, and 10 ms instead of 56 in the inbound one.
+
+## A shorter queue
+The queue that spare bytes may add alternated between 5 and 0.5 ms every 3 s, beside a slow zone. On two sets of three machines, at 37,500 and 75,000 writes/s, the
+median fell by 5 to 18%. The slow replica then got about 5 of 45 MB/s, so it needed snapshots. The limit stays at 5 ms, because a group with one replica far behind has no margin for a second fault.
+
 ## Not solved
-Snapshots and moves fetch pages of 1 to 4 MiB, which the window does not cover. One such page takes up to 120 ms of a 280 Mbit/s link.
-The window also cannot help when the node's inbound link is the limit.
+A leader whose own outbound link is the limit sends to both followers until it has handed off.

@@ -30,9 +30,11 @@ type LinkWindow struct {
 	unpingedBytes int // Sent after the last ping.
 	baseline      time.Duration
 
-	// A round lasts for the latency target, and at least a round trip. Its lowest delay ignores stalls.
+	// A round lasts for the latency target, and at least a round trip. Its lowest delay ignores stalls, and
+	// decides a cut. Its highest delay limits the growth.
 	roundStart     time.Duration
 	roundDelay     time.Duration
+	roundPeakDelay time.Duration
 	roundPeakBytes int
 }
 
@@ -54,12 +56,14 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 	delay := max(now-sentAt, 1)
 	w.baseline = min(cmp.Or(w.baseline, delay), delay)
 	w.roundDelay = min(cmp.Or(w.roundDelay, delay), delay)
+	w.roundPeakDelay = max(w.roundPeakDelay, delay)
 	if sentAt < w.roundStart+latencyTarget {
 		return
 	}
-	ratio := (float64(w.baseline) + linkQueueFraction*float64(latencyTarget)) / float64(w.roundDelay)
+	delayLimit := float64(w.baseline) + linkQueueFraction*float64(latencyTarget)
+	ratio := delayLimit / float64(w.roundDelay)
 	if ratio >= 1 {
-		ratio += minGrowthFraction
+		ratio = max(delayLimit/float64(w.roundPeakDelay), 1) + minGrowthFraction
 	}
 	desiredBytes := int(float64(min(w.roundPeakBytes, w.sizeBytes)) * min(ratio, 2))
 	switch {
@@ -70,7 +74,7 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 	default:
 		w.sizeBytes = max(desiredBytes, minLinkWindowBytes)
 	}
-	w.roundStart, w.roundDelay, w.roundPeakBytes = now, 0, w.inFlightBytes
+	w.roundStart, w.roundDelay, w.roundPeakDelay, w.roundPeakBytes = now, 0, 0, w.inFlightBytes
 }
 
 // ConfirmSpareBytes sends the pings that follow spare bytes, and probes each busy link. It is called after FlushOutboxes.
