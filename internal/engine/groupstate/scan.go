@@ -97,7 +97,7 @@ func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload 
 	for index := range appends {
 		a := &appends[index]
 		s.appliedLogs.Prefetch(a.logID)
-		indexes.Keys.PrefetchPut(a.logID, a.key.Hash)
+		indexes.Keys.PrefetchPut(a.logID)
 		indexes.Logs.PrefetchAdd(a.logID)
 	}
 	for index := range appends {

@@ -10,13 +10,8 @@ func (x *Index) PrefetchGet(logID uint64, hash Hash) {
 	}
 }
 
-// PrefetchPut prefetches the bucket that Put changes, and what PrefetchLog reads.
-func (x *Index) PrefetchPut(logID uint64, hash Hash) {
-	x.logs.Prefetch(logID)
-	if x.activeMemtable != nil {
-		cpucache.PrefetchValue(x.activeMemtable.getBucket(hash, 0))
-	}
-}
+// PrefetchPut prefetches what Put and PrefetchLog read first.
+func (x *Index) PrefetchPut(logID uint64) { x.logs.Prefetch(logID) }
 
 // PrefetchLog prefetches the state of a log.
 func (x *Index) PrefetchLog(logID uint64) { cpucache.PrefetchValue(x.logs.Get(logID)) }
