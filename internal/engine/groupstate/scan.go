@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -91,25 +90,11 @@ func countConsecutive(appends []scannedAppend, start int) (count int) {
 	return count
 }
 
-// applyScanned applies up to cpucache.BatchSize appends of payload, which lies at location.
+// applyScanned applies appends of payload, which lies at location.
 func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload []byte, location wal.Location) {
-	var logs [cpucache.BatchSize]*Log
 	for index := range appends {
 		a := &appends[index]
-		s.appliedLogs.Prefetch(a.logID)
-		indexes.Keys.PrefetchPut(a.logID)
-		indexes.Logs.PrefetchAdd(a.logID)
-	}
-	for index := range appends {
-		logID := appends[index].logID
-		logs[index] = s.getLog(logID)
-		cpucache.PrefetchValue(logs[index])
-		indexes.Keys.PrefetchLog(logID)
-		indexes.Logs.PrefetchLog(logID)
-	}
-	for index := range appends {
-		a, log := &appends[index], logs[index]
-		key := a.key
+		log, key := s.getLog(a.logID), a.key
 		envelope := a.getEnvelope()
 		isKeyValid := a.tenantID == log.TenantID && log.KeyHasher == nil
 		if !isKeyValid || indexes.ObserveAppend != nil {

@@ -30,9 +30,7 @@ func (s *Set) proposeAdmitted(now time.Duration) {
 			return
 		}
 		s.rounds.startedAt = now
-		for _, term := range s.terms {
-			term.prefetchAdmissions()
-		}
+		s.prefetchAdmissions()
 		s.scheduler.StartRound(now)
 		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {
 			s.loop.Post(func() {}) // The next round continues.

@@ -11,6 +11,9 @@ import (
 // checkPosition refuses an offset that follows records which were read in logEpoch and then discarded.
 // A logEpoch of 0 is unknown, so it counts as the first, which has the lowest end offset.
 func (t *tenant) checkPosition(logEpoch, offset uint64) *fairlogv1.Failure {
+	if offset == 0 { // As in most appends, which then do not read the tenant's record.
+		return nil
+	}
 	endOffset := metadata.GetEpochEndOffset(t.record, cmp.Or(logEpoch, metadata.FirstLogEpoch))
 	if offset <= endOffset {
 		return nil

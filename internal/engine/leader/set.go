@@ -17,6 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -82,6 +83,9 @@ type Set struct {
 	queuedBytes    int  // Sum of the tenants' pendingBytes.
 	uploads        uploadSet
 	statistics     statistics
+
+	prefetcher cpucache.Prefetcher
+	prefetched []*operation // Scratch space.
 }
 
 // NewSet returns a Set without Terms.

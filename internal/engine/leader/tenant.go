@@ -24,8 +24,9 @@ type tenant struct {
 	share  *admission.Tenant
 	closed *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
 
-	applied   *groupstate.Log        // Cache of getApplied.
-	keyHasher *keyindex.TenantHasher // Set for a restored tenant.
+	applied      *groupstate.Log        // Cache of getApplied.
+	storageQuota uint64                 // A copy from record, which is seldom in the CPU cache.
+	keyHasher    *keyindex.TenantHasher // Set for a restored tenant.
 
 	// The log as it will be once all proposals are applied.
 	exists    bool
@@ -67,7 +68,7 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	} else {
 		t.share.SetShare(share)
 	}
-	t.record = record
+	t.record, t.storageQuota = record, record.StorageQuota
 	t.usage.meter.GuaranteedRate = share.GuaranteedRate
 	return t
 }
@@ -157,7 +158,7 @@ func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are full or nearly full; trim records or add space", term.groupID).
 			WithRetryAfter(t.set.addJitter(time.Second))
 	}
-	if quota := t.record.StorageQuota; quota > 0 {
+	if quota := t.storageQuota; quota > 0 {
 		if storedBytes := t.endByte - t.getApplied().Start.Byte; storedBytes+uint64(op.request.BodyBytes) > quota {
 			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "tenant %q stores %d bytes, and %d more would exceed its storage_quota of %d",
 				t.record.Name, storedBytes, op.request.BodyBytes, quota)

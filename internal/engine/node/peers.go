@@ -10,11 +10,16 @@ import (
 // peerHost implements peers.Host.
 type peerHost struct{ *Node }
 
-// HandleMessage drops a message for an earlier replica of the group on this node.
-func (h peerHost) HandleMessage(message *replica.Message) {
-	if g := h.groupsByID[message.GroupID]; g != nil && g.replica.GetID() == message.To && g.replica.IsStarted() {
-		g.stepMessage(message)
+// HandleMessages drops a message for an earlier replica of the group on this node.
+func (h peerHost) HandleMessages(messages []replica.Message) {
+	for index := 0; index < len(messages) && !h.failed; index++ {
+		message := &messages[index]
+		if g := h.groupsByID[message.GroupID]; g != nil && g.replica.GetID() == message.To && g.replica.IsStarted() {
+			g.stepMessage(message)
+			g.queueCommitted()
+		}
 	}
+	h.applyCommitted()
 }
 
 func (h peerHost) HandleEnvelope(nodeID uint32, envelope *peerpb.Envelope) {

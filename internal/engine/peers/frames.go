@@ -9,7 +9,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
@@ -141,17 +140,11 @@ func (s *Set) decodeFrame(p *Peer, frame *bufferpool.Buffer) error {
 		}
 		s.handleEnvelope(p, envelope)
 	case frameRaft:
-		if !s.config.Marks.AcceptFrame(p.ID, witness.DecodeMark(&reader)) {
-			break
+		decoded := frame.Attachment.(*raftFrame)
+		if s.config.Marks.AcceptFrame(p.ID, decoded.mark) {
+			s.config.Host.HandleMessages(decoded.messages)
 		}
-		scans := takeScans(frame)
-		for message := &s.incoming; reader.Len() > 0 && !s.isStopped; clear(message.Entries) {
-			if err := message.Decode(&reader, frame); err != nil {
-				return err
-			}
-			scans = attachScans(message, scans)
-			s.config.Host.HandleMessage(message)
-		}
+		return decoded.err
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}

@@ -29,8 +29,8 @@ type Responder = func(*peerpb.Response, *fairlogv1.Failure)
 
 // Host connects a Set to its node.
 type Host interface {
-	// HandleMessage receives a Raft message. It may retain only the payloads.
-	HandleMessage(message *replica.Message)
+	// HandleMessages receives the Raft messages of one frame, and may modify them.
+	HandleMessages(messages []replica.Message)
 	// HandleStatus follows the arrival of p.Status, which has replaced previous.
 	HandleStatus(p *Peer, previous *peerpb.Status, change witness.Change)
 	// HandleRequest serves a call.
@@ -70,7 +70,6 @@ type Set struct {
 	peers     []*Peer // Sorted by ID; includes self.
 	peersByID idmap.Map[Peer]
 	calls     callTable
-	incoming  replica.Message // Scratch space of HandleFrame.
 	isStopped bool
 }
 

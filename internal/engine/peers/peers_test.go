@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
@@ -55,7 +56,7 @@ func (network *testNetwork) startNode(nodeID uint32, boots ...storage.Boot) {
 	state.Restore(&metadatapb.Cluster{Groups: []*metadatapb.Group{{}, {Id: 1, MemberReplicas: []uint64{2}}}})
 	n.set = NewSet(Config{
 		NodeID: nodeID, Host: n, Loop: network.loop, Transport: n, Marks: witness.NewExchange(1, boots), Metadata: state,
-		Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler),
+		Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), ScanEntry: func(*groupstate.Scan, []byte) {},
 	})
 	network.nodes[nodeID] = n
 }
@@ -68,11 +69,19 @@ func (network *testNetwork) connectNodes(dialerID, acceptorID uint32) {
 func (n *testNode) Send(nodeID uint32, _ transport.Class, parts [][]byte, _ ...*bufferpool.Buffer) {
 	frame := bytes.Join(parts, nil)
 	n.sentFrames = append(n.sentFrames, frame)
-	n.network.loop.Post(func() { n.network.nodes[nodeID].set.HandleFrame(n.id, bufferpool.Wrap(frame)) })
+	n.network.loop.Post(func() { n.network.nodes[nodeID].receiveFrame(n.id, frame) })
 }
 
-func (n *testNode) HandleMessage(message *replica.Message) {
-	n.payloads = append(n.payloads, string(message.Entries[0].Data))
+func (n *testNode) receiveFrame(nodeID uint32, data []byte) {
+	frame := bufferpool.Wrap(data)
+	n.set.PrepareFrame(frame)
+	n.set.HandleFrame(nodeID, frame)
+}
+
+func (n *testNode) HandleMessages(messages []replica.Message) {
+	for _, message := range messages {
+		n.payloads = append(n.payloads, string(message.Entries[0].Data))
+	}
 }
 
 func (n *testNode) HandleRequest(_ uint32, _ *peerpb.Request, respond Responder) {
@@ -118,7 +127,7 @@ func TestMessagesPassOnlyBetweenAdmittedBoots(t *testing.T) {
 	delayed := network.nodes[1].sendPayloads("first boot")[0]
 	network.startNode(1, storage.Boot{ID: 10, Number: 1}, storage.Boot{ID: 20, Number: 2})
 	network.connectNodes(1, 2)
-	network.nodes[2].set.HandleFrame(1, bufferpool.Wrap(delayed))
+	network.nodes[2].receiveFrame(1, delayed)
 	network.nodes[1].sendPayloads("second boot")
 	if actual, expected := network.nodes[2].payloads, []string{"first boot", "second boot"}; !slices.Equal(actual, expected) {
 		t.Fatalf("payloads = %q, expected %q", actual, expected)

@@ -12,3 +12,15 @@ loop:
 	CMPQ AX, BX
 	JCS  loop
 	RET
+
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVQ addresses+0(FP), AX
+	MOVQ count+8(FP), BX
+
+loop:
+	MOVQ       (AX), CX
+	PREFETCHT0 (CX)
+	ADDQ       $8, AX
+	DECQ       BX
+	JNE        loop
+	RET

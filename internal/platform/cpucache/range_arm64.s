@@ -12,3 +12,14 @@ loop:
 	CMP  R1, R0
 	BLO  loop
 	RET
+
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVD addresses+0(FP), R0
+	MOVD count+8(FP), R1
+
+loop:
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUBS   $1, R1
+	BNE    loop
+	RET

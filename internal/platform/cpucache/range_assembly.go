@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetchRange(address unsafe.Pointer, sizeBytes uintptr)
+
+// prefetchLines prefetches the lines at count addresses, at least one.
+//
+//go:noescape
+func prefetchLines(addresses *uintptr, count int)

@@ -5,3 +5,5 @@ package cpucache
 import "unsafe"
 
 func prefetchRange(unsafe.Pointer, uintptr) {}
+
+func prefetchLines(*uintptr, int) {}

@@ -42,10 +42,10 @@ func (m *Map[Value]) Get(id uint64) *Value {
 	return m.slots[m.findIndex(id)].value
 }
 
-// Prefetch starts to load the slot that Get reads first.
-func (m *Map[Value]) Prefetch(id uint64) {
+// Prefetch adds to p the slot that Get reads first.
+func (m *Map[Value]) Prefetch(p *cpucache.Prefetcher, id uint64) {
 	if m.count > 0 {
-		cpucache.PrefetchValue(&m.slots[m.getHomeIndex(id)])
+		cpucache.AddValue(p, &m.slots[m.getHomeIndex(id)])
 	}
 }
 

@@ -20,9 +20,11 @@ func prefetchSubmitted(calls []*call) {
 // prefetchCalls requires Client.mutex.
 func (s *appendStream) prefetchCalls(results []*fairlogv1.AppendResult) {
 	calls := &s.inFlight.calls
+	var prefetcher cpucache.Prefetcher
 	for _, result := range results {
-		calls.Prefetch(result.RequestId)
+		calls.Prefetch(&prefetcher, result.RequestId)
 	}
+	prefetcher.Run()
 	for _, result := range results {
 		cpucache.PrefetchValue(calls.Get(result.RequestId))
 	}

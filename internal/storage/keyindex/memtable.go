@@ -46,6 +46,7 @@ type memtable struct {
 	entryCount   int // A key has one entry for each Put. Its bucket names the one that wins.
 	indexedCount int // The later entries are not in buckets yet.
 	logs         []memtableLog
+	prefetcher   cpucache.Prefetcher
 }
 
 func newMemtable(capacity int) *memtable {
@@ -74,7 +75,9 @@ func (m *memtable) getBucket(hash Hash, probeCount uint64) *uint32 {
 
 // findEntry returns the key's entry, or nil.
 func (m *memtable) findEntry(logID uint64, hash Hash) *memtableEntry {
-	m.indexEntries(m.entryCount)
+	if m.indexedCount < m.entryCount {
+		m.indexEntries()
+	}
 	found, _ := m.searchBuckets(logID, hash)
 	return found
 }
@@ -104,13 +107,18 @@ func (m *memtable) putEntry(logIndex uint32, hash Hash, value Value) {
 	}
 	*m.getEntry(uint32(m.entryCount)) = memtableEntry{hash, value.CommitTime, value.FirstOffset, value.Digest, value.RecordCount, logIndex}
 	m.entryCount++
-	cpucache.PrefetchValue(m.getBucket(hash, 0))
-	m.indexEntries(m.entryCount - maxUnindexedCount)
+	if m.entryCount-m.indexedCount == maxUnindexedCount {
+		m.indexEntries()
+	}
 }
 
-// indexEntries raises indexedCount to count.
-func (m *memtable) indexEntries(count int) {
-	for ; m.indexedCount < count; m.indexedCount++ {
+// indexEntries raises indexedCount to entryCount.
+func (m *memtable) indexEntries() {
+	for index := m.indexedCount; index < m.entryCount; index++ {
+		cpucache.AddValue(&m.prefetcher, m.getBucket(m.getEntry(uint32(index)).hash, 0))
+	}
+	m.prefetcher.Run()
+	for ; m.indexedCount < m.entryCount; m.indexedCount++ {
 		added := m.getEntry(uint32(m.indexedCount))
 		if previous, bucket := m.searchBuckets(m.logs[added.logIndex].logID, added.hash); previous == nil || previous.commitTime < added.commitTime {
 			*bucket = uint32(added.hash[0])&^bucketIndexMask | uint32(m.indexedCount+1)

@@ -1,17 +1,23 @@
 package keyindex
 
-import "github.com/hollowmere/fairlog/internal/platform/cpucache"
+import (
+	"unsafe"
 
-// PrefetchGet prefetches what Get reads for a key that a Screen has marked.
-func (x *Index) PrefetchGet(logID uint64, hash Hash) {
-	x.PrefetchLog(logID)
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+)
+
+// PrefetchLogSlot adds to p what PrefetchGet and PrefetchPut read.
+func (x *Index) PrefetchLogSlot(p *cpucache.Prefetcher, logID uint64) { x.logs.Prefetch(p, logID) }
+
+// PrefetchGet adds to p what Get reads for a key that a Screen has marked.
+func (x *Index) PrefetchGet(p *cpucache.Prefetcher, logID uint64, hash Hash) {
+	cpucache.AddPrefix(p, x.logs.Get(logID), unsafe.Offsetof(logState{}.runSearchCount))
 	for _, table := range x.memtables {
-		cpucache.PrefetchValue(table.getBucket(hash, 0))
+		cpucache.AddValue(p, table.getBucket(hash, 0))
 	}
 }
 
-// PrefetchPut prefetches what Put and PrefetchLog read first.
-func (x *Index) PrefetchPut(logID uint64) { x.logs.Prefetch(logID) }
-
-// PrefetchLog prefetches the state of a log.
-func (x *Index) PrefetchLog(logID uint64) { cpucache.PrefetchValue(x.logs.Get(logID)) }
+// PrefetchPut adds to p the state of a log that Put changes.
+func (x *Index) PrefetchPut(p *cpucache.Prefetcher, logID uint64) {
+	cpucache.AddPrefix(p, x.logs.Get(logID), unsafe.Offsetof(logState{}.horizon))
+}

@@ -64,11 +64,13 @@ func (m *memtable) loadEntry(loaded *entry, number uint32, end Boundary) {
 	}
 }
 
-// PrefetchAdd prefetches what Add and PrefetchLog read first.
-func (s *Store) PrefetchAdd(logID uint64) { s.logsByID.Prefetch(logID) }
+// PrefetchLogSlot adds to p what PrefetchAdd reads.
+func (s *Store) PrefetchLogSlot(p *cpucache.Prefetcher, logID uint64) { s.logsByID.Prefetch(p, logID) }
 
-// PrefetchLog prefetches the state of a log.
-func (s *Store) PrefetchLog(logID uint64) { cpucache.PrefetchValue(s.logsByID.Get(logID)) }
+// PrefetchAdd adds to p the state of a log that Add changes.
+func (s *Store) PrefetchAdd(p *cpucache.Prefetcher, logID uint64) {
+	cpucache.AddPrefix(p, s.logsByID.Get(logID), unsafe.Offsetof(logState{}.memtable))
+}
 
 // Add indexes a committed append, whose stored form is the concatenation of pieces. It retains
 // neither argument. It ignores an append below the end offset, and panics on a gap: Trim sets the
