@@ -47,6 +47,7 @@ type caller struct {
 	sdk       *client.Client
 	token     string
 	leaderURL string
+	endpoints string
 }
 
 func main() {
@@ -67,10 +68,11 @@ func timePaths(ctx context.Context) error {
 		return err
 	}
 	c := caller{ctx: ctx, token: cluster.GetAdminToken(), leaderURL: "http://" + status.Nodes[status.Groups[0].LeaderNodeId-1].HttpAddress}
+	c.endpoints = strings.Join(cluster.GetEndpoints(), ",")
 	if c.sdk, err = client.New(ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: c.token}); err != nil {
 		return err
 	}
-	for _, name := range []string{"small", "large", "lines"} {
+	for _, name := range []string{"small", "large", "lines", "long-import", "short-import"} {
 		if _, err := c.sdk.Cluster().CreateTenant(ctx, &fairlogv1.CreateTenantRequest{Name: name}); err != nil {
 			return err
 		}
@@ -107,6 +109,12 @@ func (c caller) listPaths() []path {
 		{"HTTP append 8 MiB", 20, c.postRecords("large", largeAppend)},
 		{"HTTP read 1 KB", 2000, func() (int, error) { return 1000, c.callHTTP(http.MethodGet, "small/records?maxBytes=1", nil) }},
 		{"HTTP read 8 MiB", 20, func() (int, error) { return 8 << 20, c.callHTTP(http.MethodGet, "large/records", nil) }},
+		{"CLI append 1 KB", 30, c.runCommand(makeLines(1, 1000), "append", "small")},
+		{"CLI read 1 KB", 30, c.runCommand(nil, "read", "small", "--limit", "1")},
+		{"CLI import of 1 KB lines", 3, c.runCommand(makeLines(100_000, 1000), "append", "long-import")},
+		{"CLI import of 32 B lines", 3, c.runCommand(makeLines(2_000_000, 32), "append", "short-import")},
+		{"CLI read of 1 KB lines", 3, c.runCommand(nil, "read", "long-import")},
+		{"CLI read of 32 B lines", 3, c.runCommand(nil, "read", "short-import")},
 	}
 }
 
