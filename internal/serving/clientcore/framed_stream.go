@@ -25,6 +25,7 @@ type messageStream interface {
 // framedStream is a messageStream on a connection of its own.
 type framedStream struct {
 	*framed.Connection
+	plain   *net.TCPConn // Below TLS.
 	echoes  chan struct{}
 	pinging chan struct{} // Has an element while a Ping is being written.
 	payload []byte        // Of the last frame.
@@ -49,7 +50,8 @@ func (c *Client) openFramedStream(ctx context.Context, address, token string) (*
 		socket = tls.Client(plain, config)
 	}
 	stream := &framedStream{
-		Connection: framed.NewConnection(socket), echoes: make(chan struct{}, 1), pinging: make(chan struct{}, 1),
+		Connection: framed.NewConnection(socket), plain: plain.(*net.TCPConn),
+		echoes: make(chan struct{}, 1), pinging: make(chan struct{}, 1),
 	}
 	if err := stream.exchangeOpenFrames(token, deadline); err != nil {
 		stopClosing()

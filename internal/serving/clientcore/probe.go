@@ -48,6 +48,19 @@ func (c *Client) newProbe(node *node, lane lane) probe {
 	}
 }
 
+// recordUnreadResponses keeps an overloaded client from suspecting its nodes, which would add handshakes and lookups
+// to its load. Its timers still fire, because the runtime serves them before it polls any socket.
+func (c *Client) recordUnreadResponses() {
+	for _, node := range c.nodes {
+		if stream := node.stream; stream != nil && stream.framed != nil && stream.inFlight.getCount() > 0 {
+			silence := c.now - node.lanes[laneAppend].getResponseTime()
+			if silence >= c.getSuspicionDelay() && hasUnreadBytes(stream.framed.plain) {
+				node.recordResponse(laneAppend, c.now)
+			}
+		}
+	}
+}
+
 // probeIfSilent probes a node that has recently delivered nothing, and likewise one of its connections.
 // The caller has been expecting a response on that lane for half of SilenceTimeout.
 func (c *Client) probeIfSilent(node *node, lane lane) {
@@ -105,16 +118,18 @@ func (c *Client) probeNode(node *node) {
 		c.lock()
 		defer c.unlockAndDeliver()
 		node.isProbing = false
-		switch reason := failure.GetReason(); {
-		case reason != fairlogv1.Reason_TIMEOUT && reason != fairlogv1.Reason_CONNECTION_LOST:
-			if node.isDown {
-				c.lastNodeError = ""
-			}
-			node.isDown, node.responseTime = false, c.now
-		case node.responseTime > startTime: // Only the probe was slow.
-		default:
+		reason := failure.GetReason()
+		hasFailed := reason == fairlogv1.Reason_TIMEOUT || reason == fairlogv1.Reason_CONNECTION_LOST
+		if hasFailed && node.responseTime <= startTime {
 			c.markNodeDown(node, failure)
 			c.abandonCalls(node)
+			return
+		}
+		if node.isDown {
+			c.lastNodeError = ""
+		}
+		if node.isDown = false; !hasFailed {
+			node.responseTime = c.now
 		}
 	}()
 }

@@ -58,9 +58,10 @@ func (c *Client) searchLeader(group *group, mustWait bool) {
 			c.sleep(delay)
 			c.lock()
 		}
-		if group.waitingCalls.IsEmpty() {
+		if group.waitingCalls.IsEmpty() || c.checkNode(group.leader) { // A leader that is up again needs no lookup.
 			group.isSearching, group.searchEndTime = false, c.now
-			c.mutex.Unlock()
+			group.waitingCalls.drainCalls(c.dispatchCall)
+			c.unlockAndDeliver()
 			return
 		}
 		node := c.chooseReplica(group)

@@ -42,6 +42,7 @@ func (c *Client) sweepCalls() {
 	c.lock()
 	defer c.unlockAndDeliver()
 	hasOpenInbox := c.drainInboxes()
+	c.recordUnreadResponses()
 	nextTime := c.now + c.getSweepInterval()
 	suspicionTime, probeTime := c.now-c.getSuspicionDelay(), c.now-c.config.SilenceTimeout/2
 	var expiredCalls []*call
