@@ -11,6 +11,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
@@ -172,12 +173,24 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 		if len(refusals) > 0 {
 			signalWakeup(a.spaceWakeup)
 		}
+		prefetchCompleted(completed)
 		a.caller.account.ChargeWork(estimateUnstoredWork(completed, refusals))
 		if err := writeResults(sink, completed, refusals); err != nil || isFinished {
 			return cmp.Or(err, endError)
 		}
 		clear(completed)
 		clear(refusals)
+	}
+}
+
+// prefetchCompleted overlaps the cache misses on what the reader and the event loop have written.
+func prefetchCompleted(completed []*streamAppend) {
+	for _, finished := range completed {
+		cpucache.PrefetchValue(finished)
+	}
+	for _, finished := range completed {
+		cpucache.PrefetchValue(finished.tenant)
+		finished.PrefetchReservation()
 	}
 }
 
