@@ -114,7 +114,7 @@ func TestPaymentsStayFastWhileFloodsChangeLeaders(t *testing.T) {
 }
 
 // The surge's fair rate is less than half of what the busiest payer sends per unit of weight.
-func TestEstablishedPayersKeepTheirRatesInASurge(t *testing.T) {
+func TestEstablishedPayersKeepTheirRatesInASurgeAndAcrossLeaders(t *testing.T) {
 	t.Parallel()
 	c := newCluster(admission.Fair, smallDisk)
 	payments := c.addPopulation(load{tenantCount: 400, weight: 4, rate: 16_000})
@@ -122,7 +122,12 @@ func TestEstablishedPayersKeepTheirRatesInASurge(t *testing.T) {
 	c.addPopulation(load{tenantCount: 1300, concurrency: 5})
 	c.runFor(4 * time.Second)
 	payments.expectLatency(t, maxP99)
-	c.nodes[0].spendTime(100 * time.Millisecond)
+	for index := 0; index < groupCount; index += nodeCount {
+		c.transferLeader(index, c.nodes[1+index%2])
+	}
+	c.runFor(2 * time.Second)
+	payments.expectLatency(t, latencyTarget)
+	c.nodes[1].spendTime(100 * time.Millisecond)
 	c.runFor(time.Second)
 	c.runFor(time.Second)
 	payments.expectLatency(t, maxP99)

@@ -51,6 +51,7 @@ type measurement struct {
 
 type tenant struct {
 	*admission.Tenant
+	id               uint64
 	population       *population
 	group            *group
 	queued           []*request
@@ -72,7 +73,8 @@ func (c *cluster) addPopulation(description load) *population {
 	}
 	totalWeight := 0.0
 	for index := range p.tenantCount {
-		t := &tenant{population: p}
+		c.tenantCount++
+		t := &tenant{id: c.tenantCount, population: p}
 		if p.isOneGroup {
 			t.joinGroup(c.groups[p.firstGroup])
 		} else {
@@ -90,7 +92,7 @@ func (t *tenant) joinGroup(g *group) {
 	p := t.population
 	t.group, t.Tenant = g, g.credits.AddTenant(admission.Share{
 		Weight: p.weight, GuaranteedRate: max(p.reservedRate, uint64(p.weight)*guaranteedRatePerWeight), LimitRate: p.limitRate,
-		PointCapacity: 64e6,
+		TenantID: t.id, PointCapacity: 64e6,
 	})
 }
 

@@ -41,6 +41,7 @@ type cluster struct {
 	nodes       [nodeCount]*node
 	groups      [groupCount]*group
 	populations []*population
+	tenantCount uint64
 }
 
 type node struct {
@@ -156,6 +157,9 @@ func (n *node) advance() {
 	if n.getTime()%statusPeriod == 0 {
 		n.send(n, n.sendStatus)
 	}
+	if n.getTime()%time.Second == 0 {
+		n.send(n, n.sendShares)
+	}
 	if c.now+stepTime <= n.busyUntil {
 		return
 	}
@@ -207,6 +211,13 @@ func (n *node) sendStatus() {
 				neighbor.scheduler.RecordProbeClock(neighbor.getTime(), probeClock)
 			})
 		}
+	}
+}
+
+func (n *node) sendShares() {
+	shares := n.scheduler.TakeEstablishedShares(n.getTime())
+	for _, receiver := range n.cluster.nodes {
+		n.send(receiver, func() { receiver.scheduler.RecordEstablishedShares(receiver.getTime(), uint32(n.index), shares) })
 	}
 }
 

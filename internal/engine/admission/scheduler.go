@@ -1,10 +1,10 @@
 // Package admission decides which waiting writes a node's leaders propose next. It has no I/O and no clock.
 //
-// Whatever is already in a socket, the Raft log or a flush is ahead of every later write, so each write passes the
-// Window of its replicas' disks, which keeps that queue short. A tenant's token bucket decides the band of the window
-// that a point append uses, and weighted fair queues divide the capacity beyond the shares.
+// Whatever is already in a socket, the Raft log or a flush is ahead of every later write, so each write passes
+// one of three bands, which keep that queue short. A tenant's token bucket decides the band that a point append
+// uses, and weighted fair queues divide the capacity beyond the shares.
 //
-//	append ─> token bucket ─┬─ covered ─────> in-share window ───┬─> entry
+//	append ─> token bucket ─┬─ covered ─────> in-share pacer ────┬─> entry
 //	                        └─> fair queue ─> over-share window ─┤
 //	upload ─> slot ─> chunks ─> fair queue ─> bulk window ───────┘
 package admission
@@ -37,7 +37,7 @@ func ParsePolicy(name string) (Policy, error) {
 	return Policy(index), nil
 }
 
-// Band is a part of a Window, with its own delay limit.
+// Band is a class of work, with its own limit on each path.
 type Band uint8
 
 // The bands.
@@ -82,6 +82,9 @@ type Scheduler struct {
 	uncontendedAt    time.Duration // When lowestFairRate was last unlimitedRate.
 	probeClockOffset time.Duration
 	uploads          uploadSlots
+
+	establishedTenants []*Tenant
+	shareLists         map[uint32]shareList // By node ID.
 }
 
 // fairRateMeter measures the cost per second and unit of weight that the fair queue gives a backlogged tenant.
@@ -100,6 +103,7 @@ type fairRateMeter struct {
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
 		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, pointCapacity: 64e6,
+		shareLists: map[uint32]shareList{},
 	}
 }
 

@@ -7,6 +7,7 @@ const maxPointBytes = 64 << 10
 
 // Share is a tenant's configuration, with rates in cost per second.
 type Share struct {
+	TenantID       uint64
 	Weight         uint32
 	GuaranteedRate uint64
 	LimitRate      uint64 // Of each class; 0 for none.
@@ -15,13 +16,15 @@ type Share struct {
 
 // Tenant is the admission state of one tenant in a Group.
 type Tenant struct {
+	id                                              uint64
 	group                                           *Group
 	weight, guaranteedRate, limitRate, maxShareRate float64
 
 	// establishedRate counts the point appends that were within the share or did not wait, so it decays during a backlog.
 	establishedRate Rate
-	shareRate       float64 // As of the last refillBuckets.
+	shareRate       float64 // As of the last refillBuckets; 0 before the first.
 	keptShareRate   float64 // The highest shareRate since no tenant was backlogged.
+	isEstablished   bool    // It is in Scheduler.establishedTenants.
 	shareBucket     Bucket
 
 	points    flow
@@ -37,7 +40,7 @@ type Tenant struct {
 
 // AddTenant returns the state of a new tenant of g.
 func (g *Group) AddTenant(share Share) *Tenant {
-	t := &Tenant{group: g}
+	t := &Tenant{id: share.TenantID, group: g}
 	t.points.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
 	t.shareEntry.tenant, t.pointEntry.tenant, t.chunkEntry.tenant, t.uploadEntry.tenant = t, t, t, t
 	t.chunks.TotalBytes = &g.queuedChunkBytes
@@ -81,10 +84,16 @@ func (t *Tenant) EnqueuePoint(item *Item) {
 // refillBuckets brings the share and the buckets up to date.
 func (t *Tenant) refillBuckets() {
 	now := t.group.scheduler.now
+	if t.shareRate == 0 {
+		t.inheritShare()
+	}
 	t.establishedRate.Add(now, 0)
 	t.shareRate = t.GetShareRate(now)
 	if t.group.scheduler.lowestFairRate == unlimitedRate || t.shareRate > t.keptShareRate {
 		t.keptShareRate = t.shareRate
+	}
+	if s := t.group.scheduler; t.shareRate > t.guaranteedRate && !t.isEstablished && t.id != 0 {
+		s.establishedTenants, t.isEstablished = append(s.establishedTenants, t), true
 	}
 	if t.shareEntry.queue != nil { // A tenant that waits earns no tokens, so a lasting queue becomes a backlog.
 		t.shareBucket.updatedAt = now

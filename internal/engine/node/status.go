@@ -27,6 +27,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change witness.C
 	n.clock.ObservePeer(p.ID, status.UnixNano, status.ClusterUnixNano)
 	n.applyStatus(p)
 	n.scheduler.RecordProbeClock(n.loop.Now(), time.Duration(status.ProbeClockNs))
+	n.recordShares(p.ID, status)
 	n.metadataCache.FetchIfNewer(p.ID, status.MetadataVersion)
 	n.handleWitnessChange(p.ID, change)
 }
@@ -67,6 +68,7 @@ func (n *Node) tickPeers(now time.Duration) {
 	if n.isTickDue(ticksPerSecond, n.id) || n.tickCount == 1 {
 		n.peers.ContactOtherNodes(now)
 		n.peers.MeasureLinks(now)
+		n.announceShares(now)
 	}
 }
 

@@ -213,6 +213,10 @@ type Status struct {
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
 	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
+	// The sender's tenants whose shares exceed their guaranteed rates, in ascending order, and those shares. The next
+	// leader starts from them. Only one status per second has them.
+	ShareTenantIds []uint64 `protobuf:"varint,81,rep,packed,name=share_tenant_ids,json=shareTenantIds,proto3" json:"share_tenant_ids,omitempty"`
+	ShareRates     []uint64 `protobuf:"varint,82,rep,packed,name=share_rates,json=shareRates,proto3" json:"share_rates,omitempty"`
 	// The highest format version that the sender supports. 0 means 1.
 	MaxFormatVersion uint32 `protobuf:"varint,22,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// The sender's reading of the cluster's time; 0 until it has one. unix_nano is its wall clock.
@@ -389,6 +393,20 @@ func (x *Status) GetProbeClockNs() int64 {
 		return x.ProbeClockNs
 	}
 	return 0
+}
+
+func (x *Status) GetShareTenantIds() []uint64 {
+	if x != nil {
+		return x.ShareTenantIds
+	}
+	return nil
+}
+
+func (x *Status) GetShareRates() []uint64 {
+	if x != nil {
+		return x.ShareRates
+	}
+	return nil
 }
 
 func (x *Status) GetMaxFormatVersion() uint32 {
@@ -1232,7 +1250,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xa4\x06\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xef\x06\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1256,7 +1274,10 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x126\n" +
 	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12$\n" +
-	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12,\n" +
+	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
+	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
+	"\vshare_rates\x18R \x03(\x04R\n" +
+	"shareRates\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
 	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13\"I\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
