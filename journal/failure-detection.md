@@ -27,3 +27,12 @@ for a leader whose node is heard, and for the leader's own quorum check.
 | Three machines at 50,000 writes/s | | 266, 248 ms |
 
 In the simulator, a leader that had been idle or absent within the last 1.6 s took up to 571 ms. That is the price of the gap term.
+
+## A leader that has lost only its peers
+It still echoes its clients' pings, so they wait until it steps down. Raft checks the quorum at the end of fixed periods of 500 ms, and a zone's partition at
+50,000 writes/s gave an outage of 1,141 ms although the others had elected after 200. The replica now counts from each follower's last answer.
+Stepping down after 150 ms was not built: a stall of the leader's inbound link alone would then cost an election.
+
+## False suspicions in the SDK
+With 500 TLS clients on an overloaded host, the first version spent about 20% of the generator's CPU time and 8% of the nodes' on lookup connections. A client now
+counts the silence in steps, skips replicas that are silent too, and waits 8 s after a false suspicion.

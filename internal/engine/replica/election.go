@@ -43,6 +43,7 @@ func (r *Replica) Tick(tickCount int, reluctant bool) {
 			r.processReady()
 		}
 		r.tickFollowers()
+		r.stepDownWithoutQuorum()
 		return
 	}
 	r.timer.silentTicks++
@@ -55,6 +56,19 @@ func (r *Replica) Tick(tickCount int, reluctant bool) {
 	}
 	if r.timer.silentTicks >= campaignTick {
 		r.Campaign()
+	}
+}
+
+// stepDownWithoutQuorum ends a leadership whose quorum has not answered for an election timeout, so that its clients
+// look for the successor. Raft checks that only at the end of fixed periods, which takes up to twice as long.
+func (r *Replica) stepDownWithoutQuorum() {
+	hasAnswered := func(replicaID uint64) bool {
+		follower := r.GetFollower(replicaID)
+		return follower == nil || follower.unansweredTicks <= electionTicks
+	}
+	for tickCount := 0; tickCount < 2*electionTicks && r.IsLeader() && !r.log.configuration.HasQuorum(hasAnswered); tickCount++ {
+		r.catchUpRaft().Tick()
+		r.processReady()
 	}
 }
 

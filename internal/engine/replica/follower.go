@@ -29,13 +29,14 @@ const (
 type Follower struct {
 	ID uint64
 
-	state       followerState
-	matchIndex  uint64 // Highest index known to be durable there. Invariant: matchIndex < nextIndex.
-	nextIndex   uint64
-	behind      bool // The last SendEntries left entries unsent.
-	silentTicks int  // Since its last message.
-	idleTicks   int  // Since its last progress, probe or snapshot message.
-	snapshot    *Snapshot
+	state           followerState
+	matchIndex      uint64 // Highest index known to be durable there. Invariant: matchIndex < nextIndex.
+	nextIndex       uint64
+	behind          bool // The last SendEntries left entries unsent.
+	silentTicks     int  // Since its last message.
+	unansweredTicks int  // Like silentTicks, but MarkUnreachable does not raise it.
+	idleTicks       int  // Since its last progress, probe or snapshot message.
+	snapshot        *Snapshot
 
 	discardedIndex uint64 // The matchIndex before DiscardProgress. It only keeps the WAL pinned.
 
@@ -161,6 +162,7 @@ func (r *Replica) MarkUnreachable(follower *Follower) {
 func (r *Replica) tickFollowers() {
 	for _, follower := range r.followers {
 		follower.silentTicks++
+		follower.unansweredTicks++
 		follower.idleTicks++
 		switch {
 		case !follower.IsReachable():
@@ -185,7 +187,7 @@ func (r *Replica) recordResponse(message *Message) bool {
 		return true
 	}
 	wasReachable := follower.IsReachable()
-	follower.silentTicks = 0
+	follower.silentTicks, follower.unansweredTicks = 0, 0
 	switch {
 	case message.Type == raftpb.MsgHeartbeatResp:
 		if !wasReachable {

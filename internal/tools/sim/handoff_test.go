@@ -108,6 +108,19 @@ func TestOutageAfterAPowerLoss(t *testing.T) {
 	}
 }
 
+func TestIsolatedLeaderReleasesItsClientsWithinAnElectionTimeout(t *testing.T) {
+	runScript(t, func(s *script) {
+		for range 10 {
+			s.advance(s.drawDuration(time.Second, 2*time.Second))
+			leader, isolatedAt := s.waitForLeader(), s.now
+			leader.setIsolated(true)
+			s.submitTo(leader, s.newPayment()).expectReason(fairlogv1.Reason_LEADERSHIP_LOST)
+			s.assertTrue(s.now-isolatedAt < 550*time.Millisecond, "the answer took %v, expected under 550ms", s.now-isolatedAt)
+			s.healNetwork()
+		}
+	})
+}
+
 // The leader's link carries 1.5 copies of the payments, of which the quorum needs one.
 func TestQuorumTrafficGoesFirstOnASaturatedLink(t *testing.T) {
 	const paymentBytes, egressBandwidth = 16_000, 12e6
