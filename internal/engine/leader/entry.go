@@ -27,6 +27,8 @@ type proposal struct {
 	buffer     *bufferpool.Buffer // A reference to the payload, once the entry is proposed.
 	operations []*operation
 	callbacks  []func(*fairlogv1.Failure)
+
+	chunkBuffers []*bufferpool.Buffer // References to the chunks from which buffer is filled.
 }
 
 // abandon answers the requests with failure. Their keys stay locked, because the entry can still commit.
@@ -54,7 +56,9 @@ func (s *Set) allocateProposal() proposal {
 }
 
 func (s *Set) recycleProposal(applied proposal) {
+	applied.buffer.Fill()
 	applied.buffer.Release()
+	bufferpool.ReleaseAll(applied.chunkBuffers)
 	if len(s.idleProposals) < 8*len(s.terms) && cap(applied.draft.Commands) <= maxIdleCommandBytes {
 		applied.draft.Reset()
 		clear(applied.operations)

@@ -7,6 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 
 const (
@@ -46,9 +47,10 @@ func (u *upload) getIdleTime(now time.Duration) time.Duration {
 }
 
 type chunk struct {
-	item admission.Item
-	op   *operation
-	data []byte
+	item   admission.Item
+	op     *operation
+	data   []byte
+	buffer *bufferpool.Buffer // A reference to the memory of data.
 }
 
 // startUploads grants credit to the next bulk appends, in weighted fair order.
@@ -76,8 +78,8 @@ func (op *operation) recordUploadProgress(now time.Duration) {
 }
 
 // AddChunk implements nodeapi.Engine.
-func (s *Set) AddChunk(request *nodeapi.Append, data []byte) {
-	op := s.uploads.byRequest[request]
+func (s *Set) AddChunk(request *nodeapi.Append, buffer *bufferpool.Buffer) {
+	op, data := s.uploads.byRequest[request], buffer.Data
 	if op == nil || op.stage != stageWaiting {
 		return
 	}
@@ -96,7 +98,7 @@ func (s *Set) AddChunk(request *nodeapi.Append, data []byte) {
 		return
 	}
 	u.pastIdleTime += u.getIdleTime(s.loop.Now())
-	next := &chunk{op: op, data: data}
+	next := &chunk{op: op, data: data, buffer: buffer}
 	next.item.Owner, next.item.Cost = next, max(1, op.computeUploadCost(uint32(len(data))))
 	u.chunks = append(u.chunks, next)
 	u.slot.EnqueueChunk(&next.item)
@@ -125,6 +127,7 @@ func (c *chunk) addToBatch() bool {
 	}
 	u.stagedBytes += uint32(len(c.data))
 	term.next.draft.StageChunk(u.id, c.data)
+	term.next.chunkBuffers = append(term.next.chunkBuffers, c.buffer)
 	if !isLast {
 		op.recordUploadProgress(op.set.loop.Now())
 		return true

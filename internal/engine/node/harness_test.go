@@ -130,7 +130,7 @@ type appendSink struct {
 
 func (s *appendSink) GrantBytes(request *nodeapi.Append, grantedBytes uint32) {
 	for chunk := range slices.Chunk(s.body[s.sentBytes:grantedBytes], fairlogv1.MaxChunkBytes) {
-		s.harness.loop.Post(func() { s.harness.engine.AddChunk(request, chunk) })
+		s.harness.loop.Post(func() { s.harness.engine.AddChunk(request, bufferpool.Wrap(chunk)) })
 	}
 	s.sentBytes = grantedBytes
 }

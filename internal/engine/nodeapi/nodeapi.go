@@ -8,6 +8,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -28,8 +29,8 @@ type Engine interface {
 	SubmitAppends(requests ...*Append)
 	// AddChunk passes the next 1 to MaxChunkBytes bytes of a bulk append's body, within its grant.
 	// The caller verifies the body's digest and record count before it passes the last chunk.
-	// The engine owns chunk, and ignores the call if the append has completed.
-	AddChunk(request *Append, chunk []byte)
+	// The engine takes the caller's reference to chunk, and ignores the call if the append has completed.
+	AddChunk(request *Append, chunk *bufferpool.Buffer)
 	// CancelAppend refuses a bulk append that has not been published, and otherwise has no effect.
 	CancelAppend(request *Append)
 	// CountThrottled adds appends that the caller has itself refused with THROTTLED to a tenant's usage.

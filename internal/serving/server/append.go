@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
@@ -200,7 +201,9 @@ func runAttempt(ctx context.Context, local *attempt, records [][]byte, memory *a
 			return result
 		case <-local.grantWakeup:
 			for grantedBytes := int(local.grantedBytes.Load()); chunker.GetNextSize(grantedBytes) > 0; {
-				local.addChunk(chunker.FillChunk(make([]byte, chunker.GetNextSize(grantedBytes))))
+				chunk := bufferpool.Allocate(chunker.GetNextSize(grantedBytes))
+				chunker.FillChunk(chunk.Data)
+				local.addChunk(chunk)
 			}
 		case <-ctx.Done():
 			// The engine holds the records until it completes the attempt.

@@ -7,6 +7,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
@@ -66,7 +67,7 @@ func (a *attempt) submit(ctx context.Context) {
 	a.server.gate.SubmitAppends(&a.Append)
 }
 
-func (a *attempt) addChunk(chunk []byte) {
+func (a *attempt) addChunk(chunk *bufferpool.Buffer) {
 	a.account.Post(func() { a.server.engine.AddChunk(a.getRequest(), chunk) })
 }
 

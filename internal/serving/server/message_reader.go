@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
@@ -53,15 +54,21 @@ func (r *messageReader) readSize(maxBytes int) (int, error) {
 	return sizeBytes, nil
 }
 
-// appendBytes appends the next byteCount bytes of the message to buffer.
-func (r *messageReader) appendBytes(buffer []byte, byteCount int) ([]byte, error) {
+func (r *messageReader) readFrames(byteCount int) (mem.BufferSlice, error) {
 	if byteCount == 0 {
-		return buffer, nil
+		return nil, nil
 	}
 	frames, err := r.stream.Read(byteCount)
 	if err == io.EOF { //nolint:errorlint // The transport returns it unwrapped.
 		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
+	}
+	return frames, err
+}
+
+// appendBytes appends the next byteCount bytes of the message to buffer.
+func (r *messageReader) appendBytes(buffer []byte, byteCount int) ([]byte, error) {
+	frames, err := r.readFrames(byteCount)
+	if err != nil {
 		return nil, err
 	}
 	defer frames.Free()
@@ -72,13 +79,20 @@ func (r *messageReader) appendBytes(buffer []byte, byteCount int) ([]byte, error
 	return buffer, nil
 }
 
-// readMessage returns the next message in a new buffer, or io.EOF after the last one.
-func (r *messageReader) readMessage(maxBytes int) ([]byte, error) {
+// readMessage returns the next message, or io.EOF after the last one.
+func (r *messageReader) readMessage(maxBytes int) (*bufferpool.Buffer, error) {
 	sizeBytes, err := r.readSize(maxBytes)
 	if err != nil {
 		return nil, err
 	}
-	return r.appendBytes(nil, sizeBytes)
+	frames, err := r.readFrames(sizeBytes) // First, so that a size alone allocates nothing.
+	if err != nil {
+		return nil, err
+	}
+	defer frames.Free()
+	buffer := bufferpool.Allocate(sizeBytes)
+	frames.CopyTo(buffer.Data)
+	return buffer, nil
 }
 
 // convertReceiveError returns the refusal of a request that was not received completely.

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -119,7 +120,9 @@ func (c *mockCluster) notifyWatches(tenantID uint64) {
 	}
 }
 
-func (e *mockEngine) AddChunk(request *nodeapi.Append, chunk []byte) {
+func (e *mockEngine) AddChunk(request *nodeapi.Append, buffer *bufferpool.Buffer) {
+	defer buffer.Release()
+	chunk := buffer.Data
 	body, ok := e.uploads[request]
 	if !ok {
 		return

@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
@@ -34,25 +35,27 @@ func (s *Server) serveUpload(call grpc.ServerStream) error {
 	return call.SendMsg(response)
 }
 
-func receiveUploadMessage(messages *messageReader) (*fairlogv1.UploadRequest, *fairlogv1.Failure) {
-	data, err := messages.readMessage(maxUploadMessageBytes)
+// receiveUploadMessage fills message, which is empty, and returns the buffer that it aliases.
+func receiveUploadMessage(
+	messages *messageReader, message *fairlogv1.UploadRequest,
+) (*bufferpool.Buffer, *fairlogv1.Failure) {
+	buffer, err := messages.readMessage(maxUploadMessageBytes)
 	if errors.Is(err, io.EOF) {
 		return nil, newInvalidArgument("the upload ended before its body was complete")
 	} else if err != nil {
 		return nil, convertReceiveError(err)
 	}
-	message := new(fairlogv1.UploadRequest)
-	if err := message.UnmarshalVTUnsafe(data); err != nil {
+	if err := message.UnmarshalVTUnsafe(buffer.Data); err != nil {
 		return nil, newInvalidArgument("malformed UploadRequest: %s", formatError(err))
 	}
-	return message, nil
+	return buffer, nil
 }
 
 // receiveUploadHeader reads, authorizes and validates the first message, and fills converted.
 func (s *Server) receiveUploadHeader(ctx context.Context, messages *messageReader, converted *nodeapi.Append) *fairlogv1.Failure {
 	defer time.AfterFunc(receiveTimeout, getCaller(ctx).abort).Stop()
-	message, failure := receiveUploadMessage(messages)
-	if failure != nil {
+	var message fairlogv1.UploadRequest
+	if _, failure := receiveUploadMessage(messages, &message); failure != nil {
 		return failure
 	}
 	header, request := message.Header, message.Header.GetAppend()
@@ -118,9 +121,10 @@ func (s *Server) runUpload(call grpc.ServerStream, messages *messageReader, uplo
 // The last chunk is passed only if the whole body is valid.
 func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attempt) *fairlogv1.Failure {
 	verifier := newBodyVerifier(upload.RecordCount, upload.BodyBytes, upload.Digest)
-	var buffered []byte
+	joiner := chunkJoiner{remainingBytes: int(upload.BodyBytes)}
 	for receivedBytes, bodyBytes := 0, int(upload.BodyBytes); receivedBytes < bodyBytes; {
-		message, failure := receiveUploadMessage(messages)
+		var message fairlogv1.UploadRequest
+		buffer, failure := receiveUploadMessage(messages, &message)
 		if failure != nil {
 			return failure
 		}
@@ -139,16 +143,31 @@ func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attem
 		if failure := verifier.addChunk(chunk); failure != nil {
 			return failure
 		}
-		if len(buffered) == 0 {
-			buffered = chunk[:len(chunk):len(chunk)]
-		} else {
-			buffered = append(buffered, chunk...)
-		}
-		for len(buffered) >= fairlogv1.MaxChunkBytes || len(buffered) > 0 && receivedBytes == bodyBytes {
-			end := min(len(buffered), fairlogv1.MaxChunkBytes)
-			upload.addChunk(buffered[:end:end])
-			buffered = buffered[end:]
-		}
+		joiner.addBytes(chunk, upload.addChunk)
+		buffer.Release()
 	}
 	return nil
+}
+
+// chunkJoiner copies a body into pooled chunks of MaxChunkBytes, so that imports cause no garbage collection.
+type chunkJoiner struct {
+	remainingBytes int // Of the body, after chunk.
+	chunk          *bufferpool.Buffer
+	unfilled       []byte // The end of chunk.
+}
+
+// addBytes passes each chunk that data completes to addChunk. data must not extend past the body.
+func (j *chunkJoiner) addBytes(data []byte, addChunk func(*bufferpool.Buffer)) {
+	for len(data) > 0 {
+		if len(j.unfilled) == 0 {
+			j.chunk = bufferpool.Allocate(min(j.remainingBytes, fairlogv1.MaxChunkBytes))
+			j.unfilled = j.chunk.Data
+			j.remainingBytes -= len(j.unfilled)
+		}
+		copiedBytes := copy(j.unfilled, data)
+		data, j.unfilled = data[copiedBytes:], j.unfilled[copiedBytes:]
+		if len(j.unfilled) == 0 {
+			addChunk(j.chunk)
+		}
+	}
 }

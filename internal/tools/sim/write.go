@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -134,7 +135,7 @@ func (u *sender) sendChunk(request *nodeapi.Append) {
 	start, end := u.sentBytes, min(u.sentBytes+chunkBytes, u.grantedBytes)
 	if u.isSending = end > start && (u.options.stallAtBytes == 0 || end <= u.options.stallAtBytes); u.isSending {
 		u.sentBytes = end
-		u.process.engine.AddChunk(request, u.body[start:end:end])
+		u.process.engine.AddChunk(request, bufferpool.Wrap(u.body[start:end:end]))
 		u.process.After(u.options.chunkInterval, func() { u.sendChunk(request) })
 	}
 }
