@@ -17,7 +17,9 @@ import (
 
 const (
 	collectInterval = 4 * time.Millisecond
-	// maxQueuedCompletionCount bounds a sender's queue. At the bound, a callback records its own result.
+	// maxQueueCount bounds the queues that a collector visits in each interval. Further senders share them.
+	maxQueueCount = 32
+	// maxQueuedCompletionCount bounds a queue. At the bound, a callback records its own result.
 	maxQueuedCompletionCount = 1 << 14
 )
 
@@ -47,10 +49,15 @@ func (g *generator) startCollectors() (stop func()) {
 		for index := range p.members {
 			hasReader = hasReader || p.members[index].hasLastAckReader
 		}
-		if p.hasCollector = p.Concurrency == 0 && p.IsWriter() && !hasReader; p.hasCollector {
-			senders := slices.DeleteFunc(slices.Clone(g.senders), func(s *sender) bool { return s.population != p })
-			collectors.Go(func() { runCollector(senders, stopped) })
+		if p.Concurrency > 0 || !p.IsWriter() || hasReader {
+			continue
 		}
+		senders := slices.DeleteFunc(slices.Clone(g.senders), func(s *sender) bool { return s.population != p })
+		queues := make([]completionQueue, min(len(senders), maxQueueCount))
+		for index, s := range senders {
+			s.completions = &queues[index%len(queues)]
+		}
+		collectors.Go(func() { runCollector(queues, stopped) })
 	}
 	return func() {
 		close(stopped)
@@ -58,7 +65,7 @@ func (g *generator) startCollectors() (stop func()) {
 	}
 }
 
-func runCollector(senders []*sender, stopped <-chan struct{}) {
+func runCollector(queues []completionQueue, stopped <-chan struct{}) {
 	ticker := time.NewTicker(collectInterval)
 	defer ticker.Stop()
 	var completions []completion
@@ -68,8 +75,8 @@ func runCollector(senders []*sender, stopped <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
-		for _, s := range senders {
-			queue := &s.completions
+		for index := range queues {
+			queue := &queues[index]
 			queue.mutex.Lock()
 			completions, queue.completions = queue.completions, completions[:0]
 			queue.mutex.Unlock()
@@ -96,7 +103,7 @@ func recordCompletions(batch []completion) {
 
 // completeAppend queues or records c.
 func (s *sender) completeAppend(c completion) {
-	if queue := &s.completions; s.population.hasCollector {
+	if queue := s.completions; queue != nil {
 		queue.mutex.Lock()
 		if len(queue.completions) < maxQueuedCompletionCount {
 			queue.completions = append(queue.completions, c)

@@ -33,7 +33,8 @@ const (
 	tenantBits  = 20 // Holds workload.MaxTenantCount.
 	maxOffset   = 1<<(64-tenantBits-outcomeBits) - 1
 
-	chunkEntryCount = 8192
+	// chunkEntryCount is small because thousands of senders allocate their first chunk at the same instant.
+	chunkEntryCount = 512
 
 	randomKeyBytes = 32
 	// keyChunkBytes is the size of an allocation that holds the text of consecutive random keys.

@@ -73,8 +73,6 @@ type population struct {
 	// guideTable has, for each of its equal parts of the total rate, the first member in that part.
 	guideTable  []uint32
 	measurement *report.PopulationMeasurement
-	// hasCollector says that completions are queued for runCollector, not recorded by their callbacks.
-	hasCollector bool
 
 	_                 cpu.CacheLinePad // Senders read the fields above, and the collector writes those below.
 	acknowledgedCount atomic.Uint64    // Without the warmup.

@@ -39,7 +39,7 @@ type sender struct {
 	history            history
 	lag                report.Histogram // From the scheduled time to the call of the SDK.
 
-	completions    completionQueue
+	completions    *completionQueue // Nil if each callback records its own result.
 	inFlight       sync.WaitGroup
 	freeOperations batchpool.Pool[operation] // Open loop.
 	readSlots      chan struct{}             // Has an element for each running read.
