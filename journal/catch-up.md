@@ -51,3 +51,14 @@ A replay is therefore abandoned only if it has also lost ground in the last seco
 | One pass over the WAL for all lagging groups | It needs about 25 times fewer reads, and is the most promising next step. The copies of eight groups would have to advance together, and so would the replays after them |
 | Reads that span gaps of 128 KiB | Each group would read the whole WAL: 16 times the bytes, which a disk with a bandwidth limit cannot spare |
 | 10,000 reads a second | The refill would take an estimated 60 s, with one replica fewer for that long |
+
+## With sorted runs
+
+A snapshot now reads in log order, so it replaces a replay of over 4,096 small disk reads. Two faults of that rule showed in `refill` and after partitions:
+
+| Fault | Change | Result |
+|---|---|---|
+| It counted every unsent entry once the first had left the cache, so a partition of 4.5 s ended in snapshots of all groups | It counts only the entries that have left the cache | At 50,000/s on 3 nodes: no snapshot after a partition of 4.5 s, and one of 16 groups after a restart of that length |
+| For 30 s after a snapshot, any replay was exempt. Those took up to 2,700 reads a second, and the receiver wrote them twice | A snapshot is repeated while each halves the lag | Most groups of a refill take two. The second copies only what is new |
+
+Four copies with one fetch each left the receiver's disk idle during their keys and checkpoints: it wrote 120 to 260 MB/s. With eight, and pages of 1 MiB, it reaches its 400.

@@ -74,6 +74,16 @@ A log now starts with its retention, a read takes its view only when its job sta
 | Reads of one record skip the pacer's queue and the scan | Their p99 fell from 21 ms to 7 and 10; beside a flood from 68 to 62 and 31 | Kept |
 | `go:linkname` in `vfs` | Payments' p99 beside scattered readers on 3 cores: 9.2, 9.2 and 10.2 ms with it; 19.3, 18.4 and 20.4 without | Kept |
 
+## Keeping the readers of a scan together
+
+Once the sort had given way, a tail at 3,000 IOPS still paid 1,000 to 1,800 scattered reads a second beside the scan, and a compaction for those readers took 350 operations more.
+
+- Reads that the scan serves now cancel the request for that compaction.
+- Loading four windows ahead made it worse: each tenant of a round ran further than the last, and the first ones' windows were evicted. The scan now loads one window ahead, and a read
+  enters a window only if another has started in it.
+
+This path was only traced on overloaded machines, where the tail did not catch up within 17 s if most of its backlog was unsorted. On a quiet one the sort keeps up, and it is not needed.
+
 ## Open
 
 - An import of one log is already in order, and is still written twice.
