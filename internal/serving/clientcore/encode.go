@@ -10,17 +10,11 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/serving/framed"
 )
 
-const (
-	// appendsField is the number of AppendBatch.appends.
-	appendsField = 1
-	// The first maxPrefetchedBytes of an append are prefetched payloadPrefetchDistance appends before their copy.
-	payloadPrefetchDistance = 2
-	maxPrefetchedBytes      = 2 << 10
-)
+// appendsField is the number of AppendBatch.appends.
+const appendsField = 1
 
 // batchEncoder encodes point appends through reusable messages.
 type batchEncoder struct {
@@ -39,12 +33,7 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) framed.Buff
 	for len(e.messages) < len(calls) {
 		e.messages = append(e.messages, new(appendMessage))
 	}
-	for _, call := range calls {
-		cpucache.PrefetchValue(&call.request.Records[0])
-	}
-	for _, call := range calls[:min(len(calls), payloadPrefetchDistance)] {
-		prefetchPayload(call)
-	}
+	prefetchPayloads(calls)
 	batchBytes := 0
 	for index, call := range calls {
 		message := e.messages[index]
@@ -54,21 +43,13 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) framed.Buff
 		batchBytes += message.getFieldBytes()
 	}
 	buffer := framed.NewBuffer(batchBytes)
-	for index, message := range e.messages[:len(calls)] {
-		if next := index + payloadPrefetchDistance; next < len(calls) {
-			prefetchPayload(calls[next])
-		}
+	for _, message := range e.messages[:len(calls)] {
 		field := protowire.AppendTag(buffer.Extend(message.getFieldBytes())[:0], appendsField, protowire.BytesType)
 		field = protowire.AppendVarint(field, uint64(message.sizeBytes))
 		_, _ = message.request.MarshalToSizedBufferVT(field[:len(field)+message.sizeBytes]) // No field can fail.
 		message.request.Records = nil                                                       // Lets the caller's payload be collected.
 	}
 	return buffer
-}
-
-func prefetchPayload(call *call) {
-	record := call.request.Records[0]
-	cpucache.PrefetchSlice(record[:min(len(record), maxPrefetchedBytes)])
 }
 
 func (m *appendMessage) getFieldBytes() int {
