@@ -16,10 +16,10 @@ const sliceOverheadBytes = 48
 var sendQueueBytes = [ClassCount]int{Control: 16 << 20, Live: 64 << 20, Bulk: 32 << 20}
 
 type queuedFrame struct {
-	size      int
-	partCount int
-	buffers   []*bufferpool.Buffer
-	dueTime   time.Time // Zero without a modelled delay.
+	size        int
+	partCount   int
+	bufferCount int
+	dueTime     time.Time // Zero without a modelled delay.
 }
 
 func (f queuedFrame) getCharge() int { return f.size + (f.partCount+1)*sliceOverheadBytes }
@@ -36,8 +36,9 @@ type link struct {
 	mutex       sync.Mutex
 	connection  *connection // Dialed by either end; nil if there is none.
 	frames      []queuedFrame
-	parts       [][]byte // The parts of frames, in order.
-	queuedBytes int      // The charge of the frames that are queued or being written.
+	parts       [][]byte             // The parts of frames, in order.
+	buffers     []*bufferpool.Buffer // Likewise, their references.
+	queuedBytes int                  // The charge of the frames that are queued or being written.
 }
 
 // attachConnection makes c the link's connection if it has none. If both ends dialed at once,
@@ -76,9 +77,9 @@ func (l *link) sendFrame(parts [][]byte, buffers []*bufferpool.Buffer, size int,
 	if c := l.connection; c != nil {
 		c.wasUsed.Store(true)
 	}
-	frame := queuedFrame{size: size, partCount: len(parts), buffers: slices.Clone(buffers)}
+	frame := queuedFrame{size: size, partCount: len(parts), bufferCount: len(buffers)}
 	for _, buffer := range buffers {
-		buffer.Retain()
+		l.buffers = append(l.buffers, buffer.Retain())
 	}
 	if delay > 0 {
 		frame.dueTime = time.Now().Add(delay)
@@ -102,6 +103,7 @@ func notifyChannel(channel chan<- struct{}) {
 type writeBatch struct {
 	frames  []queuedFrame
 	parts   [][]byte
+	buffers []*bufferpool.Buffer
 	headers []byte
 	vector  [][]byte
 }
@@ -109,9 +111,9 @@ type writeBatch struct {
 // encode returns each frame's header and parts, without copying any payload.
 func (b *writeBatch) encode() [][]byte {
 	b.headers, b.vector = slices.Grow(b.headers[:0], len(b.frames)*frameHeaderBytes), b.vector[:0]
+	bufferpool.FillAll(b.buffers)
 	parts := b.parts
 	for _, frame := range b.frames {
-		bufferpool.FillAll(frame.buffers)
 		b.headers = appendFrameHeader(b.headers, uint32(frame.size), parts[:frame.partCount])
 		b.vector = append(append(b.vector, b.headers[len(b.headers)-frameHeaderBytes:]), parts[:frame.partCount]...)
 		parts = parts[frame.partCount:]
@@ -125,16 +127,20 @@ func (l *link) takeDueFrames(batch *writeBatch) (nextDueTime time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	frameCount, partCount := 0, 0
+	frameCount, partCount, bufferCount := 0, 0, 0
 	for _, frame := range l.frames {
 		if frame.dueTime.After(now) {
 			nextDueTime = frame.dueTime
 			break
 		}
-		frameCount, partCount = frameCount+1, partCount+frame.partCount
+		frameCount++
+		partCount += frame.partCount
+		bufferCount += frame.bufferCount
 	}
 	batch.frames = append(batch.frames[:0], l.frames[:frameCount]...)
 	batch.parts = append(batch.parts[:0], l.parts[:partCount]...)
+	batch.buffers = append(batch.buffers[:0], l.buffers[:bufferCount]...)
+	l.buffers = slices.Delete(l.buffers, 0, bufferCount)
 	l.frames, l.parts = slices.Delete(l.frames, 0, frameCount), slices.Delete(l.parts, 0, partCount)
 	return nextDueTime
 }
@@ -143,11 +149,11 @@ func (l *link) takeDueFrames(batch *writeBatch) (nextDueTime time.Time) {
 func (l *link) releaseBatch(batch *writeBatch) {
 	clear(batch.parts)
 	clear(batch.vector)
+	bufferpool.ReleaseAll(batch.buffers)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, frame := range batch.frames {
 		l.queuedBytes -= frame.getCharge()
-		bufferpool.ReleaseAll(frame.buffers)
 	}
 }
 
