@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 
@@ -13,17 +12,8 @@ func TestNodeAtNewAddressesIsNamedAndUpdated(t *testing.T) {
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	c.checkCommand("tenant create payments", "", 0, "")
 	stopAppends := c.startAppends("payments")
-	var addressFlags string
-	var listeners []net.Listener
-	for _, name := range []string{"grpc", "http", "peer"} {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		c.requireNoError(err)
-		listeners, addressFlags = append(listeners, listener), addressFlags+fmt.Sprintf(" --%s-address %s", name, listener.Addr())
-	}
+	addressFlags := fmt.Sprintf(" --grpc-address %s --http-address %s --peer-address %s", c.findFreeAddresses(3)...)
 	c.applyToNodes(c.Terminate, 3)
-	for _, listener := range listeners {
-		c.requireNoError(listener.Close())
-	}
 	moved := c.newProcess(strings.Join(c.describeNode(3).Command[1:], " ") + addressFlags)
 	c.requireNoError(moved.Start())
 	t.Cleanup(func() { _ = moved.Wait() })

@@ -5,22 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 func (r *commandRunner) findFreeAddresses(count int) []any {
+	basePort, err := localcluster.FindFreePorts(count, nil)
+	r.requireNoError(err)
 	var addresses []any
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		r.requireNoError(err)
-		defer func() { _ = listener.Close() }()
-		addresses = append(addresses, listener.Addr().String())
+	for index := range count {
+		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", basePort+index))
 	}
 	return addresses
 }

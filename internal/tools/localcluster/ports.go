@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"syscall"
@@ -11,11 +12,38 @@ import (
 
 const (
 	portsPerNode = 3
-	// Free ports are below the ephemeral range, so that no outgoing connection takes the port of
-	// a node while it is down.
-	minFreePort = 10000
-	maxFreePort = 32000
+	minFreePort  = 10000
+	maxPort      = 65535
+	// minCandidateCount is the least number of ports among which concurrent clusters seldom collide.
+	minCandidateCount = 1000
 )
+
+// portRange includes both of its bounds.
+type portRange struct{ first, last int }
+
+// readEphemeralRange returns the ports that the kernel assigns to outgoing connections.
+func readEphemeralRange() portRange {
+	ephemeral := portRange{49152, maxPort} // That of macOS.
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(text), &ephemeral.first, &ephemeral.last)
+	}
+	return ephemeral
+}
+
+// drawBasePort returns the first of portCount random consecutive ports. They are outside ephemeral if that leaves
+// enough, so that no outgoing connection takes the port of a node while it is down.
+func drawBasePort(portCount int, ephemeral portRange) int {
+	lastBasePort, firstUpperPort := maxPort-portCount+1, max(ephemeral.last+1, minFreePort)
+	lowerCount, upperCount := max(ephemeral.first-portCount-minFreePort+1, 0), max(lastBasePort-firstUpperPort+1, 0)
+	if lowerCount+upperCount < minCandidateCount {
+		lowerCount, upperCount = lastBasePort-minFreePort+1, 0
+	}
+	index := rand.IntN(lowerCount + upperCount)
+	if index < lowerCount {
+		return minFreePort + index
+	}
+	return firstUpperPort + index - lowerCount
+}
 
 func formatAddress(port int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
@@ -36,9 +64,10 @@ func checkAddressFree(address string) error {
 
 // FindFreePorts returns the first of portCount consecutive free ports outside reservedAddresses.
 func FindFreePorts(portCount int, reservedAddresses []string) (int, error) {
+	ephemeral := readEphemeralRange()
 search:
 	for range 100 {
-		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-portCount)
+		basePort := drawBasePort(portCount, ephemeral)
 		for port := basePort; port < basePort+portCount; port++ {
 			if address := formatAddress(port); slices.Contains(reservedAddresses, address) || checkAddressFree(address) != nil {
 				continue search
@@ -46,5 +75,5 @@ search:
 		}
 		return basePort, nil
 	}
-	return 0, fmt.Errorf("found no %d consecutive free ports between %d and %d", portCount, minFreePort, maxFreePort)
+	return 0, fmt.Errorf("found no %d consecutive free ports between %d and %d", portCount, minFreePort, maxPort)
 }
