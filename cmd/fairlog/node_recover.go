@@ -18,7 +18,7 @@ func newNodeRecoverCommand() *cobra.Command {
 		Long: `Rebuild every group that has lost its quorum for good, the metadata group included, from the replicas of NODE.
 
 Acknowledged writes that NODE lacks are lost. The disks of the groups' missing nodes are given up, and are
-erased if they return. Power those machines off first: two that still run can go on acknowledging writes.
+quarantined if they return. Power those machines off first: two that still run can go on acknowledging writes.
 Without --accept-data-loss, the command only prints what it would do.`,
 		Example: "  fairlog node recover 3\n  fairlog node recover 3 --accept-data-loss",
 	}

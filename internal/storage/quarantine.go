@@ -69,6 +69,20 @@ func (d dataDirectory) moveContentAside() (destination string, err error) {
 // HasQuarantined reports whether the directory holds content that was moved aside.
 func (s *Store) HasQuarantined() bool { return s.hasQuarantined }
 
+// RefreshQuarantined checks, in the background, whether the operator has removed that content.
+func (s *Store) RefreshQuarantined() {
+	if s.isListingQuarantined || s.isStopped {
+		return
+	}
+	s.isListingQuarantined = true
+	var names []string
+	var err error
+	s.loop.Go(func() { names, err = s.directory.fs.List(s.directory.path) }, func() {
+		s.isListingQuarantined = false
+		s.hasQuarantined = s.hasQuarantined && (err != nil || slices.Contains(names, quarantinedName))
+	})
+}
+
 // DeleteQuarantined removes, in the background, the content that was moved aside, if any.
 func (s *Store) DeleteQuarantined() {
 	if !s.hasQuarantined || s.isStopped {

@@ -76,10 +76,11 @@ type Store struct {
 	lock      io.Closer
 	isStopped bool // Closed or failed.
 
-	identity       Identity
-	lineage        lineageFile
-	history        bootHistory
-	hasQuarantined bool
+	identity             Identity
+	lineage              lineageFile
+	history              bootHistory
+	hasQuarantined       bool
+	isListingQuarantined bool
 
 	durable     manifest // The last durable checkpoint.
 	metadata    []byte   // Of that checkpoint.

@@ -48,6 +48,19 @@ func (s *State) checkRecovery(request *metadatapb.RecoverGroups) *fairlogv1.Fail
 	return nil
 }
 
+// markOmittedMembers sets may_have_lost_appends for each node whose replica the recovery does not use.
+func (s *State) markOmittedMembers(request *metadatapb.RecoverGroups) {
+	for _, lost := range request.Groups {
+		for _, replicaID := range lost.MemberReplicas {
+			if replicaID != lost.SourceReplicaId {
+				updated := proto.CloneOf(findNode(s.nodes, GetNodeID(replicaID)))
+				updated.MayHaveLostAppends = true
+				s.setNode(updated)
+			}
+		}
+	}
+}
+
 // recoverGroups gives every replica of the lost groups a new ID. Their old members thus share no group with the new ones.
 func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64) *fairlogv1.Failure {
 	if failure := s.checkRecovery(request); failure != nil {
@@ -64,6 +77,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		updated.DiskId, updated.FirstReplicaId = LostDiskID, s.allocateID()<<nodeIDBits
 		s.setNode(updated)
 	}
+	s.markOmittedMembers(request)
 	groups := s.buildGroups(s.buildLayout())
 	for _, lost := range request.Groups {
 		groups[lost.Id] = s.buildRecoveringGroup(groups[lost.Id], request.NodeId, lost.SourceReplicaId)

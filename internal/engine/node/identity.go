@@ -114,6 +114,10 @@ func (n *Node) listIdentityProblems() (problems []*fairlogv1.Problem) {
 		addProblem("node_unregistered", "The empty data directory of node %d is not registered yet: %s.",
 			n.id, n.membership.registrationFailure.Message)
 	}
+	if n.retainsQuarantine() {
+		addProblem("quarantine_retained", "The directory quarantined/ of node %d may have appends that a recovery has lost: "+
+			"move it out of the data directory, or delete it.", n.id)
+	}
 	if n.clearance.NeedsSeeds() {
 		addProblem("join_missing", "A copy of node %d's disk from before the cluster grew would serve alone: restart the node with --join.", n.id)
 	}

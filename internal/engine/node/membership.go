@@ -63,10 +63,7 @@ func (n *Node) tickMembership(now time.Duration) {
 	}
 	if n.isTickDue(ticksPerSecond, 0) {
 		n.raiseFormatVersionIfSupported(now)
-	}
-	if !m.cleanedUp && n.isTickDue(ticksPerSecond, 0) && n.isReady() && !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.hasCaughtUp }) {
-		m.cleanedUp = true
-		n.store.DeleteQuarantined()
+		n.maintainQuarantine()
 	}
 }
 

@@ -135,7 +135,7 @@ func TestRecoveryUnderLoadWithAnArchive(t *testing.T) {
 			random := newRandom(seed)
 			sizes := drawSettings(random)
 			sizes.archive = drawArchiveOptions(random)
-			s := newSimulation(random, sizes, nil)
+			s := newSimulation(random, sizes, getTraceWriter())
 			if err := s.runScenario(s.runQuorumLoss); err != nil {
 				t.Fatal(err)
 			}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"testing"
 	"time"
 
@@ -115,6 +113,14 @@ func TestRecoveryRefusesDiscardedPositionAndFencesOldMembers(t *testing.T) {
 			}
 			return s.counts["quarantine"] == 2
 		})
+
+		s.waitFor("the refills", func() bool { return !s.a.hasLostData() && !s.b.hasLostData() })
+		s.advance(3 * time.Second)
+		const quarantinePath = dataDirectory + "/quarantined"
+		s.assertTrue(len(s.a.disk.memory.ListFiles(quarantinePath)) > 0, "node A has deleted the appends that the recovery lost")
+		s.expectProblem(s.a, "quarantine_retained", "quarantined/")
+		mustSucceed(s.a.disk.memory.Remove(quarantinePath))
+		s.waitFor("the end of the problem", func() bool { return len(s.a.process.engine.GetReport().Problems) == 0 })
 	})
 }
 
@@ -261,12 +267,8 @@ func TestRecoveryUnderLoad(t *testing.T) {
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			var trace io.Writer
-			if *isTracing {
-				trace = os.Stdout
-			}
 			random := newRandom(seed)
-			s := newSimulation(random, drawSettings(random), trace)
+			s := newSimulation(random, drawSettings(random), getTraceWriter())
 			if err := s.runScenario(s.runQuorumLoss); err != nil {
 				t.Fatal(err)
 			}

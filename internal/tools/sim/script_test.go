@@ -21,6 +21,13 @@ import (
 
 var isTracing = flag.Bool("trace-simulation", false, "print the events of scripted simulations")
 
+func getTraceWriter() io.Writer {
+	if *isTracing {
+		return os.Stdout
+	}
+	return nil
+}
+
 const (
 	// checkScript is the check of a script's own assertions.
 	checkScript   Check = "script"
@@ -65,11 +72,7 @@ func runScriptWith(t *testing.T, sizes settings, body func(s *script)) {
 func runBareScript(t *testing.T, sizes settings, body func(s *script)) {
 	t.Helper()
 	t.Parallel()
-	var trace io.Writer
-	if *isTracing {
-		trace = os.Stdout
-	}
-	s := &script{simulation: newSimulation(newRandom(1), sizes, trace), t: t}
+	s := &script{simulation: newSimulation(newRandom(1), sizes, getTraceWriter()), t: t}
 	if err := s.runScenario(func() {
 		body(s)
 		s.finishRun()

@@ -275,8 +275,10 @@ type Node struct {
 	DiskId uint64 `protobuf:"varint,7,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Replica IDs of this node below this value belong to earlier disks.
 	FirstReplicaId uint64 `protobuf:"varint,8,opt,name=first_replica_id,json=firstReplicaId,proto3" json:"first_replica_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A recovery has rebuilt one of the node's groups from another node, so an earlier directory can have lost appends.
+	MayHaveLostAppends bool `protobuf:"varint,9,opt,name=may_have_lost_appends,json=mayHaveLostAppends,proto3" json:"may_have_lost_appends,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -363,6 +365,13 @@ func (x *Node) GetFirstReplicaId() uint64 {
 		return x.FirstReplicaId
 	}
 	return 0
+}
+
+func (x *Node) GetMayHaveLostAppends() bool {
+	if x != nil {
+		return x.MayHaveLostAppends
+	}
+	return false
 }
 
 // Group lists replica IDs. A replica ID is counter << 16 | node ID, and is never reused.
@@ -890,11 +899,13 @@ func (x *Tombstone) GetGroupId() uint32 {
 	return 0
 }
 
-// DeletedName has the highest end offset of the deleted tenants of one name.
+// DeletedName has the highest end offset of the deleted tenants whose names have a hash from name_hash to
+// name_hash + hash_span.
 type DeletedName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NameHash      uint64                 `protobuf:"fixed64,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	HashSpan      uint64                 `protobuf:"varint,3,opt,name=hash_span,json=hashSpan,proto3" json:"hash_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +950,13 @@ func (x *DeletedName) GetNameHash() uint64 {
 func (x *DeletedName) GetEndOffset() uint64 {
 	if x != nil {
 		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *DeletedName) GetHashSpan() uint64 {
+	if x != nil {
+		return x.HashSpan
 	}
 	return 0
 }
@@ -3025,7 +3043,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0eid_reservation\x18) \x01(\v2\x1f.fairlog.metadata.IDReservationR\ridReservation\x126\n" +
 	"\berasures\x18* \x01(\v2\x1a.fairlog.metadata.ErasuresR\berasures\x12(\n" +
 	"\x10archive_node_ids\x18+ \x03(\rR\x0earchiveNodeIds\x12)\n" +
-	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\"\xca\x02\n" +
+	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\"\xfd\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -3034,7 +3052,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12>\n" +
 	"\tlifecycle\x18\x06 \x01(\x0e2 .fairlog.metadata.Node.LifecycleR\tlifecycle\x12\x17\n" +
 	"\adisk_id\x18\a \x01(\x04R\x06diskId\x12(\n" +
-	"\x10first_replica_id\x18\b \x01(\x04R\x0efirstReplicaId\"2\n" +
+	"\x10first_replica_id\x18\b \x01(\x04R\x0efirstReplicaId\x121\n" +
+	"\x15may_have_lost_appends\x18\t \x01(\bR\x12mayHaveLostAppends\"2\n" +
 	"\tLifecycle\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -3087,11 +3106,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tTombstone\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"I\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"f\n" +
 	"\vDeletedName\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\"T\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1b\n" +
+	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"T\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +

@@ -107,6 +107,7 @@ func (m *Node) CloneVT() *Node {
 	r.Lifecycle = m.Lifecycle
 	r.DiskId = m.DiskId
 	r.FirstReplicaId = m.FirstReplicaId
+	r.MayHaveLostAppends = m.MayHaveLostAppends
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +282,7 @@ func (m *DeletedName) CloneVT() *DeletedName {
 	r := new(DeletedName)
 	r.NameHash = m.NameHash
 	r.EndOffset = m.EndOffset
+	r.HashSpan = m.HashSpan
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1467,6 +1469,16 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveLostAppends {
+		i--
+		if m.MayHaveLostAppends {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.FirstReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstReplicaId))
 		i--
@@ -2031,6 +2043,11 @@ func (m *DeletedName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HashSpan != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashSpan))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.EndOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndOffset))
@@ -4343,6 +4360,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.FirstReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstReplicaId))
 	}
+	if m.MayHaveLostAppends {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4550,6 +4570,9 @@ func (m *DeletedName) SizeVT() (n int) {
 	}
 	if m.EndOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndOffset))
+	}
+	if m.HashSpan != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HashSpan))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6342,6 +6365,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostAppends", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLostAppends = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7701,6 +7744,25 @@ func (m *DeletedName) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashSpan", wireType)
+			}
+			m.HashSpan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashSpan |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13296,6 +13358,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostAppends", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLostAppends = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14667,6 +14749,25 @@ func (m *DeletedName) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashSpan", wireType)
+			}
+			m.HashSpan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashSpan |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
