@@ -52,9 +52,11 @@ func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
 	runner.checkCommand("append payments", "a\nb\n", 0, "")
 	runner.checkCommand("tenant delete payments --yes", "", 0, "")
 	runner.checkCommand("tenant create payments", "", 0, "")
-	for _, text := range []string{"c", "d", "e", "f"} {
-		runner.checkCommand("append payments", text, 0, "")
-	}
+	runner.checkCommand("append payments --expected-offset 0", "c", 0, "")
+	runner.checkCommand("append payments --expected-offset 1", "stale", exitFailure, "deleted and created again")
+	runner.checkCommand("append payments --expected-offset 1 --log-epoch 1", "d", 0, "")
+	runner.checkCommand("append payments", "e", 0, "")
+	runner.checkCommand("append payments --expected-offset 3", "f", 0, "")
 	for _, commandLine := range []string{"read payments --offset 2", "tail payments -n 1 --offset 1", "trim payments 2 --yes"} {
 		runner.checkCommand(commandLine, "", exitFailure, "deleted and created again")
 	}

@@ -146,6 +146,10 @@ func (op *operation) checkConditions() bool {
 		op.refuseConfirmed(failure)
 		return false
 	}
+	if t.isExpectedOffsetAmbiguous(request) {
+		op.refuseConfirmed(metadata.RefuseAmbiguousOffset(t.record, request.ExpectedOffset))
+		return false
+	}
 	if failure := t.checkSpace(op); failure != nil {
 		op.refuse(failure)
 		return false
@@ -163,6 +167,9 @@ func (op *operation) assignOffsets() record.Append {
 		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
 	}
 	t.advanceEnd(&envelope)
+	if request.Pipeline != nil {
+		request.Pipeline.EndOffset = t.endOffset
+	}
 	return envelope
 }
 

@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
 // checkPosition refuses an offset that follows records which were read in logEpoch and then discarded.
@@ -28,4 +29,15 @@ func (t *tenant) checkPosition(logEpoch, offset uint64) *fairlogv1.Failure {
 			"otherwise resume at offset %[2]d", offset, endOffset, failure.LogEpoch)
 	}
 	return failure
+}
+
+// isExpectedOffsetAmbiguous reports whether request's expected offset may come from a deleted tenant of the same name.
+// An append that follows its predecessor, or the last one of its own stream, is known to be about the present log.
+func (t *tenant) isExpectedOffsetAmbiguous(request *nodeapi.Append) bool {
+	if request.ExpectedOffset == 0 || request.LogEpoch != 0 || len(request.AfterKey) > 0 {
+		return false
+	}
+	pipeline := request.Pipeline
+	continuesStream := pipeline != nil && pipeline.HasOneClient && pipeline.EndOffset == request.ExpectedOffset
+	return !continuesStream && request.ExpectedOffset <= t.record.AmbiguousEndOffset
 }

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -44,4 +45,29 @@ func TestOnlyPositionsPastTheEndOfTheirEpochAreRefused(t *testing.T) {
 	expectOutcome(t, "POSITION_DISCARDED", appendAtEnd(oldEpoch))
 	expectOutcome(t, "POSITION_DISCARDED", appendAtEnd(0))
 	expectOutcome(t, "stored", appendAtEnd(newEpoch))
+}
+
+func TestBareExpectedOffsetOfADeletedLogIsRefused(t *testing.T) {
+	f := leadertest.New(t, "a")
+	cluster := f.Metadata.Snapshot().CloneVT()
+	cluster.Tenants[0].AmbiguousEndOffset = 3
+	f.Metadata.Restore(cluster)
+	appendAt := func(offset uint64, changes ...func(*nodeapi.Append)) *attempt {
+		defer f.Commit()
+		return submitAppend(f, "a", fmt.Sprint(offset), append(changes, func(request *nodeapi.Append) {
+			request.HasExpectedOffset, request.ExpectedOffset = true, offset
+		})...)
+	}
+	setPipeline := func(pipeline *nodeapi.Pipeline) func(*nodeapi.Append) {
+		return func(request *nodeapi.Append) { request.Pipeline = pipeline }
+	}
+	useStream, useForwarder := setPipeline(&nodeapi.Pipeline{HasOneClient: true}), setPipeline(&nodeapi.Pipeline{})
+	expectOutcome(t, "stored", appendAt(0, useStream))
+	expectOutcome(t, "POSITION_DISCARDED", appendAt(1), appendAt(1, setPipeline(&nodeapi.Pipeline{HasOneClient: true})))
+	expectOutcome(t, "stored", appendAt(1, useStream))
+	expectOutcome(t, "duplicate", appendAt(1))
+	expectOutcome(t, "stored", appendAt(2, useForwarder, setAfterKey("1")))
+	expectOutcome(t, "POSITION_DISCARDED", appendAt(3, useStream), appendAt(3, useForwarder))
+	expectOutcome(t, "stored", appendAt(3, func(request *nodeapi.Append) { request.LogEpoch = metadata.FirstLogEpoch }))
+	expectOutcome(t, "stored", appendAt(4))
 }

@@ -122,6 +122,9 @@ type Pipeline struct {
 	// LastIneffectiveID is the highest RequestID that may have failed or been a duplicate.
 	LastIneffectiveID uint64
 	LogID             uint64 // That the last append was routed to.
+	EndOffset         uint64 // Of the last proposed append.
+	// HasOneClient is set, before the first append, unless the stream carries appends that a node forwards.
+	HasOneClient bool
 }
 
 // MarkIneffective raises LastIneffectiveID to requestID.

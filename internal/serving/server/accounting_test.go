@@ -271,3 +271,24 @@ func TestDuplicatesOnASharedStreamDelayOnlyTheirTenant(t *testing.T) {
 		t.Errorf("results = %v, expected only that of the other tenant", results)
 	}
 }
+
+// The race detector fails this test if a metadata change rewrites what the sender of results reads.
+func TestDuplicatesOnASharedStreamAreChargedDuringMetadataChanges(t *testing.T) {
+	const duplicateCount = 100
+	f := startFixture(t)
+	stream, state := must(f.leader.log.AppendStream(f.admin)), f.leader.metadata
+	sendBatch(stream, newAppend("alpha", "key", "x"))
+	initialWork := f.getLeaderAccount("alpha").GetTotalWork()
+	for range duplicateCount {
+		must(0, stream.Send(&fairlogv1.AppendBatch{Appends: []*fairlogv1.AppendRequest{newAppend("alpha", "key", "x")}}))
+		cluster := state.Snapshot()
+		cluster.Version++
+		state.Restore(cluster)
+	}
+	for resultCount := 0; resultCount < duplicateCount; {
+		resultCount += len(must(stream.Recv()).Results)
+	}
+	if actual := f.getLeaderAccount("alpha").GetTotalWork() - initialWork; actual < duplicateCount*gate.UnstoredWork {
+		t.Errorf("work = %v, expected at least %v", actual, duplicateCount*gate.UnstoredWork)
+	}
+}

@@ -41,7 +41,7 @@ type appendSubmitter struct {
 	timestamp     timestamppb.Timestamp
 }
 
-// streamTenant is a tenant that the stream's token covers.
+// streamTenant is a tenant that the stream's token covers. The sender of results reads its account, which never changes.
 type streamTenant struct {
 	id              uint64
 	metadataVersion uint64 // At which id was looked up.
@@ -205,14 +205,15 @@ func (s *appendSubmitter) findTenant(encoded *encodedAppend, metadataVersion uin
 	if failure != nil {
 		return nil, failure
 	}
-	if cached == nil {
+	if account := s.server.gate.GetAccount(tenant.Id); cached == nil || cached.account != account {
 		if len(s.tenants) >= maxCachedTenantCount {
 			clear(s.tenants)
 		}
-		cached = &streamTenant{lastRefusedID: s.lastRefusedID}
+		cached = &streamTenant{id: tenant.Id, account: account, lastRefusedID: s.lastRefusedID}
+		cached.pipeline.HasOneClient = s.stream.caller.NodeID == 0
 		s.tenants[tenant.Name] = cached
 	}
-	cached.id, cached.metadataVersion, cached.account = tenant.Id, metadataVersion, s.server.gate.GetAccount(tenant.Id)
+	cached.metadataVersion = metadataVersion
 	return cached, nil
 }
 

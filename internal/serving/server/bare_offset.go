@@ -33,13 +33,7 @@ func (s *Server) checkBareOffset(ctx context.Context, tenantID, logEpoch, offset
 	if offset > tenant.GetAmbiguousEndOffset() || c.connection.lastPages.hasOffset(tenantID, offset) {
 		return nil
 	}
-	logEpoch = metadata.GetLogEpoch(tenant)
-	failure := fairlogv1.NewRefusal(fairlogv1.Reason_POSITION_DISCARDED,
-		"offset %d is ambiguous without a log_epoch: tenant %q was deleted and created again. If the offset was obtained "+
-			"after that, send tenant_id %d and log_epoch %d (--log-epoch); otherwise start again at offset 0",
-		offset, tenant.Name, tenant.Id, logEpoch)
-	failure.LogEpoch = logEpoch
-	return failure
+	return metadata.RefuseAmbiguousOffset(tenant, offset)
 }
 
 // recordPage lets the caller's connection use the offsets of bounds without a log_epoch.
