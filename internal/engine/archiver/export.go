@@ -31,7 +31,7 @@ func (e *keyExport) findSinceTime() (sinceTime int64, hasKeys bool) {
 	switch {
 	case e.log.Phase == groupstate.Importing: // Its keys arrive in any order, so they are all exported afterwards.
 		return 0, false
-	case e.from.KeyTime == 0:
+	case e.from.KeyTime == 0 && e.log.GetArchive().FenceTime != 0: // The log may be older than its archive.
 		return 0, true
 	case e.log.Start.Offset > e.from.End.Offset:
 		return min(e.from.End.PreviousCommitTime, e.from.KeyTime), true

@@ -92,6 +92,9 @@ func (t *tenant) ensureLog() {
 		if t.keyHasher != nil {
 			t.term.next.draft.Commands = t.term.next.draft.Commands.SetKeyHasher(t.logID, t.keyHasher)
 		}
+		if t.phase == groupstate.Active && t.set.metadata.GetArchiveID() != "" { // The log then tracks its fences.
+			t.term.next.draft.Commands = t.term.next.draft.Commands.AddPack(t.logID, groupstate.Progress{})
+		}
 	}
 }
 
