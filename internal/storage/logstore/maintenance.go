@@ -16,11 +16,10 @@ type maintenanceState struct {
 	writtenBytes  uint64
 	unsortedBytes uint64 // As of the last plan.
 	// unsortedReadCount counts the disk operations of reads in the WAL since the last plan. The last one began at readPosition.
-	unsortedReadCount   int
-	readPosition        uint64
-	isSortingForReaders bool
-	timerNumber         uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
-	timerCount          uint64
+	unsortedReadCount int
+	readPosition      uint64
+	timerNumber       uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
+	timerCount        uint64
 }
 
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
@@ -78,13 +77,6 @@ func (s *Store) recordUnsortedRead(batches []batch) {
 // recordScanHits withdraws that request while the shared scan saves more disk operations than readers pay for.
 func (s *Store) recordScanHits(hitCount int) {
 	s.maintenance.unsortedReadCount = max(s.maintenance.unsortedReadCount-hitCount, 0)
-}
-
-// isWorthRetrying reports whether a planned read for an upload should wait until compaction has sorted its appends.
-// Its scattered reads would take the disk from that compaction and from sorts, which leaves more runs unsorted.
-func (s *Store) isWorthRetrying(request *readRequest) bool {
-	isUnsorted := len(request.batches) > 0 && !isCompacted(request.batches[0].fragments[0].position)
-	return request.destination != nil && isUnsorted && s.maintenance.isSortingForReaders
 }
 
 func (s *Store) planMaintenance() {
@@ -152,12 +144,10 @@ func (s *Store) startCompaction(sources []*table, inputs []tableInput, plan main
 	if task.isOptional = plan.isOptional; plan.isForReaders {
 		priority = pacer.OverdueMerge
 	}
-	s.maintenance.isSortingForReaders = plan.isForReaders
 	s.runCompaction(priority, task, s.continueMaintenance)
 }
 
 func (s *Store) continueMaintenance(lastError error) {
-	s.maintenance.isSortingForReaders = false
 	if lastError != nil {
 		s.scheduleMaintenance()
 	} else {

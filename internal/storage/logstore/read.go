@@ -78,7 +78,6 @@ func (s *Store) ReadForCopy(logID, offset, endOffset uint64, maxBytes int, done 
 }
 
 // ReadForUpload is ReadForCopy with a maxBytes of len(destination). data is in destination unless it is one larger append.
-// It also fails with ErrBusy while the appends wait for a running compaction.
 func (s *Store) ReadForUpload(logID, offset, endOffset uint64, destination []byte, done func(data []byte, err error)) {
 	s.copies.startRead(&readRequest{
 		log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: len(destination), destination: destination, done: done,

@@ -180,9 +180,6 @@ func (r *readScheduler) planRead(request *readRequest) {
 		s.pacer.Charge(r.getPriority(request), files.indexCost)
 		request.chargeFlow(files.indexCost)
 		request.batches = batches
-		if s.isWorthRetrying(request) {
-			request.err, request.batches = ErrBusy, nil
-		}
 		if !s.joinScan(request, func() { r.planRead(request) }) {
 			s.recordUnsortedRead(batches)
 			r.startPlannedRead(request)
