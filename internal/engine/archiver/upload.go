@@ -102,7 +102,7 @@ func (u *upload) start() {
 			continue
 		}
 		t.isUploading[u.kind], u.parts = true, append(u.parts, p)
-		u.reservedBytes = min(u.reservedBytes+u.kind.estimatePendingBytes(t.log), u.getObjectBytes())
+		u.reservedBytes = min(u.reservedBytes+u.kind.estimatePendingBytes(t.log), u.getLimitBytes())
 	}
 	if len(u.parts) == 0 {
 		return
@@ -112,7 +112,16 @@ func (u *upload) start() {
 	u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, u.startNextPart)
 }
 
-func (u *upload) getFreeBytes() int { return u.getObjectBytes() - u.contentBytes }
+// getLimitBytes returns the size at which the object takes no more appends. A pack waits for one small disk read
+// after another, so all of maxUploadCount packs must fit in the memory of uploads.
+func (u *upload) getLimitBytes() int {
+	if u.kind == kindPack {
+		return u.config.MemoryBytes / 2 / maxUploadCount
+	}
+	return u.getObjectBytes()
+}
+
+func (u *upload) getFreeBytes() int { return u.getLimitBytes() - u.contentBytes }
 
 func (u *upload) startNextPart() {
 	switch {
