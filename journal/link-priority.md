@@ -53,6 +53,9 @@ sent it 40 MB/s, its pings took over a second, and the groups that it led lost t
 | Before, one run | 1,249 | 2,295 | 964 | 7 |
 | After, on two sets of machines | 98; 327 | 0; 0 | 0; 0 | 3; 2 |
 
+Wrong guess: that one ping shows whether the other follower has a queue. In a run without a fault, a machine that lost 1.5 cores to steal time had queues of 30 to 160 ms to both
+peers in turn. As a leader it left both healthy followers behind, in different groups, and handed off only after 30 s. The other follower must now have had no queue for 3 s.
+
 ## Growth of the window
 The added pings made the simulator's catch-up test fail with 24 ms. Its trace showed an old fault: the window grew by the ratio of the limit to the round's *lowest* delay, and the first
 ping of a burst sees no queue. It swung between 105 and 427 KiB. Growth by the highest delay gives 10 to 13 ms in the three link tests, and 10 ms instead of 56 in the inbound one.
