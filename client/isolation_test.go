@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,6 +56,26 @@ func TestAppendsBeyondTheWindowWaitInTheClient(t *testing.T) {
 	requireNoError(t, <-first)
 	requireNoError(t, <-second)
 	requireEqual(t, "keys that waited", cluster.getStoredKeys("a")[2:], []string{"first", "second"})
+}
+
+func TestTenantsThatStartTogetherShareTheirInitialWindows(t *testing.T) {
+	cluster := startCluster(t)
+	c, ctx := cluster.newClient(client.Config{Retry: client.RetryPolicy{Timeout: time.Hour}}), newContext(t)
+	const tenantCount, appendsPerTenant, borrowedCount = 10, 4, 9 // 9 appends of 60 KB exceed two initial windows.
+	for index := range tenantCount {
+		cluster.createTenant(fmt.Sprint("flood-", index), 1)
+		requireNoError(t, c.LoadRoutes(ctx, fmt.Sprint("flood-", index)))
+	}
+	cluster.injectFaults(slices.Repeat([]fault{{dropResult: true}}, tenantCount*appendsPerTenant+1)...)
+	for index := range tenantCount * appendsPerTenant {
+		tenant := fmt.Sprint("flood-", index/appendsPerTenant)
+		startAppend(ctx, c, client.AppendRequest{Tenant: tenant, Records: [][]byte{make([]byte, 60000)}})
+	}
+	startAppend(ctx, c, newRequest("a", "last"))
+	for len(cluster.getStoredKeys("a")) == 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	requireEqual(t, "requests at the leader", len(cluster.getRequests()), tenantCount+borrowedCount+1)
 }
 
 func TestLastAttemptsAtASilentLeaderDoNotFillTheWindow(t *testing.T) {

@@ -61,6 +61,7 @@ type call struct {
 	chargedBytes   int // Acquired from buffer.
 	buffer         *fairpool.Holder
 	isBehindWindow bool // Its last dispatch found the window full.
+	isBorrowed     bool // While isInWindow: it counts in Client.borrowedBytes.
 	isInWindow     bool
 
 	done           func(AppendResult, error)

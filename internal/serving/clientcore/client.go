@@ -42,6 +42,7 @@ type Client struct {
 	finishedCalls callList      // Delivered by unlockAndDeliver.
 	streamToWake  *appendStream // Woken by unlockAndDeliver, because waking a goroutine can take a system call.
 	streamCount   int           // Of open append streams.
+	borrowedBytes int           // See maxBorrowedBytes.
 	heldBytes     int           // Cost of the point appends that wait in holds and windows.
 	openedWindows []*window     // Filled by unlockAndDeliver.
 	sweepTimer    *time.Timer

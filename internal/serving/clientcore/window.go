@@ -12,6 +12,9 @@ const (
 	windowLifetime = time.Second
 	// maxWindowWait is the wait at which a tenant counts as throttled, and not as keeping the node busy.
 	maxWindowWait = time.Second
+	// maxBorrowedBytes limits what all tenants of a client have at their leaders beyond the windows that results have
+	// opened. A thousand floods that start together would otherwise send a thousand initial windows at once.
+	maxBorrowedBytes = 2 * fairlogv1.InitialWindowBytes
 	// windowRetryDelay is the retry hint of an append that its window refuses.
 	windowRetryDelay = 100 * time.Millisecond
 )
@@ -23,14 +26,20 @@ type window struct {
 	limitBytes int
 	usedBytes  int
 	grantTime  time.Duration
-	isGranted  bool // limitBytes is not the initial window.
+	isGranted  bool // The leader has replaced the initial window.
+	mayBorrow  bool // The leader has granted no less than the initial window so far.
 	isOpened   bool // In Client.openedWindows.
 	nextCall   *call
 	calls      callList
 }
 
-func (w *window) hasRoom(call *call) bool {
+func (w *window) hasOwnRoom(call *call) bool {
 	return w.usedBytes == 0 || w.usedBytes+call.costBytes <= w.limitBytes
+}
+
+func (w *window) hasRoom(call *call) bool {
+	fitsInitialWindow := w.mayBorrow && w.usedBytes+call.costBytes <= fairlogv1.InitialWindowBytes
+	return w.hasOwnRoom(call) || fitsInitialWindow && w.client.borrowedBytes < maxBorrowedBytes
 }
 
 // applyResult sets the window from the result of call. It at most doubles in a round trip, and shrinks
@@ -38,11 +47,14 @@ func (w *window) hasRoom(call *call) bool {
 func (w *window) applyResult(call *call, result *fairlogv1.AppendResult) {
 	switch {
 	case result.Failure.GetReason() == fairlogv1.Reason_THROTTLED:
-		w.limitBytes = 0
+		w.limitBytes, w.mayBorrow = 0, false
 	case result.Failure == nil && !result.Duplicate:
-		w.limitBytes = min(cmp.Or(int(result.WindowBytes), fairlogv1.InitialWindowBytes), w.limitBytes+call.costBytes)
+		grantedBytes := cmp.Or(int(result.WindowBytes), fairlogv1.InitialWindowBytes)
+		w.limitBytes = min(grantedBytes, w.limitBytes+call.costBytes)
+		w.mayBorrow = w.mayBorrow && grantedBytes >= fairlogv1.InitialWindowBytes
 	}
-	w.grantTime, w.isGranted = w.client.now, w.limitBytes != fairlogv1.InitialWindowBytes
+	isOpening := w.mayBorrow && w.limitBytes < fairlogv1.InitialWindowBytes
+	w.grantTime, w.isGranted = w.client.now, !isOpening && w.limitBytes != fairlogv1.InitialWindowBytes
 }
 
 // enterWindow reports whether a detached point append may be sent. Otherwise it waits, or has been refused.
@@ -50,10 +62,13 @@ func (c *Client) enterWindow(call *call) bool {
 	w := &call.tenant.window
 	if w.client == nil || w.usedBytes == 0 && c.now-w.grantTime > windowLifetime {
 		w.client, w.calls.TotalBytes = c, &c.heldBytes
-		w.limitBytes, w.isGranted = fairlogv1.InitialWindowBytes, false
+		w.limitBytes, w.isGranted, w.mayBorrow = 0, false, true
 	}
 	oldest := w.calls.GetFirst()
 	if (oldest == nil || call == w.nextCall) && w.hasRoom(call) {
+		if call.isBorrowed = !w.hasOwnRoom(call); call.isBorrowed {
+			c.borrowedBytes += call.costBytes
+		}
 		w.usedBytes += call.costBytes
 		call.isInWindow = true
 		return true
@@ -75,7 +90,9 @@ func (c *call) leaveWindow() {
 	}
 	w := &c.tenant.window
 	c.isInWindow = false
-	w.usedBytes -= c.costBytes
+	if w.usedBytes -= c.costBytes; c.isBorrowed {
+		w.client.borrowedBytes -= c.costBytes
+	}
 	if !w.calls.IsEmpty() && !w.isOpened {
 		w.isOpened = true
 		w.client.openedWindows = append(w.client.openedWindows, w)
