@@ -17,10 +17,6 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// maxLockSpinCount lets a goroutine outwait a batch's critical section. sync.Mutex parks it sooner,
-// which slows the appends that bypass the inboxes, such as a Writer's. See journal/sdk-batching.md.
-const maxLockSpinCount = 20000
-
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	config    Config
@@ -122,13 +118,7 @@ func (c *Client) lock() { c.lockAt(time.Since(c.startTime)) }
 
 // lockAt is lock for a caller that has just read the clock.
 func (c *Client) lockAt(now time.Duration) {
-	isLocked := false
-	for spinCount := 0; !isLocked && spinCount < maxLockSpinCount; spinCount++ {
-		isLocked = c.mutex.TryLock()
-	}
-	if !isLocked {
-		c.mutex.Lock()
-	}
+	c.mutex.Lock()
 	c.now = max(c.now, now)
 }
 
