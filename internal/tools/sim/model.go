@@ -45,6 +45,7 @@ type tenant struct {
 	isDeleted      bool // Its deletion has been requested.
 	isGone         bool // Its deletion has been acknowledged, or its name is in use again.
 	hasLostAppends bool // In a recovery.
+	expectsChain   bool // The last recovery is expected to keep archived appends that its survivor lacks.
 
 	appends            []*storedAppend
 	endOffset, endByte uint64
@@ -62,6 +63,7 @@ type key struct {
 	firstSentTime int64
 	stored        *storedAppend
 	isResolving   bool   // A ResolveKey has been sent.
+	wasDiscarded  bool   // By a recovery.
 	fenceToken    uint64 // The newest that a ResolveKey has returned.
 }
 
@@ -118,6 +120,9 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	if s.model.hasSoleVoters && s.metadata.GetTenant(t.id).GetGroupId() != s.model.applyingGroupID {
 		s.deferAppend(t, envelope)
 		return
+	}
+	if t.expectsChain {
+		s.discardUnadoptedChain(t, envelope.FirstOffset)
 	}
 	if index := t.findAppendIndex(envelope.FirstOffset); index < len(t.appends) {
 		if !t.appends[index].isEqual(&s.model, &envelope) {

@@ -65,7 +65,7 @@ func (s *script) expectReportedLoss(keptOffset uint64) {
 	firstEpochID := s.metadata.GetNextID()
 	plan, failure := s.surveyCluster().PlanRecovery(s.c.id)
 	s.assertTrue(failure == nil, "failure of PlanRecovery = %v", failure)
-	s.tenant.discardAppendsFrom(keptOffset)
+	s.discardAppendsFrom(s.tenant, keptOffset)
 	s.recoverLostGroups()
 	s.appendRecords(10)
 	s.readFrom(s.findLeader(s.metadata.GetTenant(s.tenant.id).GroupId), discarded).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
@@ -141,18 +141,5 @@ func TestRecoveryBeginsAnEpochIfTheEndOfAMoveIsLostWithTheMetadata(t *testing.T)
 				s.expectReportedLoss(keptOffset)
 			})
 		})
-	}
-}
-
-func (t *tenant) discardAppendsFrom(offset uint64) {
-	keptCount := t.findAppendIndex(offset)
-	for _, lost := range slices.Backward(t.appends[keptCount:]) {
-		w := lost.attempt.write
-		t.endOffset, t.endByte = lost.FirstOffset, lost.FirstByte
-		w.key.stored, w.key.isResolving, w.isAbandoned = nil, true, true
-	}
-	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
-	for _, k := range t.keys {
-		k.fenceToken = 0
 	}
 }

@@ -59,7 +59,8 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
-			t.discardAppendsFrom(s.findRecoveredEnd(m.process, record))
+			s.discardAppendsFrom(t, s.findRecoveredEnd(m.process, record))
+			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(record.LogId)
 		}
 	}
 }
@@ -133,9 +134,12 @@ func TestRecoveryKeepsEntriesThatTheSurvivorHasNotApplied(t *testing.T) {
 		s.advance(2 * time.Second)
 		logID := s.metadata.GetTenant(s.tenant.id).LogId
 		s.assertTrue(s.c.process.store.Logs.GetEndOffset(logID) < acknowledgedOffset, "node C has applied the last append")
+		appliedOffset := s.c.process.store.Logs.GetEndOffset(logID)
 		s.recoverLostGroups()
 		s.appendRecords(1)
-		actual := s.c.process.store.Logs.GetEndOffset(logID)
+		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+		s.assertTrue(actual == appliedOffset, "the first epoch ends at offset %d, expected %d", actual, appliedOffset)
+		actual = s.c.process.store.Logs.GetEndOffset(logID)
 		s.assertTrue(actual == acknowledgedOffset+1, "the log ends at offset %d, expected %d", actual, acknowledgedOffset+1)
 	})
 }
