@@ -113,22 +113,15 @@ func identifyPayload(record *fairlogv1.Record) uint64 {
 	return payload
 }
 
-// getFinalCommitTime returns 0 for a commit time in the future, which the cluster corrects later.
-func getFinalCommitTime(record *fairlogv1.Record) int64 {
-	if commitTime := record.CommitTime.AsTime(); time.Until(commitTime) < time.Minute {
-		return commitTime.UnixNano()
-	}
-	return 0
-}
-
 // summarizeRecords compares every byte of records with the payloads, and returns their runs.
 func summarizeRecords(records []*fairlogv1.Record) []history.RecordRun {
+	futureTime := time.Now().Add(time.Minute)
 	var runs []history.RecordRun
 	for _, record := range records {
 		run := history.RecordRun{
 			Offset: record.Offset, Count: 1, DataBytes: len(record.Data),
 			Key: parseKey(record.IdempotencyKey + string(record.BinaryIdempotencyKey)), Payload: identifyPayload(record),
-			CommitTime:        getFinalCommitTime(record),
+			CommitTime: record.CommitTime.AsTime().UnixNano(), IsFutureDated: record.CommitTime.AsTime().After(futureTime),
 			AppendFirstOffset: record.AppendFirstOffset, AppendRecordCount: record.AppendRecordCount,
 		}
 		if len(runs) > 0 {

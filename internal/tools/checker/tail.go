@@ -35,7 +35,8 @@ func (s *session) newTailCursor(routeName string) *tailCursor {
 func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, next client.Position, err error) error {
 	// A survivor that missed the last commit cannot vouch for it. As in sendRequest, the offset stays valid.
 	failure, position := client.GetFailure(err), c.positions[tenant]
-	if failure.GetReason() == fairlogv1.Reason_POSITION_DISCARDED && failure.LogEpoch > max(position.LogEpoch, metadata.FirstLogEpoch) {
+	hasNewEpoch := failure.GetLogEpoch() > max(position.LogEpoch, metadata.FirstLogEpoch)
+	if failure.GetReason() == fairlogv1.Reason_POSITION_DISCARDED && hasNewEpoch && position.Offset > failure.EndOffset {
 		c.positions[tenant] = client.Position{LogEpoch: failure.LogEpoch, Offset: position.Offset}
 		return errTailRepositioned
 	}

@@ -77,9 +77,12 @@ func (c *Cluster) RunSecondProcess(ctx context.Context, nodeID uint32, dataDirec
 	if err != nil {
 		return err.Error()
 	}
+	c.mutex.Lock()
+	seeds := c.formatSeeds() // Every other node in the original command can have been removed since.
+	c.mutex.Unlock()
 	anyPort := formatAddress(0)
 	arguments := append(slices.Clone(n.description.Command), "--data-dir", dataDirectory, "--runtime-dir", c.getPath("second-runtime"),
-		"--grpc-address", anyPort, "--http-address", anyPort, "--peer-address", anyPort)
+		"--grpc-address", anyPort, "--http-address", anyPort, "--peer-address", anyPort, "--join", seeds)
 	output, err := exec.CommandContext(ctx, arguments[0], arguments[1:]...).CombinedOutput()
 	return fmt.Sprintf("%s%v", output, err)
 }

@@ -77,17 +77,14 @@ func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
 
 func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	nodeID := strconv.Itoa(int(nodeSpec.ID))
-	var command, peerAddresses []string
+	var command []string
 	for _, argument := range c.wrapper {
 		command = append(command, strings.ReplaceAll(argument, "{id}", nodeID))
-	}
-	for _, peer := range c.spec.Nodes {
-		peerAddresses = append(peerAddresses, peer.PeerAddress)
 	}
 	command = append(command, c.options.Binary, "serve", "--node-id", nodeID,
 		"--data-dir", c.getDataDirectory(nodeSpec.ID), "--cluster-key-file", c.getPath(keyFileName),
 		"--grpc-address", nodeSpec.GRPCAddress, "--http-address", nodeSpec.HTTPAddress,
-		"--peer-address", nodeSpec.PeerAddress, "--join", strings.Join(peerAddresses, ","))
+		"--peer-address", nodeSpec.PeerAddress, "--join", c.formatSeeds())
 	addIf := func(condition bool, arguments ...string) {
 		if condition {
 			command = append(command, arguments...)
@@ -219,4 +216,13 @@ func readLogTail(path string) string {
 	_, _ = file.Seek(-logTailBytes, io.SeekEnd) // Fails for a shorter file, which is then read from its start.
 	data, _ := io.ReadAll(io.LimitReader(file, logTailBytes))
 	return strings.TrimSpace(strings.ToValidUTF8(string(data), ""))
+}
+
+// formatSeeds returns the value of --join.
+func (c *Cluster) formatSeeds() string {
+	var peerAddresses []string
+	for _, peer := range c.spec.Nodes {
+		peerAddresses = append(peerAddresses, peer.PeerAddress)
+	}
+	return strings.Join(peerAddresses, ",")
 }

@@ -30,6 +30,8 @@ const (
 	maxExamplesPerCheck = 10
 	// maxTimeoutOverrun allows for a busy client machine.
 	maxTimeoutOverrun = 10 * time.Second
+	// minDateCorrectionDelay is the time for which docs/clocks.md leaves a future commit time unchanged.
+	minDateCorrectionDelay = 10 * time.Minute
 )
 
 // Violation is one broken guarantee, with the operations that show it.
@@ -87,6 +89,7 @@ func Check(operations []*Operation) *Report {
 	}
 	for _, name := range slices.Sorted(maps.Keys(operationsByTenant)) {
 		log := &tenantLog{Report: report, tenant: name, operations: operationsByTenant[name]}
+		log.mayCorrectDates = operations[len(operations)-1].End >= minDateCorrectionDelay
 		log.checkResponses()
 		log.reconstructEntries()
 		log.checkEntries()

@@ -98,6 +98,9 @@ func TestEachCheckFailsOnAlteredHistory(t *testing.T) {
 		{"tail skips an append", CheckTotalOrder, func(h testHistory) { h["tail"].Runs = slices.Delete(h["tail"].Runs, 1, 2) }},
 		{"tail repeats an append", CheckTotalOrder, func(h testHistory) { h["tail"].Offset = 2 }},
 		{"replicas differ in commit time", CheckTotalOrder, func(h testHistory) { h["finalRead"].Runs[2].CommitTime++ }},
+		{"future commit time changes early", CheckTotalOrder, func(h testHistory) {
+			h["finalRead"].Runs[2].CommitTime, h["finalRead"].Runs[2].IsFutureDated = 1e18, true
+		}},
 		{"commit time decreases", CheckTotalOrder, func(h testHistory) { h["finalRead"].Runs[2].CommitTime, h["tail"].Runs[3].CommitTime = 1, 1 }},
 		{"read has half an append", CheckAtomicity, func(h testHistory) { h["read1"].Runs[0].Count, h["read1"].NextOffset = 1, 1 }},
 		{"end offset is inside an append", CheckAtomicity, func(h testHistory) { h["mismatch2"].ExpectedOffset, h["mismatch2"].EndOffset = new(uint64(0)), 1 }},

@@ -13,6 +13,8 @@ type tenantLog struct {
 	*Report
 	tenant     string
 	operations []*Operation // In the order of End.
+	// mayCorrectDates is set if the history is long enough for the cluster to correct future commit times.
+	mayCorrectDates bool
 
 	operationsByKey map[uint64][]*Operation
 	entriesByKey    map[uint64]*entry
@@ -53,6 +55,9 @@ func (l *tenantLog) reconstructEntries() {
 			l.mergeEntry(entry{key: o.Key, firstOffset: o.FirstOffset, recordCount: o.StoredCount, source: o})
 		}
 		for _, run := range o.Runs {
+			if run.IsFutureDated && l.mayCorrectDates {
+				run.CommitTime = 0
+			}
 			l.mergeEntry(entry{key: run.Key, firstOffset: run.AppendFirstOffset, recordCount: run.AppendRecordCount,
 				payload: run.Payload, commitTime: run.CommitTime, source: o})
 		}

@@ -106,6 +106,8 @@ type RecordRun struct {
 	CommitTime        int64  `json:"commit_time"`
 	AppendFirstOffset uint64 `json:"append_first_offset"`
 	AppendRecordCount uint32 `json:"append_record_count"`
+	// IsFutureDated is set if CommitTime was over a minute ahead of the client's clock.
+	IsFutureDated bool `json:"future_dated,omitempty"`
 }
 
 // String returns the operation's line in a history file, with at most three runs.

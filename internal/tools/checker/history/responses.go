@@ -42,8 +42,8 @@ func isFailureExpected(o *Operation) bool {
 		return o.Kind == Append
 	case "OFFSET_MISMATCH":
 		return o.ExpectedOffset != nil && (o.Outcome == Unknown || *o.ExpectedOffset != o.EndOffset)
-	case "POSITION_DISCARDED": // A recovery between two attempts. The checker repeats a refused request with the epoch.
-		return o.ExpectedOffset != nil && o.Outcome == Unknown
+	case "POSITION_DISCARDED": // Of a retry after a recovery. The checker repeats a refused request with the epoch.
+		return (o.ExpectedOffset != nil || o.Kind == Trim) && o.Outcome == Unknown
 	case "PREDECESSOR_MISSING":
 		return o.AfterKey != 0
 	case "OFFSET_TRIMMED":
