@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strconv"
@@ -222,4 +223,18 @@ func TestRoundWaitsForThePreviousCommitOrItsTimeout(t *testing.T) {
 	}
 	f.Loop.Advance(time.Millisecond)
 	expectEntryCount(4)
+}
+
+// The server reuses a request's memory once it has the answer, and the entry can still commit after that.
+func TestEntryKeepsThePayloadOfARequestThatTimedOut(t *testing.T) {
+	f := leadertest.New(t, "a")
+	timedOut := submitAppend(f, "a", "original")
+	f.Loop.Advance(6 * time.Second)
+	f.Term.ExpireRequests(f.Loop.Now())
+	expectOutcome(t, "TIMEOUT", timedOut)
+	clear(timedOut.request.Key)
+	clear(timedOut.request.Records[0])
+	if actual := bytes.Count(f.ReadUncommitted(), []byte("original")); actual != 2 {
+		t.Fatalf("the entry has %d copies of the key, expected 2 with the record", actual)
+	}
 }

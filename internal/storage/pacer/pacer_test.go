@@ -250,7 +250,9 @@ func TestIdleDiskLimitsOnlyConcurrency(t *testing.T) {
 func TestOnlyDelayedFlushesAreCongestion(t *testing.T) {
 	d := newModelDisk(500e6, 3000, 1e6)
 	for _, d.addedDelay = range []time.Duration{0, 10 * time.Millisecond, 0, 10 * time.Millisecond} {
-		d.Advance(2*time.Second + maxPenalty)
+		if d.Advance(2 * time.Second); d.addedDelay == 0 {
+			d.Advance(maxPenalty)
+		}
 		if actual, expected := d.pacer.IsCongested(), d.addedDelay > 0; actual != expected {
 			t.Fatalf("IsCongested after a delay of %v = %t, expected %t", d.addedDelay, actual, expected)
 		}
@@ -277,5 +279,15 @@ func TestSmallReadsStartAtOnceBesideLargeOnes(t *testing.T) {
 	d.keepBusy(SmallRead, GetSequentialCost(4096))
 	if rates, _ := d.measure(); rates[Read].Bytes < 50e6 {
 		t.Fatalf("large reads beside a flood of small ones = %+v/s, expected at least 50 MB", rates[Read])
+	}
+}
+
+func TestSmallReadsDoNotStarveCheckpoints(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 10e6)
+	d.addedDelay = 20 * time.Millisecond
+	d.keepBusy(Checkpoint, GetSequentialCost(stepBytes))
+	d.keepBusy(SmallRead, GetSequentialCost(4096))
+	if rates, _ := d.measure(); rates[Checkpoint].Bytes < 10e6 {
+		t.Fatalf("checkpoints = %+v/s, expected at least the WAL's 10 MB", rates[Checkpoint])
 	}
 }

@@ -78,22 +78,26 @@ func TestHandoffFromASlowDiskLeavesNoUnknownOutcome(t *testing.T) {
 
 // The outage lasts from the power loss until a new leader has stored an append.
 func TestOutageAfterAPowerLoss(t *testing.T) {
-	for resetsConnections, maxOutage := range map[bool]time.Duration{true: 200 * time.Millisecond, false: 300 * time.Millisecond} {
-		t.Run(fmt.Sprint("resetsConnections=", resetsConnections), func(t *testing.T) {
+	// A leader is steady if it was under load in all of the last 1.6 s. Any other is given more time.
+	type condition struct{ resetsConnections, isSteady bool }
+	for test, maxOutage := range map[condition]time.Duration{
+		{resetsConnections: true}: 200 * time.Millisecond, {isSteady: true}: 300 * time.Millisecond, {}: 800 * time.Millisecond,
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			sizes := makeScriptSettings()
 			sizes.networkDelay, sizes.syncTime = 2*time.Millisecond, 4*time.Millisecond
 			runScriptWith(t, sizes, func(s *script) {
 				s.startPayments(10 * time.Millisecond)
 				var outages []time.Duration
 				for range 60 {
-					var leader *machine
-					for leader != s.waitForLeader() { // One that was idle in the last 1.6 s is given more time.
-						leader = s.waitForLeader()
-						s.advance(s.drawDuration(1700*time.Millisecond, 2*time.Second))
+					s.advance(s.drawDuration(time.Second, 2*time.Second))
+					leader := s.waitForLeader()
+					for previous := (*machine)(nil); test.isSteady && leader != previous; previous, leader = leader, s.waitForLeader() {
+						s.advance(1700 * time.Millisecond)
 					}
 					s.getLink(leader.id, drawElement(s.random, s.machines...).id).isCut = true // The logs may differ.
 					s.advance(15 * time.Millisecond)
-					leader.networkInterface = networkInterface{resetsConnections: resetsConnections}
+					leader.networkInterface = networkInterface{resetsConnections: test.resetsConnections}
 					leader.stopNode(true)
 					lostAt := s.now
 					s.submitTo(s.waitForLeader(leader), s.newPayment()).expectSuccess()

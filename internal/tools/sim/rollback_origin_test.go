@@ -95,6 +95,15 @@ func TestCopyOfAOneNodeClusterDoesNotLeadAfterTheClusterHasGrown(t *testing.T) {
 		s.a.restartNode()
 		s.advance(5 * time.Second)
 		s.assertTrue(s.a.getReplicaReport().Role == "unconfirmed", "the old disk has started alone")
+
+		s.a.seeds = nil // A machine image restores the configuration too. Only the other nodes can show that they exist.
+		s.a.rollBackDisk(b, true)
+		s.a.setIsolated(false)
+		s.a.restartNode()
+		for end := s.now + 3*time.Second; s.now < end; s.advance(time.Millisecond) {
+			report := s.a.getReplicaReport()
+			s.assertTrue(report.Role != "leader" || len(report.Voters) > 1, "the old disk leads alone")
+		}
 	})
 }
 

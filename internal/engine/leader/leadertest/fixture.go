@@ -111,6 +111,15 @@ func (f *Fixture) Commit() {
 	}
 }
 
+// ReadUncommitted returns the concatenated payloads of the entries that Commit would apply first.
+func (f *Fixture) ReadUncommitted() (payloads []byte) {
+	for _, entry := range f.unapplied {
+		entry.Buffer.Fill()
+		payloads = append(payloads, entry.Data...)
+	}
+	return payloads
+}
+
 // Propose implements leader.Log.
 func (f *Fixture) Propose(payload []byte, buffer *bufferpool.Buffer, scan any) {
 	f.unapplied = append(f.unapplied, replica.Entry{Data: payload, Buffer: buffer.Retain(), Decoded: scan})
