@@ -59,6 +59,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
+			raiseProcessorCount()
 			config.PlanMemory().LimitRuntime()
 			gctuner.Start(minNodeGarbageBytes, maxNodeGarbageBytes)
 			err = daemon.Run(command.Context(), config)
