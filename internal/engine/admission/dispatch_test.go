@@ -166,3 +166,31 @@ func BenchmarkAdmission(b *testing.B) {
 		})
 	}
 }
+
+func TestWorkBeyondTheSharesYieldsToAReplicaThatIsBehind(t *testing.T) {
+	measureQueueBytes := func(state admission.MemberState, enqueue func(*admission.Tenant, *admission.Item)) int {
+		const cost, roundCount = 16 << 10, 3000
+		f := newFixture()
+		other := f.addGroup()
+		copy(other.members, f.members)
+		other.members[2].State = state
+		tenant, admittedCount, totalCount := f.credits.AddTenant(admission.Share{}), 1000, 0
+		for range roundCount {
+			for range admittedCount {
+				enqueue(tenant, &admission.Item{Cost: cost, ArrivedAt: f.now, Owner: f.manualGroup})
+			}
+			admittedCount = len(f.runRound())
+			totalCount += admittedCount
+			f.commitAfter(time.Millisecond + time.Duration(admittedCount*cost)) // The disks write 1 GB/s.
+		}
+		return totalCount * cost / roundCount
+	}
+	for class, enqueue := range map[string]func(*admission.Tenant, *admission.Item){
+		"point": (*admission.Tenant).EnqueuePoint, "bulk": (*admission.Tenant).EnqueueChunk,
+	} {
+		actual, usual := measureQueueBytes(admission.Behind, enqueue), measureQueueBytes(admission.Current, enqueue)
+		if actual > usual*3/4 {
+			t.Errorf("%s bytes per round trip = %d, expected at most 75%% of the usual %d", class, actual, usual)
+		}
+	}
+}
