@@ -113,6 +113,8 @@ func (a *Archive) ReadManifest(name string) (*archivepb.Manifest, error) {
 type Block struct {
 	*archivepb.Block
 	ObjectName string
+
+	lostFenceTime int64 // See metadata.GetLostFenceTime.
 }
 
 // GetStoredBytes returns the size of a block's appends.

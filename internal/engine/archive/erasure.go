@@ -75,7 +75,7 @@ func (a *Archive) CopyParts(name string, parts []Part) error {
 	for _, part := range parts {
 		copied := part.CloneVT()
 		for _, block := range slices.Concat(copied.KeyBlocks, copied.AppendBlocks) {
-			content, err := a.ReadBlock(Block{block, part.ObjectName})
+			content, err := a.ReadBlock(Block{Block: block, ObjectName: part.ObjectName})
 			if err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
 // History is all that the bucket holds of one tenant.
@@ -17,6 +18,7 @@ type History struct {
 	Log  groupstate.Log
 	Ages []byte
 
+	tenant *metadatapb.Tenant
 	chain  Chain
 	packed []Part // What follows the chain, in order.
 }
@@ -28,7 +30,7 @@ func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*Histor
 	if err != nil {
 		return nil, err
 	}
-	h := &History{chain: Chain{Archive: a, TenantID: tenant.Id}, packed: slices.Clone(packed)}
+	h := &History{tenant: tenant, chain: Chain{Archive: a, TenantID: tenant.Id}, packed: slices.Clone(packed)}
 	var head Part
 	var lastKeyTime int64
 	for _, candidate := range heads { // One can have more appends, and another more keys.
@@ -38,7 +40,7 @@ func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*Histor
 		head, h.chain.Head, lastKeyTime = candidate.Part, getSegmentID(candidate.getLink()), candidate.getLink().LastTime
 	}
 	h.packed = slices.DeleteFunc(h.packed, func(part Part) bool {
-		return part.IsDiscarded(tenant) || head.GetProgress().Covers(part.DecodeLog())
+		return part.IsDiscarded(tenant) || head.GetLogEpoch() >= part.LogEpoch && head.GetProgress().Covers(part.DecodeLog())
 	})
 	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
 	h.includePart(head)
@@ -103,6 +105,7 @@ func (h *History) IterateBlocks(offset uint64) iter.Seq2[Block, error] {
 				return
 			}
 			for _, block := range slices.Concat(part.listBlocks(part.KeyBlocks), part.ListAppendBlocks()) {
+				block.lostFenceTime = metadata.GetLostFenceTime(h.tenant, part.LogEpoch)
 				if block.Start.GetOffset() > max(offset, h.Log.Start.Offset) {
 					err = newCorruptError(part.ObjectName, "continues at offset %d, expected %d", block.Start.Offset, offset)
 				}
@@ -113,4 +116,17 @@ func (h *History) IterateBlocks(offset uint64) iter.Seq2[Block, error] {
 			}
 		}
 	}
+}
+
+// ReadKeyPage returns the page in a block of keys from IterateBlocks, without the fences that a recovery has lost.
+// Such a fence would hide the key of an older append that the recovery has kept. The page is nil if no key remains.
+func (a *Archive) ReadKeyPage(block Block) ([]byte, error) {
+	page, err := a.ReadBlock(block)
+	if err != nil || block.lostFenceTime == 0 {
+		return page, err
+	}
+	page, _, err = keyindex.FilterPage(page, func(_ keyindex.Hash, value keyindex.Value) bool {
+		return value.RecordCount > 0 || value.CommitTime < block.lostFenceTime
+	})
+	return page, err
 }

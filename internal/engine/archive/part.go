@@ -50,7 +50,7 @@ func (p Part) IsDiscarded(tenant *metadatapb.Tenant) bool {
 func (p Part) listBlocks(blocks []*archivepb.Block) []Block {
 	located := make([]Block, len(blocks))
 	for index, block := range blocks {
-		located[index] = Block{block, p.ObjectName}
+		located[index] = Block{Block: block, ObjectName: p.ObjectName}
 	}
 	return located
 }

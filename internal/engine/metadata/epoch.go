@@ -34,3 +34,16 @@ func GetEpochEndOffset(tenant *metadatapb.Tenant, epoch uint64) uint64 {
 	}
 	return endOffset
 }
+
+// GetLostFenceTime returns the commit time from which the archived fences of epoch are invalid, or 0 if none is.
+func GetLostFenceTime(tenant *metadatapb.Tenant, epoch uint64) (commitTime int64) {
+	for _, later := range slices.Backward(tenant.GetEpochs()) {
+		if later.Id == epoch {
+			break
+		}
+		if later.LostFenceTime != 0 && (commitTime == 0 || later.LostFenceTime < commitTime) {
+			commitTime = later.LostFenceTime
+		}
+	}
+	return commitTime
+}

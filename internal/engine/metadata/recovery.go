@@ -133,6 +133,7 @@ func (s *State) adoptLogs(request *metadatapb.AdoptLogs) {
 func validateFinishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Failure {
 	logCount := len(request.GetLogIds())
 	return cmp.Or(validateNonzero("replica_id", request.GetReplicaId()),
+		validateRange("length of lost_fence_times", len(request.GetLostFenceTimes()), 0, logCount),
 		validateRange("length of end_offsets", len(request.GetEndOffsets()), logCount, logCount))
 }
 
@@ -146,11 +147,16 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	for index, logID := range request.LogIds {
 		endOffsets[logID] = request.EndOffsets[index]
 	}
+	lostFenceTimes := map[uint64]int64{}
+	for index, fenceTime := range request.LostFenceTimes {
+		lostFenceTimes[request.LogIds[index]] = fenceTime
+	}
 	s.invalidateDeletedEndOffsets(request.GroupId)
 	epochID := s.allocateID()
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)
 		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId}
+		epoch.LostFenceTime = lostFenceTimes[tenant.LogId]
 		updated.Epochs, updated.SurvivingVersion = append(updated.Epochs, epoch), 0
 		s.replaceTenant(tenant, updated)
 	}

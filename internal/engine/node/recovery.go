@@ -165,6 +165,9 @@ func (g *group) finishRecovery() {
 	}
 	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
 	report.EndOffsets = recovery.ListEpochStarts(g.state, n.metadata.GetGroup(g.id).Recovery)
+	if n.metadata.GetArchiveID() != "" {
+		report.LostFenceTimes = recovery.ListLostFenceTimes(g.state)
+	}
 	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
 	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })
 }

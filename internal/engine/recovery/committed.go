@@ -28,3 +28,12 @@ func ListEpochStarts(state *groupstate.State, recovery *metadatapb.Recovery) (of
 	}
 	return offsets
 }
+
+// ListLostFenceTimes returns, for each of state.ListLogIDs, the commit time from which the salvaged log uploads its
+// fences again. The lost members can have archived others from then on, also for the keys of the records that are kept.
+func ListLostFenceTimes(state *groupstate.State) (commitTimes []int64) {
+	for _, logID := range state.ListLogIDs() {
+		commitTimes = append(commitTimes, state.Logs[logID].GetArchive().Chained.KeyTime+1)
+	}
+	return commitTimes
+}

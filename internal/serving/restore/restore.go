@@ -199,7 +199,7 @@ func (t *tenantRestore) startDownloads(ctx context.Context, history *archive.His
 			go func() {
 				d := download{err: err}
 				if err == nil && block.Start == nil {
-					d.data, d.err = t.Source.archive.ReadBlock(block)
+					d.data, d.err = t.Source.archive.ReadKeyPage(block)
 				} else if err == nil {
 					d.data, d.appends, d.err = t.Source.archive.ReadAppends(block)
 				}
@@ -216,7 +216,7 @@ func (t *tenantRestore) sendHistory(
 	offset := t.result.EndOffset
 	for finished := range t.startDownloads(ctx, history, offset) {
 		d := <-finished
-		if d.err == nil && d.appends == nil {
+		if d.err == nil && d.appends == nil && d.data != nil {
 			d.data, d.err = nil, stream.Send(&fairlogv1.RestoreLogRequest{KeyPage: d.data})
 		}
 		if d.err != nil {

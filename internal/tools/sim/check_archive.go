@@ -88,9 +88,10 @@ func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash
 	}
 	for block, err := range history.IterateBlocks(0) {
 		if v.requireReadable(err); block.Start == nil {
-			page, err := v.archive.ReadBlock(block)
-			v.requireReadable(err)
-			_, _, err = keyindex.FilterPage(page, addKey)
+			page, err := v.archive.ReadKeyPage(block)
+			if err == nil && page != nil {
+				_, _, err = keyindex.FilterPage(page, addKey)
+			}
 			v.requireReadable(err)
 			continue
 		}

@@ -35,3 +35,27 @@ func TestRecoveryRefusesAPositionAmongTheSurvivorsUncommittedRecords(t *testing.
 		})
 	}
 }
+
+// The lost members have fenced the key of the survivor's last entry, and have archived that fence.
+func TestRestoreAfterARecoveryKeepsTheKeyOfAnAppendThatTheLostMembersFenced(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.moveLeader(s.c)
+		s.waitForArchive()
+		s.c.setIsolated(true)
+		uncommitted := s.newPayment()
+		s.submitTo(s.c, uncommitted)
+		s.sendKeyQuery(routeTo(s.waitForLeader(s.c)), s.tenant, uncommitted.key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+		s.waitFor("the fence", func() bool { return uncommitted.key.fenceToken != 0 })
+		s.advance(5 * time.Second)
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.c.setIsolated(false)
+		s.advance(2 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.recoverLostGroups()
+		s.advance(5 * time.Second)
+		_, keys := s.openBucketView().restoreTenant(s.tenant)
+		actual, expected := keys[s.tenant.hashKey(uncommitted.key)], uncommitted.key.stored.getKeyValue()
+		s.assertTrue(actual == expected, "a restore gives %+v for the key, expected %+v", actual, expected)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,9 +60,24 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
+			s.deferImportedAppends(m.process, t, record, command)
 			s.discardAppendsFrom(t, s.findRecoveredEnd(m.process, record))
 			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(record.LogId)
 		}
+	}
+}
+
+// deferImportedAppends covers the target of a move other than kept, which p's unapplied entries can still complete.
+func (s *simulation) deferImportedAppends(p *process, t *tenant, kept *metadatapb.Tenant, command *metadatapb.RecoverGroups) {
+	record := s.metadata.GetTenant(t.id)
+	isTarget := func(group *metadatapb.RecoverGroups_LostGroup) bool { return group.Id == record.TargetGroupId }
+	if record.TargetLogId == 0 || record.TargetLogId == kept.LogId || !slices.ContainsFunc(command.Groups, isTarget) {
+		return
+	}
+	for _, stored := range t.appends[:t.findAppendIndex(p.store.Logs.GetEndOffset(record.TargetLogId))] {
+		envelope := stored.Append
+		envelope.Key, envelope.Headers = stored.attempt.write.key.name, stored.attempt.encodeHeaders()
+		s.model.deferredAppends = append(s.model.deferredAppends, deferredAppend{t.id, record.TargetGroupId, envelope})
 	}
 }
 

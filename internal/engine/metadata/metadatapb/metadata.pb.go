@@ -967,7 +967,9 @@ type LogEpoch struct {
 	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	StartOffset uint64                 `protobuf:"varint,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	// The log in which the epoch began.
-	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// If not 0, the archive's objects of earlier epochs can have fences from this commit time on that the log has lost.
+	LostFenceTime int64 `protobuf:"varint,5,opt,name=lost_fence_time,json=lostFenceTime,proto3" json:"lost_fence_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1021,13 @@ func (x *LogEpoch) GetStartOffset() uint64 {
 func (x *LogEpoch) GetLogId() uint64 {
 	if x != nil {
 		return x.LogId
+	}
+	return 0
+}
+
+func (x *LogEpoch) GetLostFenceTime() int64 {
+	if x != nil {
+		return x.LostFenceTime
 	}
 	return 0
 }
@@ -2120,10 +2129,12 @@ type FinishRecovery struct {
 	GroupId   uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The logs that the replica has, and the offset at which the current epoch of each ends.
-	LogIds        []uint64 `protobuf:"varint,3,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
-	EndOffsets    []uint64 `protobuf:"varint,4,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogIds     []uint64 `protobuf:"varint,3,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
+	EndOffsets []uint64 `protobuf:"varint,4,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
+	// As in LogEpoch. Empty if the cluster has no archive.
+	LostFenceTimes []int64 `protobuf:"varint,7,rep,packed,name=lost_fence_times,json=lostFenceTimes,proto3" json:"lost_fence_times,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FinishRecovery) Reset() {
@@ -2180,6 +2191,13 @@ func (x *FinishRecovery) GetLogIds() []uint64 {
 func (x *FinishRecovery) GetEndOffsets() []uint64 {
 	if x != nil {
 		return x.EndOffsets
+	}
+	return nil
+}
+
+func (x *FinishRecovery) GetLostFenceTimes() []int64 {
+	if x != nil {
+		return x.LostFenceTimes
 	}
 	return nil
 }
@@ -3111,11 +3129,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1b\n" +
-	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"T\n" +
+	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"|\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x88\x0f\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
+	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\"\x88\x0f\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -3219,14 +3238,15 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bAdoption\x12$\n" +
 	"\x0ecurrent_log_id\x18\x01 \x01(\x04R\fcurrentLogId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x84\x01\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\xae\x01\n" +
 	"\x0eFinishRecovery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
-	"endOffsets\"F\n" +
+	"endOffsets\x12(\n" +
+	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\"F\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
