@@ -52,7 +52,12 @@ is the only sign of a bare offset. No stateless rule separates a reader that sav
 | Refuse up to the deleted log's end, unless the connection's last read ended there | Chosen. The metadata keeps 16 bytes for each deleted name that had records |
 
 An old reader that loses its connection within that range gets an error, not other records. The deleted log is now dropped only after its group has reported its end.
-A conditional append is not checked: like any append by name, it is about the tenant that has the name now.
+At first a conditional append was not checked, so a stale writer succeeded whenever the new log had exactly the old one's length. The leader now refuses a matching bare
+`expected_offset` in that range. Refusing all of them would stop a program of the first release that counts from 0 in a recreated tenant. So an append passes if it has an `after_key`,
+or follows its own stream's last append. A forwarding node's stream has many clients, and does not count.
+
+The list of names grew without bound. Forgetting the oldest would bring the wrong answer back, and one floor for all names would affect every new tenant at once.
+At 100,000 entries the two closest hashes now become one range, so the only error is a refusal that names the epoch to send.
 
 ## Keys after a recovery
 

@@ -40,3 +40,42 @@ and the imports of two leaders from within 1.5 times to within 2.
 | 10 ms against 4 | Slow after 6 s | After 8 s | Follows from the documented formula, and is within the latency target |
 | A stall in each second | Never slow | Slow | A leader that stalls for a quarter of the time misses its p99. The test has a stall every 2 s, which moves nothing |
 | One peer leads nothing | Never slow | Slow after 1.25 s | Better: the idle peer's path delay is now measured |
+
+## Second review: the changes after f2603d5
+
+Another model that had written none of them read every changed test, checker rule and simulator expectation. The verdicts are model-labelled.
+Each restored case passes without a change of the product.
+
+| Changed | Verdict |
+|---|---|
+| The checker ignores future commit times | **Weaker:** replicas could disagree on them. Restored for histories under 10 minutes, in which no date is corrected |
+| The checker's tails follow a new epoch | **Weaker:** any refusal that named a later epoch passed. The position must now lie beyond the old epoch's end |
+| The process clock test | **Weaker:** the 10-year jump no longer covered all nodes. Restored. The load and the move are stricter |
+| The outage after a power loss | 300 ms instead of 800, but **only for a steady leader.** The old timing and bound are back as a third case |
+| The copy of a one-node cluster | **Weaker:** nothing tested a copy that also has the old `--join`. Restored |
+| Unapplied entries in a recovery | Rightly checks the log's end. It checks the epoch's end again too |
+| Admission beside a replica that is behind | **Removed, although the rule stayed:** the package's tests passed with the rule disabled. A new test fails then. The rule is milder than before: it cuts a round trip's bytes by 28%, and no longer to 128 KiB |
+| A group that does not commit | Looser by design: 2.2 MB instead of 512 KiB, because the in-share band has a rate and no window. The new load offers 10 MB, so the bound is tested |
+| Admission's window tests (6), and the pacer's stall limit | Removed with their mechanisms. The model tests are the successors. The token bucket is back at 0.5% |
+| The pacer's congestion flag; small reads beside other work | **Weaker:** the onset got more time, and checkpoints were no longer checked. Both restored |
+| The even upload of a backlog | The rate now has an exact unit test. Nothing checks that uploads use it |
+| The simulator's lost disks and disputed confirmations | Stricter on disputes. An unregistered disk counts as lost, which matches the stated limit of one |
+| Keys after a partial copy; legacy members; the upgrade test | Stricter. The old checker is patched to ignore unknown JSON fields, which is a documented upgrade step |
+| Damaged pages; the restore stream; the witness exchange; the page encoder; the WAL's views; the projector | As strict |
+
+### What new runs found
+
+| Run | Finding |
+|---|---|
+| `fairlog check` with `-race`, 2 runs of 5 minutes | A data race on a stream's cached account, 178 times. Nothing in the lazily filled buffers |
+| The same | Two errors of the checker. A second process had only removed nodes in `--join`. A trim that was retried without its epoch was not excused, as a conditional append is |
+| 4,000 recovery seeds with an archive | **A restore lost a key:** see [archive.md](archive.md#fences-that-a-recovery-lost) |
+| Those, and 5,000 without | Four errors of the model, below |
+
+- It expected a survivor with an empty log to adopt the archive's segments, although its unapplied entries gave it a start. Like any lagging survivor, that one
+  keeps its own log, and the later segments stay in the bucket. Adopting them would need the removal of indexed keys, which the key index cannot do.
+- It forgot that the lost appends had made `retention_bytes` trim the kept ones.
+- It discarded a move's copy that the survivor's unapplied entries completed.
+- A client waited for a predecessor whose key had been stored by another request, and then discarded.
+
+No test covered the rule that a timed-out request's entry is encoded before the answer, because the simulator fills every buffer at once. One does now.

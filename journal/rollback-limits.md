@@ -99,3 +99,21 @@ One run each with node B on ext4 in a loop device, whose image is copied under l
 |---|---|---|
 | cd4b575 | Reads 0 records, with exit code 0 | 0 records |
 | 9643dc5, with and without the runtime directory | `UNAVAILABLE` | 100 records, and all 22,840 and 19,960 of the load |
+
+## Directories that a recovery gave up
+
+A returning member quarantined its directory, and deleted it after the refill, with the only copy of the lost appends. A mark in the directory would miss one that was damaged
+or replaced before the recovery. The metadata therefore flags each node that a recovery leaves out, and such a node never deletes quarantined files. The flag is permanent, so a later
+quarantine there also waits for the operator. Both events are rare, and the node reports it.
+
+## Revocations cannot survive every recovery
+
+A recovery starts from the newest metadata of any running node, so it loses a revocation only if none had received it. Take two runs in which node C is cut off and A and B are then destroyed.
+In one, A and B have revoked a token meanwhile. C has the same state in both, so it accepts the token in both or in neither.
+
+| Option | Cost |
+|---|---|
+| Acknowledge a revocation only once every node has it | No revocation succeeds while one node is down |
+| A recovery invalidates every earlier token | Every tenant is locked out until it has a new one, right after an outage |
+| Read revocations from the archive's catalog | The catalog is written later too, and the archive is optional |
+| Name the risk in the command's output, and repeat the audit log's revocations | Chosen. It is the same loss that `--accept-data-loss` accepts for appends |
