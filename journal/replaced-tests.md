@@ -58,7 +58,7 @@ Each restored case passes without a change of the product.
 | A group that does not commit | Looser by design: 2.2 MB instead of 512 KiB, because the in-share band has a rate and no window. The new load offers 10 MB, so the bound is tested |
 | Admission's window tests (6), and the pacer's stall limit | Removed with their mechanisms. The model tests are the successors. The token bucket is back at 0.5% |
 | The pacer's congestion flag; small reads beside other work | **Weaker:** the onset got more time, and checkpoints were no longer checked. Both restored |
-| The even upload of a backlog | The rate now has an exact unit test. Nothing checks that uploads use it |
+| The even upload of a backlog | **Weaker:** the rate got a unit test, but nothing checked that uploads use it. Restored |
 | The simulator's lost disks and disputed confirmations | Stricter on disputes. An unregistered disk counts as lost, which matches the stated limit of one |
 | Keys after a partial copy; legacy members; the upgrade test | Stricter. The old checker is patched to ignore unknown JSON fields, which is a documented upgrade step |
 | Damaged pages; the restore stream; the witness exchange; the page encoder; the WAL's views; the projector | As strict |
@@ -69,7 +69,7 @@ Each restored case passes without a change of the product.
 |---|---|
 | `fairlog check` with `-race`, 2 runs of 5 minutes | A data race on a stream's cached account, 178 times. Nothing in the lazily filled buffers |
 | The same | Two errors of the checker. A second process had only removed nodes in `--join`. A trim that was retried without its epoch was not excused, as a conditional append is |
-| 4,000 recovery seeds with an archive | **A restore lost a key:** see [archive.md](archive.md#fences-that-a-recovery-lost) |
+| 4,000 recovery seeds with an archive | **A restore lost a key:** see [rollback-limits.md](rollback-limits.md#fences-that-a-recovery-lost) |
 | Those, and 5,000 without | Four errors of the model, below |
 
 - It expected a survivor with an empty log to adopt the archive's segments, although its unapplied entries gave it a start. Like any lagging survivor, that one

@@ -117,3 +117,14 @@ In one, A and B have revoked a token meanwhile. C has the same state in both, so
 | A recovery invalidates every earlier token | Every tenant is locked out until it has a new one, right after an outage |
 | Read revocations from the archive's catalog | The catalog is written later too, and the archive is optional |
 | Name the risk in the command's output, and repeat the audit log's revocations | Chosen. It is the same loss that `--accept-data-loss` accepts for appends |
+
+## Fences that a recovery lost
+
+A replaced leader survived with an uncommitted append, whose key the other members had fenced and archived. That object had no discarded record, so a restore used it. The newest value of a key wins,
+so the restored cluster had the record, called its key not stored, and would have stored a retry again. One of 4,000 seeds found it.
+
+| Option | Result |
+|---|---|
+| Discard the whole object | It can be a segment in the survivor's chain |
+| Ignore the keys of earlier epochs, and export all keys again | A full export for each tenant, while its group has one voter |
+| The epoch records the time from which the survivor uploads its fences again. A restore drops later fences of earlier epochs | Chosen |

@@ -251,7 +251,7 @@ func TestFirstUploadsOfManyLogsShareACheckpoint(t *testing.T) {
 	})
 }
 
-func TestBacklogOfAnOutageIsUploadedOnce(t *testing.T) {
+func TestBacklogOfAnOutageIsUploadedOnceAndEvenly(t *testing.T) {
 	sizes := makeScriptSettings()
 	sizes.archive = archiver.Options{Interval: time.Second}
 	runScriptWith(t, sizes, func(s *script) {
@@ -266,6 +266,9 @@ func TestBacklogOfAnOutageIsUploadedOnce(t *testing.T) {
 			s.advance(time.Second)
 		}
 		s.bucket.isDown = false
+		s.waitFor("the first segment", func() bool { return getUploadedBytes() > appendBytes })
+		s.advance(300 * time.Millisecond)
+		s.assertTrue(getUploadedBytes() < appendCount*appendBytes, "the rest of the backlog took under 300 ms, expected 16 MB/s")
 		s.waitForEviction()
 		actual := getUploadedBytes()
 		s.assertTrue(actual < (appendCount+1)*appendBytes, "uploaded bytes = %d, expected about %d", actual, appendCount*appendBytes)
