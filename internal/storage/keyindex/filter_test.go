@@ -145,3 +145,22 @@ func TestSyntheticKeysAreDurableAndHideNoRealKey(t *testing.T) {
 		t.Errorf("KeyCount = %d and disk lookup rate = %v, expected 101003 and at most 0.001", actual, rate)
 	}
 }
+
+func TestMergedRunGetsItsFiltersAtOnceWhenMemoryIsShort(t *testing.T) {
+	const flushKeyCount = 50_000
+	f := newFixture(t, Options{MemtableKeys: 64, MemoryBudgetBytes: 300_000})
+	for index := range f.options.MergeFanout {
+		f.manual.Advance(time.Minute)
+		f.putKeys(1, index*flushKeyCount, (index+1)*flushKeyCount)
+		if err := f.runCheckpoint(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for f.mergeCount > 0 {
+		f.requestFilterPlan() // Each flush does this, so a merge usually ends within planInterval.
+		f.manual.Advance(mergePollInterval)
+	}
+	if rate := getDiskLookupRate(f, 1, 10_000); len(f.runs) != 1 || rate > 0.1 {
+		t.Fatalf("disk lookup rate = %g with %d runs, expected at most 0.1 with 1", rate, len(f.runs))
+	}
+}

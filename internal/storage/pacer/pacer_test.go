@@ -94,7 +94,7 @@ func (d *modelDisk) repeatJobs(priority Priority, cost Cost, jobCount int) {
 	}
 }
 
-// measure returns the cost per second of each priority and the p99 of flushes, after the budgets have settled.
+// measure returns the cost per second of each priority and the p99 of flushes, after the limits have settled.
 func (d *modelDisk) measure() (rates [priorityCount]Cost, flushP99 time.Duration) {
 	const seconds = 10
 	d.Advance(10 * time.Second)
