@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,4 +41,26 @@ func TestSearchEndsWhenEveryLookupExceedsSilenceTimeout(t *testing.T) {
 	cluster.setLeader(1, 2)
 	requireNoError(t, <-finished)
 	requireEqual(t, "stored keys", cluster.getStoredKeys("a"), []string{"during"})
+}
+
+func TestSearchesOfOtherClientsDoNotBlockASearch(t *testing.T) {
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{})
+	requireNoError(t, c.LoadRoutes(newContext(t), "b"))
+	cluster.setLeader(1, 0)
+	var finished []chan error
+	for index := range 2*runtime.GOMAXPROCS(0) + 1 { // One more than may start to search at once.
+		request := newRequest("a", fmt.Sprint(index))
+		finished = append(finished, startAppend(newContext(t), cluster.newClient(client.Config{}), request))
+	}
+	cluster.waitUntil("the clients poll", func() bool { return cluster.eventCounts["GetRoutes"] > 5*len(finished) })
+	cluster.setLeader(2, 0)
+	otherFinished := startAppend(newContext(t), c, newRequest("b", "during"))
+	cluster.waitUntil("the redirect without a hint", func() bool { return cluster.eventCounts["NOT_LEADER"] > 0 })
+	cluster.setLeader(2, 3)
+	requireNoError(t, <-otherFinished)
+	cluster.setLeader(1, 2)
+	for _, result := range finished {
+		requireNoError(t, <-result)
+	}
 }

@@ -49,6 +49,7 @@ type Client struct {
 	anyTenant         tenant // The tenant of calls that any node can serve.
 	unresolvedTenants []*tenant
 	isResolving       bool
+	searchCount       int // Of groups that are searching.
 	groups            map[uint32]*group
 	nodes             []*node
 	nodesByID         map[uint32]*node

@@ -188,6 +188,15 @@ func (c *Client) checkNode(node *node) bool {
 	return node != nil && !node.isDown
 }
 
+// checkWithoutDialing is checkNode, but probes only on an open stream. A search dials a node that is down once a replica
+// names it as the leader, or no other is left.
+func (c *Client) checkWithoutDialing(node *node) bool {
+	if node != nil && node.stream != nil {
+		return c.checkNode(node)
+	}
+	return node != nil && !node.isDown
+}
+
 // markNodeDown stops new calls to node until it answers a probe, and reroutes its unsent appends.
 func (c *Client) markNodeDown(node *node, failure *fairlogv1.Failure) {
 	c.lastNodeError = fmt.Sprintf("node %s: %s", node.address, failure.Message)

@@ -1,7 +1,9 @@
 package clientcore
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -18,6 +20,10 @@ const (
 	// lookupTimeout bounds a search's request, which can queue behind the appends on its connection.
 	lookupTimeout = 10 * time.Second
 )
+
+// searchSlots limits the clients of one process that start to search at once, as in a gateway with a client for each
+// token. Each needs TLS handshakes, and thousands of those would share the processors until all had timed out.
+var searchSlots = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 
 // group is what the client knows about a Raft group. All its tenants share it.
 type group struct {
@@ -45,7 +51,23 @@ func (c *Client) startSearch(group *group) {
 	if !isResumed {
 		group.searchStartTime = c.now
 	}
-	go c.searchLeader(group, isResumed)
+	c.searchCount++
+	needsSlot := c.searchCount == 1
+	go func() {
+		if needsSlot {
+			defer c.acquireSearchSlot()()
+		}
+		c.searchLeader(group, isResumed)
+	}()
+}
+
+// acquireSearchSlot waits for one of searchSlots. A search that outlasts getSuspicionDelay waits for the cluster,
+// not for a processor, so its slot is then released early.
+func (c *Client) acquireSearchSlot() (release func()) {
+	searchSlots <- struct{}{}
+	release = sync.OnceFunc(func() { <-searchSlots })
+	time.AfterFunc(min(c.getSuspicionDelay(), maxSearchDelay), release)
+	return release
 }
 
 func (c *Client) searchLeader(group *group, mustWait bool) {
@@ -58,8 +80,10 @@ func (c *Client) searchLeader(group *group, mustWait bool) {
 			c.sleep(delay)
 			c.lock()
 		}
-		if group.waitingCalls.IsEmpty() || c.checkNode(group.leader) { // A leader that is up again needs no lookup.
+		// A leader that is up again needs no lookup.
+		if group.waitingCalls.IsEmpty() || c.checkWithoutDialing(group.leader) {
 			group.isSearching, group.searchEndTime = false, c.now
+			c.searchCount--
 			group.waitingCalls.drainCalls(c.dispatchCall)
 			c.unlockAndDeliver()
 			return
@@ -117,7 +141,7 @@ func (c *Client) chooseReplica(group *group) *node {
 	}
 	for range group.replicaNodeIDs {
 		group.replicaIndex = (group.replicaIndex + 1) % len(group.replicaNodeIDs)
-		if node := c.nodesByID[group.replicaNodeIDs[group.replicaIndex]]; canQuery(node) {
+		if node := c.nodesByID[group.replicaNodeIDs[group.replicaIndex]]; c.checkWithoutDialing(node) && canQuery(node) {
 			return node
 		}
 	}
