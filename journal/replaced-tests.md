@@ -79,3 +79,6 @@ Each restored case passes without a change of the product.
 - A client waited for a predecessor whose key had been stored by another request, and then discarded.
 
 No test covered the rule that a timed-out request's entry is encoded before the answer, because the simulator fills every buffer at once. One does now.
+
+Of seeds 2,300,001 to 2,308,000, only 2302879 failed. A group was added just after one node's rollback, and the simulator rolled back a second member before the first had caught up in it.
+The group rightly waited for the operator. The simulator now counts such a replica toward its limit of one node with lost data.

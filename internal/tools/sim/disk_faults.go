@@ -72,7 +72,9 @@ func (m *machine) hasLostDisk() bool {
 
 // mayLoseData reports whether the cluster can survive the loss of m's disk.
 func (m *machine) mayLoseData() bool {
-	return !slices.ContainsFunc(m.simulation.machines, func(other *machine) bool { return other != m && other.hasLostData() })
+	return !slices.ContainsFunc(m.simulation.machines, func(other *machine) bool {
+		return other != m && (other.hasLostData() || other.process.isServing() && other.hasUnhealedReplica())
+	})
 }
 
 // eraseDisk stops the node, and gives it an empty disk.
