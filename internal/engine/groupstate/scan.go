@@ -32,6 +32,9 @@ type scannedAppend struct {
 // Reset empties the scan, and keeps its memory.
 func (s *Scan) Reset() { s.appends = s.appends[:0] }
 
+// CountAppends returns the number of appends in the scan.
+func (s *Scan) CountAppends() int { return len(s.appends) }
+
 // getEnvelope returns the envelope without its key, headers and body size.
 func (a *scannedAppend) getEnvelope() record.Append {
 	return record.Append{

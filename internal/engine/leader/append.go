@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -14,11 +15,19 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
+// screenTable has the Screens of recently routed tenants, by the low bits of the tenant ID. The key index ignores
+// the verdict of another log's Screen.
+type screenTable [1 << 14]atomic.Pointer[keyindex.Screen]
+
+func (t *screenTable) getSlot(tenantID uint64) *atomic.Pointer[keyindex.Screen] {
+	return &t[tenantID%uint64(len(t))]
+}
+
 // PrepareAppend implements nodeapi.Engine.
 func (s *Set) PrepareAppend(request *nodeapi.Append) {
 	request.PreparedKey = s.hasher.MakeKey(request.TenantID, request.Key)
-	if screen, isLed := s.screens.Load(request.TenantID); isLed {
-		screen.(*keyindex.Screen).MarkIfAbsent(&request.PreparedKey)
+	if screen := s.screens.getSlot(request.TenantID).Load(); screen != nil {
+		screen.MarkIfAbsent(&request.PreparedKey)
 	}
 }
 

@@ -1,12 +1,18 @@
 package leader
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // The functions of this file prefetch what one stage accesses for the appends of all groups, one level of objects
 // at a time. They change no result.
+
+// maxPrefetchedAdmissions is about as many appends as a core's own cache holds the state of.
+const maxPrefetchedAdmissions = 4 * cpucache.BatchSize
 
 func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 	p := &s.prefetcher
@@ -36,41 +42,34 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 
 // prefetchAdmissions covers the newest pending appends, which a round usually admits.
 func (s *Set) prefetchAdmissions() {
-	operations := s.prefetched[:0]
 	for _, term := range s.terms {
 		recent := term.pending.recent
-		operations = append(operations, recent[max(len(recent)-term.pending.takeAddedCount(), 0):]...)
+		count := min(term.pending.takeAddedCount(), len(recent), maxPrefetchedAdmissions-len(s.prefetched))
+		s.prefetched = append(s.prefetched, recent[len(recent)-count:]...)
 	}
-	s.prefetchOperations(operations)
-	for _, op := range operations {
-		cpucache.AddValue(&s.prefetcher, op.tenant.share)
-	}
-	s.prefetcher.Run()
-	clear(operations)
+	s.PrefetchQueued()
 }
 
-// PrefetchCommitted covers the appends whose entries are committed and not applied.
-func (s *Set) PrefetchCommitted() {
-	operations := s.prefetched[:0]
-	for _, term := range s.terms {
-		for index := 0; index < len(term.proposals) && term.proposals[index].index <= term.log.GetCommitIndex(); index++ {
-			operations = append(operations, term.proposals[index].operations...)
-		}
+// QueuePrefetch adds the appends of the unapplied entry at index to the next PrefetchQueued.
+func (term *Term) QueuePrefetch(index uint64) {
+	position, found := slices.BinarySearchFunc(term.proposals, index, func(p proposal, index uint64) int { return cmp.Compare(p.index, index) })
+	if found {
+		term.set.prefetched = append(term.set.prefetched, term.proposals[position].operations...)
 	}
-	s.prefetchOperations(operations)
-	clear(operations)
 }
 
-func (s *Set) prefetchOperations(operations []*operation) {
+// PrefetchQueued covers what the answers to the appends of QueuePrefetch access.
+func (s *Set) PrefetchQueued() {
 	p := &s.prefetcher
-	for _, op := range operations {
+	for _, op := range s.prefetched {
 		cpucache.AddValue(p, op)
 	}
 	p.Run()
-	for _, op := range operations {
+	for _, op := range s.prefetched {
 		cpucache.AddValue(p, op.tenant)
 		cpucache.AddValue(p, op.request)
 	}
 	p.Run()
-	s.prefetched = operations
+	clear(s.prefetched)
+	s.prefetched = s.prefetched[:0]
 }

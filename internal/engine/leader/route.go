@@ -69,7 +69,7 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 			return
 		}
 		s.routes.tenants.Set(tenantID, t)
-		s.screens.Store(tenantID, s.keys.GetScreen(t.logID))
+		s.screens.getSlot(tenantID).Store(s.keys.GetScreen(t.logID))
 		serve(t, nil)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -72,7 +71,7 @@ type Set struct {
 
 	terms   []*Term // Sorted by group ID.
 	routes  routeTable
-	screens sync.Map // The *keyindex.Screen of each routed tenant, by tenant ID.
+	screens screenTable
 
 	resumed        []*operation // Must check their predecessor again.
 	rounds         roundClock
@@ -85,7 +84,7 @@ type Set struct {
 	statistics     statistics
 
 	prefetcher cpucache.Prefetcher
-	prefetched []*operation // Scratch space.
+	prefetched []*operation // For the next PrefetchQueued.
 }
 
 // NewSet returns a Set without Terms.

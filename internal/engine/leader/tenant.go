@@ -120,7 +120,7 @@ func (t *tenant) close(failure *fairlogv1.Failure) {
 func (t *tenant) markClosed(failure *fairlogv1.Failure) {
 	t.usage.meter.Close()
 	t.closed = failure
-	t.set.screens.Delete(t.record.Id)
+	t.set.screens.getSlot(t.record.Id).Store(nil)
 	if routed := &t.set.routes.tenants; routed.Get(t.record.Id) == t {
 		routed.Delete(t.record.Id)
 	}

@@ -17,7 +17,6 @@ type Log interface {
 	// scan is the *groupstate.Scan to apply it with.
 	Propose(payload []byte, buffer *bufferpool.Buffer, scan any)
 	GetLastIndex() uint64
-	GetCommitIndex() uint64
 	GetAppliedIndex() uint64
 	// RequestReadRound returns the number of a ReadIndex round that has not started.
 	RequestReadRound() uint64

@@ -3,14 +3,23 @@ package node
 import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 // applyBatch has the groups that one frame or one flush has committed entries in. An entry has few appends, whose
 // cache misses overlap only if all the groups apply together.
 type applyBatch struct {
-	groups  []*group
-	entries []groupstate.CommittedEntry // Scratch space.
+	groups []*group
+
+	// The result of takeEntries.
+	entries []groupstate.CommittedEntry
+	steps   []applyStep
+}
+
+type applyStep struct {
+	group *group
+	index uint64
 }
 
 // queueCommitted follows each call that can raise the replica's commit index. applyCommitted follows in the same event.
@@ -23,26 +32,42 @@ func (g *group) queueCommitted() {
 
 func (n *Node) applyCommitted() {
 	batch := &n.applying
-	if len(batch.groups) == 0 {
-		return
+	for groups := batch.groups; len(groups) > 0 && !n.failed; {
+		groups = batch.takeEntries(groups)
+		n.indexes.PrefetchEntries(batch.entries)
+		for _, step := range batch.steps {
+			if step.group.leadership != nil {
+				step.group.leadership.QueuePrefetch(step.index)
+			}
+		}
+		n.PrefetchQueued()
+		for _, step := range batch.steps {
+			step.group.replica.ApplyCommittedThrough(step.index)
+		}
+		clear(batch.entries)
+		clear(batch.steps)
 	}
-	for _, g := range batch.groups {
-		for _, entry := range g.replica.ListCommitted() {
+	clear(batch.groups)
+	batch.groups = batch.groups[:0]
+}
+
+// takeEntries selects as many committed entries of groups as stay in the CPU cache, and returns the unfinished groups.
+func (b *applyBatch) takeEntries(groups []*group) []*group {
+	b.entries, b.steps = b.entries[:0], b.steps[:0]
+	for appendCount := 0; len(groups) > 0; groups = groups[1:] {
+		g := groups[0]
+		for position, entry := range g.replica.ListCommitted() {
+			if appendCount >= cpucache.BatchSize {
+				return groups
+			}
+			b.steps = append(b.steps, applyStep{g, g.replica.GetAppliedIndex() + uint64(position) + 1})
 			if scan, isScanned := entry.Decoded.(*groupstate.Scan); isScanned {
-				batch.entries = append(batch.entries, groupstate.CommittedEntry{State: g.state, Scan: scan, Payload: entry.Data})
+				b.entries = append(b.entries, groupstate.CommittedEntry{State: g.state, Scan: scan, Payload: entry.Data})
+				appendCount += scan.CountAppends()
 			}
 		}
 	}
-	n.indexes.PrefetchEntries(batch.entries)
-	n.PrefetchCommitted()
-	for _, g := range batch.groups {
-		if !n.failed {
-			g.replica.ApplyCommitted()
-		}
-	}
-	clear(batch.groups)
-	clear(batch.entries)
-	batch.groups, batch.entries = batch.groups[:0], batch.entries[:0]
+	return nil
 }
 
 // ApplyEntry implements replica.Host.

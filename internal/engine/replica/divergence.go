@@ -59,7 +59,7 @@ func (r *Replica) VerifyHistory(message *Message) bool {
 			Index: position.Index, OwnTerm: r.log.findTerm(position.Index), LeaderTerm: position.Term, LeaderID: message.From,
 		}
 		r.changeRole(&raft.SoftState{RaftState: raft.StateFollower})
-		r.node, r.held = nil, nil
+		r.node, r.held, r.lag = nil, nil, raftLag{}
 	}
 	return !isFound
 }

@@ -28,6 +28,7 @@ type entryInfo struct {
 type entryLog struct {
 	baseIndex    uint64      // Index of entries[0], of which only term and cumulativeBytes are valid.
 	entries      []entryInfo // Never empty.
+	entryMemory  []entryInfo // The array that entries moves through as it is compacted.
 	appliedIndex uint64      // Invariant: baseIndex <= appliedIndex <= getLastIndex().
 	unapplied    []Entry     // Those above appliedIndex, each with a reference to its Buffer.
 	// hiddenCount is the number of last entries that raft is being given, and so must not find in its storage yet.
@@ -92,7 +93,11 @@ func (l *entryLog) putEntry(index uint64, entry Entry, location wal.Location) {
 		info.position, info.recordBytes = location.Position, location.Length
 		return
 	}
-	l.entries = append(l.entries[:index-l.baseIndex], entryInfo{
+	l.entries = l.entries[:index-l.baseIndex]
+	if len(l.entries) == cap(l.entries) {
+		l.moveEntriesToFront()
+	}
+	l.entries = append(l.entries, entryInfo{
 		term:            entry.Term,
 		position:        location.Position,
 		cumulativeBytes: l.getInfo(index-1).cumulativeBytes + uint64(len(entry.Data)),
@@ -101,6 +106,14 @@ func (l *entryLog) putEntry(index uint64, entry Entry, location wal.Location) {
 	})
 	entry.Buffer.Retain()
 	l.unapplied = append(l.unapplied[:index-l.appliedIndex-1], entry)
+}
+
+// moveEntriesToFront makes room after entries. It allocates only if their number has changed much.
+func (l *entryLog) moveEntriesToFront() {
+	if count, capacity := len(l.entries), cap(l.entryMemory); capacity <= count+count/8 || capacity > 4*count {
+		l.entryMemory = make([]entryInfo, count+count/2+1)
+	}
+	l.entries = append(l.entryMemory[:0], l.entries...)
 }
 
 // getEntry returns the entry at index, with its payload if it is unapplied.

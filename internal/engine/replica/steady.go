@@ -20,7 +20,7 @@ type raftLag struct {
 	isBehind bool
 	// lastIndex is the end of raft's log. All later entries are normal ones of the current term.
 	lastIndex uint64
-	// commitIndex is the highest index that a steady step has committed. Raft is caught up only once that is applied.
+	// commitIndex is the highest index that a steady step has committed, or 0 once that is applied.
 	commitIndex uint64
 	// acknowledgments has each member's highest acknowledgment.
 	acknowledgments []acknowledgment
@@ -75,11 +75,13 @@ func (r *Replica) ListCommitted() []Entry { return r.log.listUnappliedThrough(r.
 
 // ApplyCommitted applies what Step and ReleaseMessages have committed. The host calls it after a series of those
 // calls, and before any other that modifies the replica.
-func (r *Replica) ApplyCommitted() {
-	if r.IsStarted() {
-		r.applyThrough(r.lag.commitIndex)
+func (r *Replica) ApplyCommitted() { r.ApplyCommittedThrough(r.lag.commitIndex) }
+
+// ApplyCommittedThrough does the part of ApplyCommitted up to index.
+func (r *Replica) ApplyCommittedThrough(index uint64) {
+	if r.applyThrough(min(index, r.lag.commitIndex)); index >= r.lag.commitIndex {
+		r.lag.commitIndex = 0
 	}
-	r.lag.commitIndex = 0
 }
 
 // isSteadyAppend reports whether an append of the current term only extends the log, and commits no configuration change.

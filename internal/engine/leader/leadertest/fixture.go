@@ -128,9 +128,6 @@ func (f *Fixture) Propose(payload []byte, buffer *bufferpool.Buffer, scan any) {
 // GetLastIndex implements leader.Log.
 func (f *Fixture) GetLastIndex() uint64 { return f.appliedIndex + uint64(len(f.unapplied)) }
 
-// GetCommitIndex implements leader.Log.
-func (f *Fixture) GetCommitIndex() uint64 { return f.appliedIndex }
-
 // GetAppliedIndex implements leader.Log.
 func (f *Fixture) GetAppliedIndex() uint64 { return f.appliedIndex }
 
