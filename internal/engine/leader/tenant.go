@@ -54,7 +54,7 @@ type tenant struct {
 func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	t := term.tenantsByLog[logID]
 	share := admission.Share{
-		Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record),
+		TenantID: record.Id, Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record),
 		LimitRate: metadata.GetLimitRate(record), PointCapacity: term.set.metadata.GetPointCapacity(),
 	}
 	if t == nil {
