@@ -15,9 +15,10 @@ var (
 	slowFlush = hardware{flushLatency: 3 * time.Millisecond, bandwidth: 250e6, linkDelay: 100 * time.Microsecond}
 	fastDisk  = hardware{flushLatency: 200 * time.Microsecond, bandwidth: 2e9, linkDelay: 100 * time.Microsecond}
 
-	paymentLoad = load{tenantCount: 300, weight: 4, rate: 6000}
-	floodLoad   = load{tenantCount: 60, concurrency: 128}
-	importLoad  = load{tenantCount: 3, isBulk: true, concurrency: 64}
+	paymentLoad    = load{tenantCount: 300, weight: 4, rate: 6000}
+	floodLoad      = load{tenantCount: 60, concurrency: 128}
+	largeFloodLoad = load{tenantCount: 60, concurrency: 32, cost: 8000}
+	importLoad     = load{tenantCount: 3, isBulk: true, concurrency: 64}
 )
 
 // startPayments returns a cluster whose payers have established their rates.
@@ -249,4 +250,105 @@ func TestEstablishedTenantsGiveWayWhenTheDisksSlowDown(t *testing.T) {
 	c.runFor(3 * time.Second)
 	c.runFor(2 * time.Second)
 	payments.expectLatency(t, maxP99)
+}
+
+func TestPaymentsStayFastFromTheFirstMomentOfAReplicasFault(t *testing.T) {
+	causes := map[string]func(*cluster){}
+	for _, name := range []string{"slow replica", "replica below the slow threshold", "replica that never advances", "unreachable replica"} {
+		causes[name] = delayCauses[name]
+	}
+	runCases(t, causes, func(t *testing.T, raiseDelay func(*cluster)) {
+		c, payments := startPayments(smallDisk)
+		floods, imports := c.addPopulation(largeFloodLoad), c.addPopulation(importLoad)
+		c.runFor(time.Second)
+		raiseDelay(c)
+		c.runFor(time.Second)
+		payments.expectMaxLatency(t, latencyTarget)
+		c.runFor(2 * time.Second)
+		imports.expectGoodput(t, 0.8*smallDisk.bandwidth-floods.getGoodput()-payments.getGoodput())
+	})
+}
+
+func TestLargePaymentIsFastWhileFloodsStart(t *testing.T) {
+	t.Parallel()
+	c, _ := startPayments(smallDisk)
+	payer := c.addPopulation(load{tenantCount: 1, weight: 40, cost: 30_000})
+	c.addPopulation(load{tenantCount: 1000, concurrency: 48})
+	payer.tenants[0].submit()
+	c.runFor(time.Second / 10)
+	payer.expectMaxLatency(t, latencyTarget)
+}
+
+// The clients send what they have queued during an election at once.
+func TestBacklogOfAnElectionDrainsBesideFloods(t *testing.T) {
+	t.Parallel()
+	c, _ := startPayments(smallDisk)
+	payer := c.addPopulation(load{tenantCount: 1, rate: 3000, weight: 4})
+	c.runFor(2 * time.Second)
+	c.addPopulation(load{tenantCount: 300, concurrency: 8, cost: 8000})
+	c.runFor(2 * time.Second)
+	c.transferLeader(0, c.nodes[1])
+	for range 1000 {
+		payer.tenants[0].submit()
+	}
+	c.runFor(300 * time.Millisecond)
+	c.runFor(time.Second)
+	payer.expectMaxLatency(t, latencyTarget)
+}
+
+func TestFloodsAndImportsLeaveCapacityToAReplicaThatCatchesUp(t *testing.T) {
+	runCases(t, map[string]load{"floods": largeFloodLoad, "imports": importLoad}, func(t *testing.T, background load) {
+		c, payments := startPayments(smallDisk)
+		others := c.addPopulation(background)
+		c.nodes[2].state = admission.Behind
+		c.runFor(2 * time.Second)
+		c.runFor(time.Second)
+		others.expectMaxGoodput(t, 0.75*smallDisk.bandwidth-payments.getGoodput())
+	})
+}
+
+// Other nodes write to the same device, so the probes see its queue as the time of a flush.
+func TestFloodsAndImportsGiveWayOnASharedDeviceThatTurnsSlow(t *testing.T) {
+	runCases(t, map[string]load{"floods": largeFloodLoad, "imports": importLoad}, func(t *testing.T, background load) {
+		c, _ := startPayments(smallDisk)
+		others := c.addPopulation(background)
+		c.runFor(time.Second)
+		for _, n := range c.nodes {
+			n.flushLatency, n.isSlow = 30*time.Millisecond, true
+		}
+		c.runFor(2 * time.Second)
+		c.runFor(time.Second)
+		others.expectMaxGoodput(t, 0.05*smallDisk.bandwidth)
+	})
+}
+
+// The mean delay hides these stalls, and the probes do not meet them.
+func TestFloodsAndImportsGiveWayOnADiskThatStallsUnderLoad(t *testing.T) {
+	runCases(t, map[string]load{"floods": largeFloodLoad, "imports": importLoad}, func(t *testing.T, background load) {
+		machine := smallDisk
+		machine.stallRate = 0.8 * machine.bandwidth
+		c, payments := startPayments(machine)
+		others := c.addPopulation(background)
+		c.runFor(3 * time.Second)
+		c.runFor(5 * time.Second)
+		if actual := payments.getFractionAbove(latencyTarget); actual > 0.01 {
+			t.Errorf("%.1f%% of the payments took over %v, expected at most 1%%", 100*actual, latencyTarget)
+		}
+		others.expectGoodput(t, 0.5*machine.bandwidth)
+	})
+}
+
+func TestNothingIsOutstandingOnceTheLoadStops(t *testing.T) {
+	t.Parallel()
+	c := newCluster(admission.Fair, smallDisk)
+	floods, imports := c.addPopulation(largeFloodLoad), c.addPopulation(importLoad)
+	c.runFor(time.Second)
+	floods.setConcurrency(0)
+	imports.setConcurrency(0)
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		if _, uncommittedBytes := n.scheduler.Audit(); uncommittedBytes != 0 || n.scheduler.HasQueuedItems() {
+			t.Errorf("node %d has %d uncommitted bytes or a queued item, expected neither", n.index, uncommittedBytes)
+		}
+	}
 }

@@ -79,3 +79,14 @@ func TestRemovedLimitReleasesTheQueue(t *testing.T) {
 		t.Errorf("admitted %d bytes under the limit and %d after it, expected 1000 and 2000", limitedBytes, releasedBytes)
 	}
 }
+
+func TestLimitRateOfPointAppendsDoesNotRefuseAnUpload(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{LimitRate: 1000})
+	f.enqueuePoints(tenant, f.manualGroup, 1, 60_000)
+	f.runRound()
+	point, upload := tenant.CheckPoint(f.now, 0, 0), tenant.AcceptUpload(f.now, &admission.Upload{Cost: uploadBytes})
+	if !point.IsRefused() || upload.IsRefused() {
+		t.Errorf("refusals of a point append and an upload = %+v and %+v, expected only the first", point, upload)
+	}
+}

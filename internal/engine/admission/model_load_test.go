@@ -248,3 +248,25 @@ func expectGoodputRatio(t *testing.T, dividend, divisor *population, expected, t
 		t.Errorf("ratio of goodputs = %.2f, expected %.2f within %.0f%%", actual, expected, 100*tolerance)
 	}
 }
+
+// getFractionAbove returns the fraction of the last run's appends that took longer than maxLatency.
+func (p *population) getFractionAbove(maxLatency time.Duration) float64 {
+	latencies := slices.Concat(p.measured.latencies...)
+	totalCount := len(latencies)
+	latencies = slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency <= maxLatency })
+	return float64(len(latencies)) / float64(totalCount)
+}
+
+func (p *population) expectMaxLatency(t *testing.T, maxLatency time.Duration) {
+	t.Helper()
+	if actual := p.getFractionAbove(maxLatency); actual != 0 || p.measured.refusalCount > 0 {
+		t.Errorf("%.2f%% of the appends took over %v and %d were refused, expected none", 100*actual, maxLatency, p.measured.refusalCount)
+	}
+}
+
+func (p *population) expectMaxGoodput(t *testing.T, maxGoodput float64) {
+	t.Helper()
+	if actual := p.getGoodput(); actual > maxGoodput || actual == 0 {
+		t.Errorf("goodput = %.1f MB/s, expected above 0 and at most %.1f", actual/1e6, maxGoodput/1e6)
+	}
+}

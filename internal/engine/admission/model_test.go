@@ -27,6 +27,7 @@ type hardware struct {
 	flushLatency time.Duration
 	bandwidth    float64       // Of the disk, in cost per second.
 	burstTime    time.Duration // The disk is a token bucket that holds this much, and bursts at three times its bandwidth.
+	stallRate    float64       // If it is not 0, the disk stalls for 20 ms after each 100 ms above this rate.
 	linkDelay    time.Duration // Of each message from and to the node.
 	jitter       time.Duration // Mean further delay of the messages from the node, drawn anew every millisecond.
 	// CPU time per append: to take it from the inbox, to propose and answer it, and to store it as a follower.
@@ -289,6 +290,7 @@ type disk struct {
 	flushes       []flush
 	lastFlushAt   time.Duration
 	bucketsFullAt time.Duration
+	recentBytes   int // Since the last multiple of 100 ms.
 }
 
 type flush struct {
@@ -299,6 +301,7 @@ type flush struct {
 
 func (d *disk) write(sizeBytes int, done func()) {
 	d.next.sizeBytes += sizeBytes
+	d.recentBytes += sizeBytes
 	d.next.callbacks = append(d.next.callbacks, done)
 }
 
@@ -307,6 +310,12 @@ func (d *disk) advance(now time.Duration, machine *hardware) {
 		for _, done := range d.flushes[0].callbacks {
 			done()
 		}
+	}
+	if machine.stallRate > 0 && now%(time.Second/10) == 0 {
+		if float64(d.recentBytes) > machine.stallRate/10 {
+			d.bucketsFullAt = max(d.bucketsFullAt, now) + 20*time.Millisecond
+		}
+		d.recentBytes = 0
 	}
 	const overlapDelay = 2 * time.Millisecond
 	isOverdue := machine.flushLatency >= overlapDelay && now-d.lastFlushAt >= overlapDelay

@@ -51,7 +51,7 @@ func TestDelayThatThrottlingDoesNotCureDelaysNoPayment(t *testing.T) {
 
 func TestDelayThatThrottlingDoesNotCureDoesNotIdleTheDisks(t *testing.T) {
 	runCases(t, delayCauses, func(t *testing.T, raiseDelay func(*cluster)) {
-		for _, background := range []load{{tenantCount: 60, concurrency: 32, cost: 8000}, importLoad} {
+		for _, background := range []load{largeFloodLoad, importLoad} {
 			c, _ := startPayments(smallDisk)
 			others := c.addPopulation(background)
 			c.runFor(time.Second)
