@@ -36,7 +36,7 @@ func (s *Scheduler) StartRound(now time.Duration) {
 
 func (s *Scheduler) refreshPaths() {
 	for _, p := range s.paths {
-		p.groupCount, p.commitLag, p.mustGiveWay = 0, 0, false
+		p.groupCount, p.commitLag, p.isCatchingUp = 0, 0, false
 		p.windows[OverShare].outstandingBytes, p.windows[Bulk].outstandingBytes = 0, 0
 	}
 	for _, g := range s.groups {

@@ -165,14 +165,13 @@ func (g *Group) readMembers(commitLag time.Duration) {
 		switch {
 		case member.Window.Slow:
 		case member.State == Behind:
-			g.path.mustGiveWay = true
+			g.path.isCatchingUp = true
 		case member.State == Current && member.DurableIndex < g.ledger[g.committedCount-1].index:
 			lag := g.GetLag(s.now, member.DurableIndex) - max(member.Window.baseline, commitLag)
 			g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime) && lag < s.getTime(stallTime)
 		}
 	}
 	g.needsSlowDisk = slowMargin >= 0
-	g.path.mustGiveWay = g.path.mustGiveWay || g.hasLateMember || g.needsSlowDisk
 }
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
@@ -190,15 +189,26 @@ func (g *Group) canServe(kind queueKind) bool {
 
 // hasWindowRoom reports whether its window may take an item from the queue of kind.
 func (g *Group) hasWindowRoom(kind queueKind) bool {
-	now, w := g.scheduler.now, &g.path.windows[kind.getBand()]
-	// Work beyond the shares does not get far ahead of a healthy replica, on which the next commit may depend. Nor does
-	// it add to the queue of a slow device, which a probe cannot tell from a long path.
-	isSuspended := kind >= pointQueue && (g.hasLateMember || g.needsSlowDisk)
-	sizeBytes := w.sizeBytes
-	if isSuspended || now < g.path.probeEnd {
-		sizeBytes = minWindowBytes
+	w := &g.path.windows[kind.getBand()]
+	return !g.isStalled && g.scheduler.now >= w.pacedUntil && float64(w.outstandingBytes) < g.getWindowBytes(kind)
+}
+
+// getWindowBytes returns the part of its window that the queue of kind may use now.
+func (g *Group) getWindowBytes(kind queueKind) float64 {
+	switch w := &g.path.windows[kind.getBand()]; {
+	case g.scheduler.now < g.path.probeEnd:
+		return minWindowBytes
+	case kind <= promotionQueue: // Only work beyond the shares gives way.
+		return w.sizeBytes
+	case g.hasLateMember: // The next commit may depend on that replica.
+		return 0
+	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
+		return minWindowBytes
+	case g.path.isCatchingUp:
+		return w.minBytes
+	default:
+		return w.sizeBytes
 	}
-	return !g.isStalled && float64(w.outstandingBytes) < sizeBytes && now >= w.pacedUntil
 }
 
 // getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.

@@ -18,9 +18,8 @@ type path struct {
 	// As of the last Scheduler.StartRound.
 	groupCount int
 	commitLag  time.Duration // The age of the oldest uncommitted entry of the groups that are not stalled.
-	// mustGiveWay is set while a replica lags or the commits need a slow disk. It covers all groups, since the others
-	// would take the capacity that one leaves.
-	mustGiveWay bool
+	// isCatchingUp covers all groups, since those that have caught up would take the capacity that the others leave.
+	isCatchingUp bool
 }
 
 // Window is what a node knows of one replica's disk.
@@ -43,7 +42,7 @@ func (s *Scheduler) getPath(members []Member) *path {
 	if index := slices.IndexFunc(s.paths, func(p *path) bool { return p.hasMembers(members) }); index >= 0 {
 		return s.paths[index]
 	}
-	idle := window{sizeBytes: maxPointBytes, slack: 1}
+	idle := window{sizeBytes: maxPointBytes, minBytes: minWindowBytes, slack: 1}
 	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}}
 	for _, member := range members {
 		p.replicas = append(p.replicas, member.Window)
@@ -93,15 +92,14 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	}
 }
 
-// adjustSlacks makes the windows give way to a replica that catches up, and after a late commit. A commit is not late
+// adjustSlacks makes the windows give way after a late commit. A commit is not late
 // if the probes have such delays too, because less load would not cure them.
 func (p *path) adjustSlacks(s *Scheduler, now, roundTime time.Duration) {
 	isLate := p.rounds[0].highest > max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
-	mustGiveWay := isLate || p.mustGiveWay
 	// The backlog of a step in load or of an election must drain before its appends expire.
 	hasLastingBacklog := now-s.uncontendedAt > MaxQueueTime
-	p.windows[OverShare].adjustSlack(mustGiveWay && hasLastingBacklog, roundTime)
-	p.windows[Bulk].adjustSlack(mustGiveWay, roundTime)
+	p.windows[OverShare].adjustSlack(isLate && hasLastingBacklog, roundTime)
+	p.windows[Bulk].adjustSlack(isLate, roundTime)
 }
 
 func (p *path) resizeWindows(s *Scheduler) {

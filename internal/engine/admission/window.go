@@ -15,9 +15,9 @@ const (
 // window limits the uncommitted cost of the over-share or the bulk band on one path, and spreads it over the round
 // trip: a disk that gets a whole window at once idles during its sync.
 type window struct {
-	sizeBytes        float64
-	outstandingBytes int // Derived from log positions at each Scheduler.StartRound.
-	peakBytes        int // The highest outstandingBytes of this round trip.
+	sizeBytes, minBytes float64
+	outstandingBytes    int // Derived from log positions at each Scheduler.StartRound.
+	peakBytes           int // The highest outstandingBytes of this round trip.
 	// slack scales the delay that the window may add, from minSlack to 1. The size controls the mean delay, and the
 	// slack controls its tail.
 	slack float64
@@ -38,8 +38,8 @@ func (w *window) recordAdmission(s *Scheduler, cost int) {
 	w.pacedUntil = start + time.Duration(float64(cost)*w.nanosecondsPerByte)
 }
 
-func (w *window) adjustSlack(mustGiveWay bool, roundTime time.Duration) {
-	if mustGiveWay {
+func (w *window) adjustSlack(isLate bool, roundTime time.Duration) {
+	if isLate {
 		w.slack = max(w.slack*decreaseFactor, minSlack)
 	} else {
 		w.slack = min(w.slack+divideDurations(roundTime, memoryTime), 1)
@@ -64,6 +64,7 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 	safeBytes := float64(max(w.peakBytes, idleWindowBytes)) * max(ratio, windowGain)
 	sizeBytes = min(sizeBytes, max(safeBytes, w.sizeBytes*math.Pow(windowGain, -driftExponent)))
 
-	w.sizeBytes, w.peakBytes = min(max(sizeBytes, minBytes, minWindowBytes), maxWindowBytes), 0
+	w.minBytes = max(minBytes, minWindowBytes)
+	w.sizeBytes, w.peakBytes = min(max(sizeBytes, w.minBytes), maxWindowBytes), 0
 	w.nanosecondsPerByte = float64(min(delay, delayLimit)) / (windowGain * w.sizeBytes)
 }
