@@ -204,7 +204,7 @@ func (g *Group) getWindowBytes(kind queueKind) float64 {
 		return 0
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes
-	case g.path.isCatchingUp:
+	case g.path.isCatchingUp && (kind == chunkQueue || g.scheduler.hasLastingBacklog()):
 		return w.minBytes
 	default:
 		return w.sizeBytes

@@ -86,7 +86,7 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	if roundTime == 0 {
 		return
 	}
-	p.adjustSlacks(s, now, roundTime)
+	p.adjustSlacks(s, roundTime)
 	if !isProbeRound {
 		p.resizeWindows(s)
 	}
@@ -94,11 +94,9 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 
 // adjustSlacks makes the windows give way after a late commit. A commit is not late
 // if the probes have such delays too, because less load would not cure them.
-func (p *path) adjustSlacks(s *Scheduler, now, roundTime time.Duration) {
+func (p *path) adjustSlacks(s *Scheduler, roundTime time.Duration) {
 	isLate := p.rounds[0].highest > max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
-	// The backlog of a step in load or of an election must drain before its appends expire.
-	hasLastingBacklog := now-s.uncontendedAt > MaxQueueTime
-	p.windows[OverShare].adjustSlack(isLate && hasLastingBacklog, roundTime)
+	p.windows[OverShare].adjustSlack(isLate && s.hasLastingBacklog(), roundTime)
 	p.windows[Bulk].adjustSlack(isLate, roundTime)
 }
 

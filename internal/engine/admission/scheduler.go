@@ -166,6 +166,9 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 	}
 }
 
+// hasLastingBacklog tells floods from the backlog of a step in load or an election, which must drain before it expires.
+func (s *Scheduler) hasLastingBacklog() bool { return s.now-s.uncontendedAt > MaxQueueTime }
+
 func (s *Scheduler) hasWaitingPoints() bool {
 	return slices.ContainsFunc(s.groups, func(g *Group) bool { return len(g.queues[pointQueue]) > 0 && !g.isBlocked })
 }
