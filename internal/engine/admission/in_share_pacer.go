@@ -81,4 +81,10 @@ func (p *inSharePacer) getRefillTime(cost int) time.Duration {
 	return p.refilledAt + convertToDuration((float64(cost)-p.tokens)/p.rate) + 1
 }
 
-func (p *inSharePacer) getUnusedRate() float64 { return max(p.rate-p.usualRate, 0) }
+// getGrowthRate returns the rate that the over-share band keeps, which is 0 while this band drains its own queue.
+func (p *inSharePacer) getGrowthRate(s *Scheduler) float64 {
+	if p.rate <= p.usualRate {
+		return 0
+	}
+	return max(p.rate-p.usualRate, s.pointCapacity/leadersPerDisk)
+}

@@ -12,8 +12,10 @@ type path struct {
 	PathDelay
 	replicas []*Window
 
-	inShare inSharePacer
-	windows [bandCount]window // Of OverShare and Bulk.
+	// usualDelay is the mean delay of about the last rateTimeConstant, without stalls.
+	usualDelay time.Duration
+	inShare    inSharePacer
+	windows    [bandCount]window // Of OverShare and Bulk.
 
 	// As of the last Scheduler.StartRound.
 	groupCount int
@@ -42,7 +44,7 @@ func (s *Scheduler) getPath(members []Member) *path {
 	if index := slices.IndexFunc(s.paths, func(p *path) bool { return p.hasMembers(members) }); index >= 0 {
 		return s.paths[index]
 	}
-	idle := window{sizeBytes: maxPointBytes, minBytes: minWindowBytes, slack: 1}
+	idle := window{sizeBytes: maxPointBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
 	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}}
 	for _, member := range members {
 		p.replicas = append(p.replicas, member.Window)
@@ -86,29 +88,34 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	if roundTime == 0 {
 		return
 	}
-	p.adjustSlacks(s, roundTime)
+	p.adjustBounds(s, roundTime)
 	if !isProbeRound {
 		p.resizeWindows(s)
 	}
 }
 
-// adjustSlacks makes the windows give way after a late commit. A commit is not late
-// if the probes have such delays too, because less load would not cure them.
-func (p *path) adjustSlacks(s *Scheduler, roundTime time.Duration) {
-	isLate := p.rounds[0].highest > max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
-	p.windows[OverShare].adjustSlack(isLate && s.hasLastingBacklog(), roundTime)
-	p.windows[Bulk].adjustSlack(isLate, roundTime)
+// adjustBounds makes the windows give way after a late commit that less load may have prevented.
+func (p *path) adjustBounds(s *Scheduler, roundTime time.Duration) {
+	round, lateDelay := &p.rounds[0], s.getTime(lateCommitTime)
+	sample := min(round.getMean(), lateDelay)
+	p.usualDelay += scaleDuration(sample-p.usualDelay, divideDurations(lateDelay, rateTimeConstant))
+	// Without a queue, or if the probes have such delays too, the cause is a pause or the network.
+	isLate := round.highest > max(lateDelay, scaleDuration(p.peakDelay, lateFactor), 2*p.baseline) && p.usualDelay > s.getTime(shortDelay)
+	p.windows[Bulk].adjustBound(isLate && p.windows[Bulk].peakBytes > 0, roundTime)
+	if overShare := &p.windows[OverShare]; s.hasLastingBacklog() {
+		overShare.adjustBound(isLate, roundTime)
+	} else {
+		overShare.maxBytes = maxWindowBytes
+	}
 }
 
 func (p *path) resizeWindows(s *Scheduler) {
 	overShare, bulk := &p.windows[OverShare], &p.windows[Bulk]
-	// However noisy the delay, the windows keep the rate that the in-share band may use and does not.
-	unusedBytes := p.inShare.getUnusedRate() * min(p.baseline, s.getTime(maxLagTime)).Seconds()
-	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), unusedBytes)
+	// However noisy the delay, tenants whose load fits must be able to grow.
+	minBytes := p.inShare.getGrowthRate(s) * min(max(p.baseline, s.getTime(minBaseline)), s.getTime(maxLagTime)).Seconds()
+	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), minBytes)
 	// A large bulk window may add less delay, or it would starve a leader whose path is slightly longer.
 	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/bulk.sizeBytes, 1)))
-	bulkLimit := s.getDelayLimit(p.baseline, bulkDelay*bulk.slack*sizeFactor)
-	overShareLimit := s.getDelayLimit(p.baseline, overShareDelay*overShare.slack*s.getNeighborFactor())
-	bulk.resize(s.timing, &p.PathDelay, bulkLimit, minBulkBytes)
-	overShare.resize(s.timing, &p.PathDelay, overShareLimit, unusedBytes)
+	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, bulkDelay*sizeFactor), minBulkBytes)
+	overShare.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, overShareDelay*s.getNeighborFactor()), minBytes)
 }

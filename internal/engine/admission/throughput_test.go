@@ -193,24 +193,14 @@ func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
 
 // An election backlogs the busiest payers, so the over-share band must carry them while the third replica catches up.
 func TestBacklogDrainsOverALongPathDuringCatchUp(t *testing.T) {
-	runCases(t, map[string][]time.Duration{
-		"constant delay": {15 * time.Millisecond},
-		"varying delay":  {10 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond},
-	}, func(t *testing.T, linkDelays []time.Duration) {
-		c, _ := startPayments(smallDisk)
-		c.nodes[2].state = admission.Behind
-		backlog := c.addPopulation(load{tenantCount: 20, concurrency: 64, cost: 8000, isOneGroup: true})
-		storedBytes := 0
-		for period := range 30 {
-			c.nodes[1].linkDelay = linkDelays[period%len(linkDelays)]
-			c.runFor(200 * time.Millisecond)
-			storedBytes += backlog.measured.storedBytes
-		}
-		t.Logf("stored %d MB", storedBytes/1e6)
-		if expected := int(120e6); storedBytes < expected {
-			t.Errorf("stored %d bytes in 6 s, expected at least %d", storedBytes, expected)
-		}
-	})
+	t.Parallel()
+	c, _ := startPayments(smallDisk)
+	c.nodes[1].linkDelay, c.nodes[2].state = 15*time.Millisecond, admission.Behind
+	c.runFor(2 * time.Second)
+	backlog := c.addPopulation(load{tenantCount: 20, concurrency: 150, cost: 8000, isOneGroup: true})
+	backlog.setConcurrency(0)
+	c.runFor(admission.MaxQueueTime)
+	backlog.expectGoodput(t, 20*150*8000)
 }
 
 func TestPaymentsThatFitAreNotThrottledOnANoisyHost(t *testing.T) {

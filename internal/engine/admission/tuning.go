@@ -43,18 +43,16 @@ const (
 	// probeCount is the number of probes whose median is the baseline.
 	probeCount = 5
 	// lateFactor is the multiple of the highest delay in the probes from which a commit is late.
-	lateFactor = 1.5
+	lateFactor = 1
 
 	// inShareGain is the rate of the in-share band, as a multiple of its usual rate.
 	inShareGain = 1.5
-	// decreaseFactor is inShareGain while the band drains its queue, and the decrease of a window's slack.
+	// decreaseFactor is inShareGain while the band drains its queue, and the decrease of a window after a late commit.
 	decreaseFactor = 0.9
 	// windowGain is the rate of the other bands in windows per round trip, and the most that a window falls in one.
 	windowGain = 1.25
 	// driftExponent is the part of its error that a window corrects in a round trip, unless the error lasts.
 	driftExponent = 0.125
-	// minSlack is the fraction of its added delay that a window keeps while commits are late.
-	minSlack = 0.25
 	// minWindowBytes is the least size of a window.
 	minWindowBytes = 16 << 10
 	// bulkToOverShareRatio is what floods leave to imports.

@@ -18,9 +18,8 @@ type window struct {
 	sizeBytes, minBytes float64
 	outstandingBytes    int // Derived from log positions at each Scheduler.StartRound.
 	peakBytes           int // The highest outstandingBytes of this round trip.
-	// slack scales the delay that the window may add, from minSlack to 1. The size controls the mean delay, and the
-	// slack controls its tail.
-	slack float64
+	// maxBytes falls with each late commit. The size controls the mean delay, and this bound controls its tail.
+	maxBytes float64
 
 	nanosecondsPerByte float64
 	pacedUntil         time.Duration
@@ -38,12 +37,13 @@ func (w *window) recordAdmission(s *Scheduler, cost int) {
 	w.pacedUntil = start + time.Duration(float64(cost)*w.nanosecondsPerByte)
 }
 
-func (w *window) adjustSlack(isLate bool, roundTime time.Duration) {
+func (w *window) adjustBound(isLate bool, roundTime time.Duration) {
 	if isLate {
-		w.slack = max(w.slack*decreaseFactor, minSlack)
+		w.maxBytes = min(w.maxBytes, w.sizeBytes) * decreaseFactor
 	} else {
-		w.slack = min(w.slack+divideDurations(roundTime, memoryTime), 1)
+		w.maxBytes = min(w.maxBytes*(1+divideDurations(roundTime, memoryTime)), maxWindowBytes)
 	}
+	w.maxBytes = max(w.maxBytes, w.minBytes)
 }
 
 // resize ends a round trip, and moves the size toward the one at which the mean delay is delayLimit.
@@ -65,6 +65,6 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 	sizeBytes = min(sizeBytes, max(safeBytes, w.sizeBytes*math.Pow(windowGain, -driftExponent)))
 
 	w.minBytes = max(minBytes, minWindowBytes)
-	w.sizeBytes, w.peakBytes = min(max(sizeBytes, w.minBytes), maxWindowBytes), 0
+	w.sizeBytes, w.peakBytes = max(min(sizeBytes, w.maxBytes), w.minBytes), 0
 	w.nanosecondsPerByte = float64(min(delay, delayLimit)) / (windowGain * w.sizeBytes)
 }
