@@ -100,10 +100,11 @@ func (p *path) adjustBounds(s *Scheduler, roundTime time.Duration) {
 	sample := min(round.getMean(), lateDelay)
 	p.usualDelay += scaleDuration(sample-p.usualDelay, divideDurations(lateDelay, rateTimeConstant))
 	// Without a queue, or if the probes have such delays too, the cause is a pause or the network.
-	isLate := round.highest > max(lateDelay, scaleDuration(p.peakDelay, lateFactor), 2*p.baseline) && p.usualDelay > s.getTime(shortDelay)
-	p.windows[Bulk].adjustBound(isLate && p.windows[Bulk].peakBytes > 0, roundTime)
+	isCurable := p.usualDelay > s.getTime(shortDelay) && round.highest > max(p.peakDelay, 2*p.baseline)
+	// Imports already add less to the mean, so they give way only for a commit that misses the target.
+	p.windows[Bulk].adjustBound(isCurable && round.highest > s.latencyTarget && p.windows[Bulk].peakBytes > 0, roundTime)
 	if overShare := &p.windows[OverShare]; s.hasLastingBacklog() {
-		overShare.adjustBound(isLate, roundTime)
+		overShare.adjustBound(isCurable && round.highest > lateDelay, roundTime)
 	} else {
 		overShare.maxBytes = maxWindowBytes
 	}

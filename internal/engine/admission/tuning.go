@@ -42,8 +42,6 @@ const (
 	standingRoundCount = 3
 	// probeCount is the number of probes whose median is the baseline.
 	probeCount = 5
-	// lateFactor is the multiple of the highest delay in the probes from which a commit is late.
-	lateFactor = 1
 
 	// inShareGain is the rate of the in-share band, as a multiple of its usual rate.
 	inShareGain = 1.5
