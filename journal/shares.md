@@ -1,6 +1,7 @@
 # Shares that always apply
 
 This replaces the overload detection of [scheduler.md](scheduler.md), and the baselines, floors and headroom of [credits.md](credits.md).
+[pacing.md](pacing.md) has since replaced its windows.
 
 ## Problem
 

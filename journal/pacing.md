@@ -1,0 +1,66 @@
+# A rate for the shares, and windows on the commit delay
+
+This replaces the in-share window and the windows per disk of [shares.md](shares.md).
+
+## Problem
+
+That design passed its model and failed on real processes. A trace of each scheduler, every 50 ms, showed why. Latencies are the payments' p50/p99 in ms.
+
+| Trace | Cause |
+|---|---|
+| `flood.yaml`: commits took 7 ms and payments 14.5, with an in-share window of 100 KB | The window followed the delay down, so payers waited whenever the disk or the host was slow |
+| With a zone at 150 ms, its bulk window grew to 10 MB | Its baseline rose to 180 ms. It then formed a majority with the leader's disk, and the healthy follower's window did not count |
+| One node's floods moved between 4 and 133 MB/s within a second | Each round trip corrected half of a noisy error |
+| The mean delay was at its limit, and the p99 was 60 | Nothing controlled the tail |
+| The baseline rose with the queue, in the model up to 168 ms | A probe lasted a bounded time, so it did not drain a long queue |
+| After a handoff, the busiest payers started from their guaranteed rates | The new leader knew no shares |
+
+Real runs below are single and mostly shortened. The 32-core host had 3 to 9% steal time, and the 8-core virtual machines 1 to 50%.
+
+## The in-share band
+
+The shares can add up to more than the capacity, and a leader cannot tell the resulting queue from a slower path. Every option is therefore a choice of what a wrong guess costs.
+
+| Option | Result |
+|---|---|
+| A window that is cut, and restored if the delay stays (before) | A step to 75,000/s on three machines delayed the busiest payer by 1 s |
+| A rate that is cut by a quarter, and restored if the delay stays | Noise that ended during the cut counted as success. A virtual machine stored 52,000 of 75,000/s for the whole run. In the model, slow floods passed as a slower path |
+| A headroom that halves in each delayed round trip, down to 0.9 times the commit rate | The decrease compounded. A step from 3 to 30 ms refused up to 7,000 appends in the model |
+| **1 times the commit rate while delayed, and 0.9 only after a probe that holds this band too** | A wrong guess costs almost nothing. The step on three machines has a worst second of 22 to 98 |
+
+The probes are synchronized and the cuts were not, which is why only they can test a queue that three leaders share.
+A rate of twice the commit rate gave 22 to 36 in the model when established tenants doubled together, and 1.5 gives under 21.
+
+This removed the rules for new, steady and busy tenants, the floor for jitter, and the cut with its undoing. One order replaces them: the least lead over the share goes first.
+
+## The tail
+
+`flood.yaml` on the real disk, 24 s:
+
+| Response to a commit over 14 ms | Payments | Floods per second |
+|---|---|---|
+| Lower the delay that the window may add, down to a quarter | 11.1/23.7 | 259,000 |
+| Take a tenth of the window | 7.1/14.5 | 196,000 |
+| **The same, unless the probes are as slow or the mean is under 4 ms** | 6.6/14.9 | 218,000 |
+
+The first is too weak, because the baseline varies by more than the allowance. The exceptions keep goodput where pauses are the cause:
+with two cores per node and only the second exception, the bound took `cpu-overload.yaml` from 226,000/s at a p99 of 88 to 172,000/s at 29.
+With the same threshold for imports, `hollowmere-modelled.yaml` imported 246 of 453 MB/s.
+
+On three sets of three machines, with floods, imports and a slow zone, a variant that lowered the whole delay limit gave a p99 of 24, 63 and 71.
+With a least window of a third of `point_capacity` it gave 24, 18 and 27, so that floor was kept.
+
+## What failed
+
+- **The lowest delay of a round trip as the signal.** It ignores jitter, and gave 85 to 90% of the goodput of saturated processors. But a lone leader sends in bursts, whose first entry is always fast:
+  in the simulator the mean reached 20 ms while the lowest stayed at 2.
+- **Stopping floods while any commit is delayed.** That hid the delay from the window, which grew. One flood in the model gave 27 instead of 13.
+- **Serving backlogged tenants' shares from the in-share rate.** When the disks fell below the guaranteed rates, the model gave 27 to 48.
+- **A lower allowance in place of the catch-up limit.** Imports still took 105 to 113 of 125 MB/s in the model. The limit is now the least window, and has no number of its own.
+- **Sampling a probe for one baseline instead of one loaded round trip.** Two leaders' floods then differed by a factor of 2.7.
+- **A probe every 320 ms.** A lone importer lost a tenth of its rate.
+
+## Wrong guesses
+
+- That the first second of `floods-together.yaml` (47) came from admitted bursts. Commits took 25 to 60 ms while 5 to 10 MB/s was admitted: the cost was that of receiving 64,000 appends at once.
+- That imports cause most of the p99 of `hollowmere-modelled.yaml`. Without imports it was 7.6/12.9, and with them, on another host, 8.0/15.4.
