@@ -12,10 +12,8 @@ type path struct {
 	PathDelay
 	replicas []*Window
 
-	// usualDelay is the mean delay of about the last rateTimeConstant, without stalls.
-	usualDelay time.Duration
-	inShare    inSharePacer
-	windows    [bandCount]window // Of OverShare and Bulk.
+	inShare inSharePacer
+	windows [bandCount]window // Of OverShare and Bulk.
 
 	// As of the last Scheduler.StartRound.
 	groupCount int
@@ -94,19 +92,18 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	}
 }
 
-// adjustBounds makes the windows give way after a late commit that less load may have prevented.
+// adjustBounds makes floods, and the imports beside them, give way after a late commit.
 func (p *path) adjustBounds(s *Scheduler, roundTime time.Duration) {
-	round, lateDelay := &p.rounds[0], s.getTime(lateCommitTime)
-	sample := min(round.getMean(), lateDelay)
-	p.usualDelay += scaleDuration(sample-p.usualDelay, divideDurations(lateDelay, rateTimeConstant))
-	// Without a queue, or if the probes have such delays too, the cause is a pause or the network.
-	isCurable := p.usualDelay > s.getTime(shortDelay) && round.highest > max(p.peakDelay, 2*p.baseline)
-	// Imports already add less to the mean, so they give way only for a commit that misses the target.
-	p.windows[Bulk].adjustBound(isCurable && round.highest > s.latencyTarget && p.windows[Bulk].peakBytes > 0, roundTime)
-	if overShare := &p.windows[OverShare]; s.hasLastingBacklog() {
-		overShare.adjustBound(isCurable && round.highest > lateDelay, roundTime)
-	} else {
-		overShare.maxBytes = maxWindowBytes
+	// Less load cures neither a delay that the probes have too, nor the pauses of processors, which are what delays
+	// commits on a path with the least baseline.
+	lateDelay := max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor), 2*p.baseline)
+	isLate := p.rounds[0].highest > lateDelay && p.baseline > s.getTime(minBaseline)
+	for band := OverShare; band < bandCount; band++ {
+		if w := &p.windows[band]; s.hasLastingBacklog() {
+			w.adjustBound(isLate, roundTime)
+		} else {
+			w.maxBytes = maxWindowBytes
+		}
 	}
 }
 

@@ -19,7 +19,8 @@ type window struct {
 	outstandingBytes    int // Derived from log positions at each Scheduler.StartRound.
 	peakBytes           int // The highest outstandingBytes of this round trip.
 	// maxBytes falls with each late commit. The size controls the mean delay, and this bound controls its tail.
-	maxBytes float64
+	maxBytes      float64
+	timeSinceLate time.Duration
 
 	nanosecondsPerByte float64
 	pacedUntil         time.Duration
@@ -37,13 +38,15 @@ func (w *window) recordAdmission(s *Scheduler, cost int) {
 	w.pacedUntil = start + time.Duration(float64(cost)*w.nanosecondsPerByte)
 }
 
+// adjustBound ends a round trip. The bound grows the faster, the longer no commit has been late.
 func (w *window) adjustBound(isLate bool, roundTime time.Duration) {
 	if isLate {
-		w.maxBytes = min(w.maxBytes, w.sizeBytes) * decreaseFactor
+		w.maxBytes, w.timeSinceLate = min(w.maxBytes, w.sizeBytes)*decreaseFactor, 0
 	} else {
-		w.maxBytes = min(w.maxBytes*(1+divideDurations(roundTime, memoryTime)), maxWindowBytes)
+		w.timeSinceLate += roundTime
+		w.maxBytes *= 1 + divideDurations(roundTime, memoryTime)*divideDurations(w.timeSinceLate, rateTimeConstant)
 	}
-	w.maxBytes = max(w.maxBytes, w.minBytes)
+	w.maxBytes = max(min(w.maxBytes, maxWindowBytes), w.minBytes)
 }
 
 // resize ends a round trip, and moves the size toward the one at which the mean delay is delayLimit.
