@@ -195,16 +195,17 @@ func (g *Group) hasWindowRoom(kind queueKind) bool {
 
 // getWindowBytes returns the part of its window that the queue of kind may use now.
 func (g *Group) getWindowBytes(kind queueKind) float64 {
+	isFlood := kind == pointQueue && g.scheduler.hasLastingBacklog()
 	switch w := &g.path.windows[kind.getBand()]; {
 	case g.scheduler.now < g.path.probeEnd:
 		return minWindowBytes
-	case kind <= promotionQueue: // Only work beyond the shares gives way.
+	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes
 	case g.hasLateMember: // The next commit may depend on that replica.
 		return 0
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes
-	case g.path.isCatchingUp && (kind == chunkQueue || g.scheduler.hasLastingBacklog()):
+	case g.path.isCatchingUp:
 		return w.minBytes
 	default:
 		return w.sizeBytes

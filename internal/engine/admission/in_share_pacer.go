@@ -44,7 +44,7 @@ func (p *inSharePacer) finishProbe(t timing, delays *PathDelay) {
 	if p.isFullProbe {
 		p.provenDelay = min(delays.probeDelays[0], t.getTime(maxLagTime))
 	}
-	p.provenDelay = min(p.provenDelay, delays.peakDelay)
+	p.provenDelay = min(p.provenDelay, 2*max(delays.baseline, delays.probeDelays[0]))
 }
 
 // refillTokens starts a round. commitLag is the age of the oldest uncommitted entry.

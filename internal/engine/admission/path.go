@@ -42,7 +42,7 @@ func (s *Scheduler) getPath(members []Member) *path {
 	if index := slices.IndexFunc(s.paths, func(p *path) bool { return p.hasMembers(members) }); index >= 0 {
 		return s.paths[index]
 	}
-	idle := window{sizeBytes: maxPointBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
+	idle := window{sizeBytes: 2 * maxPointBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
 	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}}
 	for _, member := range members {
 		p.replicas = append(p.replicas, member.Window)
@@ -114,6 +114,8 @@ func (p *path) resizeWindows(s *Scheduler) {
 	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), minBytes)
 	// A large bulk window may add less delay, or it would starve a leader whose path is slightly longer.
 	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/bulk.sizeBytes, 1)))
-	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, bulkDelay*sizeFactor), minBulkBytes)
+	// It counts from the lowest probe, so imports give way first on a path whose delay varies.
+	lowestDelay := slices.Min(p.probeDelays[:])
+	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(lowestDelay, bulkDelay*sizeFactor), minBulkBytes)
 	overShare.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, overShareDelay*s.getNeighborFactor()), minBytes)
 }

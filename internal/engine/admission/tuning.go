@@ -49,7 +49,7 @@ const (
 	inShareGain = 1.5
 	// decreaseFactor is inShareGain while the band drains its queue, and the decrease of a window after a late commit.
 	decreaseFactor = 0.9
-	// windowGain is the rate of the other bands in windows per round trip, and the most that a window falls in one.
+	// windowGain is the rate of the other bands in windows per round trip, and bounds the error of one round trip.
 	windowGain = 1.25
 	// driftExponent is the part of its error that a window corrects in a round trip, unless the error lasts.
 	driftExponent = 0.125

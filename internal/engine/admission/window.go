@@ -56,7 +56,7 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 	// One round trip can meet a stall or a pause of the other leaders, so only a lasting error moves the size fast.
 	factor := math.Pow(min(max(ratio, 1/windowGain), windowGain), driftExponent)
 	if standingDelay, highestMean := delays.getStandingDelay(), delays.getHighestMean(); standingDelay > delayLimit {
-		factor = max(math.Sqrt(divideDurations(delayLimit, standingDelay)), 1/windowGain)
+		factor = max(math.Sqrt(divideDurations(delayLimit, standingDelay)), 0.5)
 	} else if highestMean < delayLimit {
 		// A disk with a token bucket shows no delay until its tokens are spent, so the growth per time is bounded.
 		factor = min(math.Sqrt(divideDurations(delayLimit, highestMean)), 1+divideDurations(delay, t.latencyTarget))
