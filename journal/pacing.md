@@ -41,11 +41,16 @@ This removed the rules for new, steady and busy tenants, the floor for jitter, a
 |---|---|---|
 | Lower the delay that the window may add, down to a quarter | 11.1/23.7 | 259,000 |
 | Take a tenth of the window | 7.1/14.5 | 196,000 |
-| **The same, unless the probes are as slow or the mean is under 4 ms** | 6.6/14.9 | 218,000 |
+| The same, unless the probes are as slow or the mean is under 4 ms | 6.6/14.9; at full length 7.3/24.4 | 218,000; 187,000 |
+| The same, unless the probes are as slow or the baseline is under 2.5 ms, with a faster return | 7.3/17.8 | 258,000 |
+| That, with 1.5 times the probes' delay | 9.0/26.2 | 222,000 |
 
-The first is too weak, because the baseline varies by more than the allowance. The exceptions keep goodput where pauses are the cause:
-with two cores per node and only the second exception, the bound took `cpu-overload.yaml` from 226,000/s at a p99 of 88 to 172,000/s at 29.
-With the same threshold for imports, `hollowmere-modelled.yaml` imported 246 of 453 MB/s.
+The factor is now 1.25. In both runs over 20, the device turned slow for about 7 s, during which a node's floods were mostly at 1 to 10 MB/s.
+
+The first option is too weak, because the baseline varies by more than the allowance. The exceptions keep goodput where pauses are the cause.
+With two cores per node, the bound took `cpu-overload.yaml` from 226,000/s at a p99 of 88 to 172,000/s at 29, so it met neither target.
+In the model with 20% steal time it left 40 to 50 MB/s, and about 72 once a node's own pauses did not count.
+Applied to imports without floods, it left `hollowmere-modelled.yaml` 246 to 290 of its 453 MB/s.
 
 On three sets of three machines, with floods, imports and a slow zone, a variant that lowered the whole delay limit gave a p99 of 24, 63 and 71.
 With a least window of a third of `point_capacity` it gave 24, 18 and 27, so that floor was kept.

@@ -18,7 +18,7 @@ func (s *Scheduler) HasQueuedItems() bool {
 func (s *Scheduler) StartRound(now time.Duration) {
 	elapsed := now - s.now
 	s.now = now
-	s.refreshPaths()
+	s.refreshPaths(elapsed)
 	for _, g := range s.groups {
 		for len(g.limitedTenants) > 0 && g.limitedTenants[0].tag <= float64(now) {
 			t := g.limitedTenants[0].tenant
@@ -34,7 +34,7 @@ func (s *Scheduler) StartRound(now time.Duration) {
 	s.advanceClocks(elapsed)
 }
 
-func (s *Scheduler) refreshPaths() {
+func (s *Scheduler) refreshPaths(elapsed time.Duration) {
 	for _, p := range s.paths {
 		p.groupCount, p.commitLag, p.isCatchingUp = 0, 0, false
 		p.windows[OverShare].outstandingBytes, p.windows[Bulk].outstandingBytes = 0, 0
@@ -44,7 +44,7 @@ func (s *Scheduler) refreshPaths() {
 	}
 	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return p.groupCount == 0 })
 	for _, p := range s.paths {
-		p.startRound(s)
+		p.startRound(s, elapsed)
 	}
 }
 

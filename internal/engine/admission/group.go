@@ -44,8 +44,8 @@ type ledgerEntry struct {
 
 // Group is the admission state of a group for one leader term.
 //
-// It keeps no balance that needs a matching return. What a replica has outstanding is the cumulative
-// cost at the last index minus that at its durable index, so dropping the Group strands nothing.
+// It keeps no balance that needs a matching return. What is outstanding is the cumulative
+// cost at the last index minus that at the commit index, so dropping the Group strands nothing.
 type Group struct {
 	scheduler *Scheduler
 	source    Source
@@ -199,10 +199,10 @@ func (g *Group) getWindowBytes(kind queueKind) float64 {
 	switch w := &g.path.windows[kind.getBand()]; {
 	case g.scheduler.now < g.path.probeEnd:
 		return minWindowBytes
+	case kind >= pointQueue && g.hasLateMember: // The next commit may depend on that replica.
+		return 0
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes
-	case g.hasLateMember: // The next commit may depend on that replica.
-		return 0
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes
 	case g.path.isCatchingUp:

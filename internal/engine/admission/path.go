@@ -14,6 +14,8 @@ type path struct {
 
 	inShare inSharePacer
 	windows [bandCount]window // Of OverShare and Bulk.
+	// longestPause is the longest time between two of the scheduler's rounds in this round trip.
+	longestPause time.Duration
 
 	// As of the last Scheduler.StartRound.
 	groupCount int
@@ -28,7 +30,7 @@ type Window struct {
 	// Slow is set while the disk's fsync service time is far above normal.
 	Slow bool
 
-	sizeBytes int
+	sizeBytes int // Of the last path that has used the disk.
 }
 
 // NewWindow returns the window of an idle disk.
@@ -42,7 +44,7 @@ func (s *Scheduler) getPath(members []Member) *path {
 	if index := slices.IndexFunc(s.paths, func(p *path) bool { return p.hasMembers(members) }); index >= 0 {
 		return s.paths[index]
 	}
-	idle := window{sizeBytes: 2 * maxPointBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
+	idle := window{sizeBytes: initialWindowBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
 	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}}
 	for _, member := range members {
 		p.replicas = append(p.replicas, member.Window)
@@ -61,7 +63,8 @@ func (p *path) hasMembers(members []Member) bool {
 }
 
 // startRound starts the probes that are due, and refills the in-share band.
-func (p *path) startRound(s *Scheduler) {
+func (p *path) startRound(s *Scheduler, elapsed time.Duration) {
+	p.longestPause = max(p.longestPause, elapsed)
 	probeStart := s.now - s.GetProbeClock(s.now)%s.getTime(probePeriod)
 	if probeStart > p.probeStart {
 		p.inShare.startProbe(s.timing, &p.PathDelay, p.commitLag)
@@ -86,18 +89,20 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	if roundTime == 0 {
 		return
 	}
-	p.adjustBounds(s, roundTime)
+	p.adjustBounds(s, p.rounds[0].highest-max(p.longestPause, now-s.now), roundTime)
+	p.longestPause = 0
 	if !isProbeRound {
 		p.resizeWindows(s)
 	}
 }
 
-// adjustBounds makes floods, and the imports beside them, give way after a late commit.
-func (p *path) adjustBounds(s *Scheduler, roundTime time.Duration) {
+// adjustBounds makes floods, and the imports beside them, give way after a late commit. delay is the highest of the
+// round trip, without the pauses of this node.
+func (p *path) adjustBounds(s *Scheduler, delay, roundTime time.Duration) {
 	// Less load cures neither a delay that the probes have too, nor the pauses of processors, which are what delays
 	// commits on a path with the least baseline.
 	lateDelay := max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor), 2*p.baseline)
-	isLate := p.rounds[0].highest > lateDelay && p.baseline > s.getTime(minBaseline)
+	isLate := delay > lateDelay && p.baseline > s.getTime(minBaseline)
 	for band := OverShare; band < bandCount; band++ {
 		if w := &p.windows[band]; s.hasLastingBacklog() {
 			w.adjustBound(isLate, roundTime)

@@ -54,7 +54,7 @@ const unlimitedRate = 1e18
 type Scheduler struct {
 	timing
 	policy        Policy
-	pointCapacity float64
+	pointCapacity float64 // From the last Share.
 	groups        []*Group
 	paths         []*path
 	now           time.Duration // Of the last StartRound.
@@ -102,7 +102,7 @@ type fairRateMeter struct {
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
-		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, pointCapacity: 64e6,
+		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate,
 		shareLists: map[uint32]shareList{},
 	}
 }

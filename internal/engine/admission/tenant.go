@@ -1,9 +1,15 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxPointBytes is the highest cost of a point append or a chunk.
 const maxPointBytes = 64 << 10
+
+// defaultPointCapacity applies to a Share without one.
+const defaultPointCapacity = 64e6
 
 // Share is a tenant's configuration, with rates in cost per second.
 type Share struct {
@@ -52,9 +58,7 @@ func (g *Group) AddTenant(share Share) *Tenant {
 func (t *Tenant) SetShare(share Share) {
 	t.weight, t.guaranteedRate = float64(max(share.Weight, 1)), float64(max(share.GuaranteedRate, 1))
 	t.limitRate, t.maxShareRate = float64(share.LimitRate), pointCapacityFactor*float64(share.PointCapacity)
-	if share.PointCapacity > 0 {
-		t.group.scheduler.pointCapacity = float64(share.PointCapacity)
-	}
+	t.group.scheduler.pointCapacity = float64(cmp.Or(share.PointCapacity, defaultPointCapacity))
 	if t.limitRate > 0 {
 		t.maxShareRate = min(t.maxShareRate, t.limitRate)
 	}

@@ -16,6 +16,8 @@ const (
 	minBaseline = 0.125
 	// lateCommitTime leaves the rest of the target to the client and its network.
 	lateCommitTime = 0.7
+	// growthTime is the least time in which a window grows by a factor of e.
+	growthTime = 1.25
 	// probePeriod is the time between two measurements of a path's baseline.
 	probePeriod = 25
 	// maxLagTime is the longest queue that a probe drains, that a replica may have beyond the commits, and that a
@@ -43,7 +45,7 @@ const (
 	// probeCount is the number of probes whose median is the baseline.
 	probeCount = 5
 	// lateFactor is the multiple of the highest delay in the recent probes from which a commit can be late.
-	lateFactor = 1.5
+	lateFactor = 1.25
 
 	// inShareGain is the rate of the in-share band, as a multiple of its usual rate.
 	inShareGain = 1.5

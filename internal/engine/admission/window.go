@@ -8,6 +8,8 @@ import (
 const (
 	// idleWindowBytes is the load that any path is assumed to take without a queue.
 	idleWindowBytes = 2 * minWindowBytes
+	// initialWindowBytes is the size on a new path, whose first load is often the backlog of an election.
+	initialWindowBytes = 2 * maxPointBytes
 	// maxWindowBytes bounds the memory of uncommitted entries.
 	maxWindowBytes = 16 << 20
 )
@@ -59,7 +61,7 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 		factor = max(math.Sqrt(divideDurations(delayLimit, standingDelay)), 0.5)
 	} else if highestMean < delayLimit {
 		// A disk with a token bucket shows no delay until its tokens are spent, so the growth per time is bounded.
-		factor = min(math.Sqrt(divideDurations(delayLimit, highestMean)), 1+divideDurations(delay, t.latencyTarget))
+		factor = min(math.Sqrt(divideDurations(delayLimit, highestMean)), 1+divideDurations(delay, t.getTime(growthTime)))
 	}
 	// The additive increase makes the windows of a disk's leaders converge.
 	sizeBytes := w.sizeBytes*factor + driftExponent*minWindowBytes
