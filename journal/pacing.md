@@ -45,7 +45,7 @@ This removed the rules for new, steady and busy tenants, the floor for jitter, a
 | The same, unless the probes are as slow or the baseline is under 2.5 ms, with a faster return | 7.3/17.8 | 258,000 |
 | That, with 1.5 times the probes' delay | 9.0/26.2 | 222,000 |
 
-The factor is now 1.25. In both runs over 20, the device turned slow for about 7 s, during which a node's floods were mostly at 1 to 10 MB/s.
+The last was kept, because with 1.25 the model's jitter alone took floods down to 54 of 125 MB/s. In both runs over 20, the device turned slow for about 7 s, during which a node's floods were mostly at 1 to 10 MB/s.
 
 The first option is too weak, because the baseline varies by more than the allowance. The exceptions keep goodput where pauses are the cause.
 With two cores per node, the bound took `cpu-overload.yaml` from 226,000/s at a p99 of 88 to 172,000/s at 29, so it met neither target.

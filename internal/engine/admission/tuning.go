@@ -45,7 +45,7 @@ const (
 	// probeCount is the number of probes whose median is the baseline.
 	probeCount = 5
 	// lateFactor is the multiple of the highest delay in the recent probes from which a commit can be late.
-	lateFactor = 1.25
+	lateFactor = 1.5
 
 	// inShareGain is the rate of the in-share band, as a multiple of its usual rate.
 	inShareGain = 1.5
