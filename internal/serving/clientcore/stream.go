@@ -39,7 +39,6 @@ type appendStream struct {
 	queue     callList
 	inFlight  inFlightTable
 	hasResult bool // A result has arrived since the last batch was taken.
-	isUrgent  bool // queue may have an append that has not come from a backlog.
 	isIdle    bool // The sender waits for wake, with no timer.
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
@@ -69,7 +68,6 @@ func (c *Client) enqueueAppend(node *node, call *call) {
 	}
 	previousBytes := stream.queue.SizeBytes
 	call.state = stateQueued
-	stream.isUrgent = stream.isUrgent && previousBytes > 0 || !call.tenant.window.isNextBacklogged
 	stream.queue.pushCall(call)
 	if stream.isIdle || (previousBytes < fullBatchBytes && stream.queue.SizeBytes >= fullBatchBytes) {
 		stream.isIdle = false
@@ -238,13 +236,7 @@ func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration 
 	c := s.client
 	isClientLoaded := c.activeCalls.getCount() >= minBatchingCallCount
 	isLoaded := s.inFlight.getCount() >= minBatchingInFlight || s.inFlight.getCount() > 0 && isClientLoaded
-	if s.queue.SizeBytes >= fullBatchBytes || !isLoaded {
-		return 0
-	}
-	if !s.isUrgent && timeSinceSend < backlogBatchInterval && c.config.BatchInterval == 0 {
-		return minDefaultInterval // The inbox may then have an urgent append.
-	}
-	if s.hasResult {
+	if s.hasResult || !isLoaded || s.queue.SizeBytes >= fullBatchBytes {
 		return 0
 	}
 	defaultInterval := min(max(time.Duration(c.streamCount)*intervalPerStream, minDefaultInterval), maxDefaultInterval)

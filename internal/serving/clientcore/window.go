@@ -12,10 +12,6 @@ const (
 	windowLifetime = time.Second
 	// maxWindowWait is the wait at which a tenant counts as throttled, and not as keeping the node busy.
 	maxWindowWait = time.Second
-	// An append that has waited for minBacklogWait will queue at its leader too. A message of only such appends waits
-	// for up to backlogBatchInterval, so that the excess costs a node few messages.
-	minBacklogWait       = 250 * time.Millisecond
-	backlogBatchInterval = 8 * time.Millisecond
 	// maxBorrowedBytes limits what all tenants of a client have at their leaders beyond the windows that results have
 	// opened. A thousand floods that start together would otherwise send a thousand initial windows at once.
 	maxBorrowedBytes = 2 * fairlogv1.InitialWindowBytes
@@ -35,8 +31,6 @@ type window struct {
 	isOpened   bool // In Client.openedWindows.
 	nextCall   *call
 	calls      callList
-
-	isNextBacklogged bool // nextCall has waited for over minBacklogWait.
 }
 
 func (w *window) hasOwnRoom(call *call) bool {
@@ -112,14 +106,13 @@ func (c *Client) fillWindows() {
 		for call := w.calls.GetFirst(); call != nil && w.hasRoom(call); call = w.calls.GetFirst() {
 			call.detach()
 			// In a lasting backlog every append would be sent with too little time left to be stored.
-			waitTime := c.now - call.dispatchTime
-			if call.getDeadline()-c.now < waitTime {
+			if waitTime := c.now - call.dispatchTime; call.getDeadline()-c.now < waitTime {
 				c.retryCall(call, c.describeUnsentCall(call))
 				continue
 			}
-			w.nextCall, w.isNextBacklogged = call, waitTime > minBacklogWait
+			w.nextCall = call
 			c.dispatchCall(call)
-			w.nextCall, w.isNextBacklogged = nil, false
+			w.nextCall = nil
 		}
 		w.isOpened = false
 	}
