@@ -49,3 +49,10 @@ appends kept their place in the lookup queue. The last of those was fixed after 
 
 After SIGKILL under load, the node started in 0.89, 0.80 and 0.74 s. When it was given leaderships at once, the worst of the next 15 seconds had a p99 of 502 ms; when only after loading
 its filters, 44 ms. That last run also had later seconds of up to 104 ms, at a load average of 39.
+
+## A repeatable run
+`workloads/billion-keys.yaml` has the node write 8 runs of sorted random hashes, in 55 s. Through the API they would take 3.7 hours, and three times the disk.
+A node that is loading its filters now lets the other voters campaign first, so it leads cold only if they are cold too.
+
+For that case I limited a cold node to 4 concurrent lookups, to leave the disk to the filters. With one node, 450 million keys and 25,000/s, the first second after a restart had
+a p99 of 647 ms with the limit and 362 without, and the next 7.4 and 2.8. It was not kept.
