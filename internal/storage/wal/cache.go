@@ -86,8 +86,10 @@ func newCache(loop eventloop.Loop, segmentBytes uint64) cache {
 // getBuffer returns a buffer for a frame of at least frameBytes at position, which ends by
 // segmentLimit.
 func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
-	// A frame does not start in the last eighth of a buffer, so that most flushes are one write.
-	if count := len(c.buffers); count > 0 && position+max(frameBytes, c.bufferBytes/8) <= c.buffers[count-1].limit {
+	// A frame does not start in the last eighth of a buffer, so that most flushes are one write. At the end of a
+	// segment a new buffer would have no more room.
+	neededEnd := min(position+max(frameBytes, c.bufferBytes/8), segmentLimit)
+	if count := len(c.buffers); count > 0 && neededEnd <= c.buffers[count-1].limit {
 		return c.buffers[count-1]
 	}
 	var memory bufferMemory
