@@ -174,6 +174,9 @@ func (g *Group) readMembers(commitLag time.Duration) {
 	g.needsSlowDisk = slowMargin >= 0
 }
 
+// isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
+func (g *Group) isGivingWay() bool { return g.needsSlowDisk || g.path != nil && g.path.isCatchingUp }
+
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
 func (g *Group) canServe(kind queueKind) bool {
 	queue := g.queues[kind]

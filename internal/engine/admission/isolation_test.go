@@ -350,3 +350,17 @@ func TestNothingIsOutstandingOnceTheLoadStops(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyPayerKeepsItsShareWhileFloodsGiveWayToASlowDevice(t *testing.T) {
+	t.Parallel()
+	c := newCluster(admission.Fair, smallDisk)
+	payer := c.addPopulation(load{tenantCount: 1, rate: 1000})
+	c.runFor(2 * time.Second)
+	c.addPopulation(largeFloodLoad)
+	c.runFor(2 * time.Second)
+	for _, n := range c.nodes {
+		n.flushLatency, n.isSlow = 30*time.Millisecond, true
+	}
+	c.runFor(5 * time.Second)
+	payer.expectLatency(t, 100*time.Millisecond)
+}

@@ -156,6 +156,9 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 	if meter.hasDrained || !s.hasWaitingPoints() {
 		sample, latest = max(sample, meter.highestRate), 0
 	}
+	if slices.ContainsFunc(s.groups, (*Group).isGivingWay) { // No competitor would gain from smaller shares.
+		sample = max(sample, meter.average)
+	}
 	average := sample + (meter.average-sample)*math.Exp(-float64(period)/float64(rateTimeConstant))
 	*meter = fairRateMeter{
 		average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
