@@ -47,6 +47,9 @@ This removed the rules for new, steady and busy tenants, the floor for jitter, a
 
 The last was kept, because with 1.25 the model's jitter alone took floods down to 54 of 125 MB/s. In both runs over 20, the device turned slow for about 7 s, during which a node's floods were mostly at 1 to 10 MB/s.
 
+A full-length run of the last option, while other programs loaded the host and its disk, gave 14.3/125. Floods were mostly at 0 to 1 MB/s per node in its slow part.
+The fair rate fell with them and capped the busiest payers, of whose appends 5,253 were refused. It now holds while floods give way to the replicas.
+
 The first option is too weak, because the baseline varies by more than the allowance. The exceptions keep goodput where pauses are the cause.
 With two cores per node, the bound took `cpu-overload.yaml` from 226,000/s at a p99 of 88 to 172,000/s at 29, so it met neither target.
 In the model with 20% steal time it left 40 to 50 MB/s, and about 72 once a node's own pauses did not count.

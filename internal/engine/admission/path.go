@@ -101,7 +101,7 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 func (p *path) adjustBounds(s *Scheduler, delay, roundTime time.Duration) {
 	// Less load cures neither a delay that the probes have too, nor the pauses of processors, which are what delays
 	// commits on a path with the least baseline.
-	lateDelay := max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor), 2*p.baseline)
+	lateDelay := max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
 	isLate := delay > lateDelay && p.baseline > s.getTime(minBaseline)
 	for band := OverShare; band < bandCount; band++ {
 		if w := &p.windows[band]; s.hasLastingBacklog() {
