@@ -62,7 +62,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			raiseProcessorCount()
 			config.PlanMemory().LimitRuntime()
 			gctuner.Start(minNodeGarbageBytes, maxNodeGarbageBytes)
-			err = runShards(command.Context(), config)
+			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
 				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())
 			}
