@@ -12,7 +12,7 @@ import (
 // at a time. They change no result.
 
 // maxPrefetchedAdmissions is about as many appends as a core's own cache holds the state of.
-const maxPrefetchedAdmissions = 4 * cpucache.BatchSize
+const maxPrefetchedAdmissions = 8 * cpucache.BatchSize
 
 func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 	p := &s.prefetcher
@@ -34,6 +34,7 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 		if t := tenants[index]; t != nil {
 			cpucache.AddValue(p, t.share)
 			cpucache.AddValue(p, t.applied)
+			cpucache.AddValue(p, t.term.locks.getBucket(request.PreparedKey.Hash))
 			s.keys.PrefetchGet(p, t.logID, request.PreparedKey.Hash)
 		}
 	}
@@ -46,8 +47,13 @@ func (s *Set) prefetchAdmissions() {
 		recent := term.pending.recent
 		count := min(term.pending.takeAddedCount(), len(recent), maxPrefetchedAdmissions-len(s.prefetched))
 		s.prefetched = append(s.prefetched, recent[len(recent)-count:]...)
+		term.next.draft.PrefetchSpace(&s.prefetcher, count)
 	}
-	s.PrefetchQueued()
+	s.prefetchOperations()
+	for _, op := range s.prefetched {
+		cpucache.AddValue(&s.prefetcher, op.tenant.share)
+	}
+	s.finishPrefetch()
 }
 
 // QueuePrefetch adds the appends of the unapplied entry at index to the next PrefetchQueued.
@@ -60,6 +66,14 @@ func (term *Term) QueuePrefetch(index uint64) {
 
 // PrefetchQueued covers what the answers to the appends of QueuePrefetch access.
 func (s *Set) PrefetchQueued() {
+	s.prefetchOperations()
+	for _, op := range s.prefetched {
+		cpucache.AddValue(&s.prefetcher, op.tenant.term.locks.getBucket(op.key.Hash))
+	}
+	s.finishPrefetch()
+}
+
+func (s *Set) prefetchOperations() {
 	p := &s.prefetcher
 	for _, op := range s.prefetched {
 		cpucache.AddValue(p, op)
@@ -70,6 +84,10 @@ func (s *Set) PrefetchQueued() {
 		cpucache.AddValue(p, op.request)
 	}
 	p.Run()
+}
+
+func (s *Set) finishPrefetch() {
+	s.prefetcher.Run()
 	clear(s.prefetched)
 	s.prefetched = s.prefetched[:0]
 }

@@ -2,7 +2,7 @@
 //
 // An append touches about thirty objects of its tenant and key, few of which are cached, and most of
 // whose addresses depend on another. Code that handles a batch therefore prefetches one level of
-// objects for the whole batch at a time, so that the misses overlap. See journal/batching.md.
+// objects for the whole batch at a time, so that the misses overlap. See journal/engine.md.
 package cpucache
 
 import (

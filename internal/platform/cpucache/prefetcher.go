@@ -26,6 +26,13 @@ func AddSlice[Value any](p *Prefetcher, values []Value) {
 	p.addRange(uintptr(unsafe.Pointer(unsafe.SliceData(values))), uintptr(len(values))*unsafe.Sizeof(values[0]))
 }
 
+// AddSpace adds the capacity of values that count further elements would take to the next Run of p.
+func AddSpace[Value any](p *Prefetcher, values []Value, count int) {
+	if count > 0 {
+		AddSlice(p, values[len(values):min(len(values)+count, cap(values))])
+	}
+}
+
 func (p *Prefetcher) addRange(start, sizeBytes uintptr) {
 	for address := start &^ (lineBytes - 1); start != 0 && address < start+sizeBytes; address += lineBytes {
 		if p.count == len(p.addresses) {

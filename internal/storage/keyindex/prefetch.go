@@ -21,3 +21,10 @@ func (x *Index) PrefetchGet(p *cpucache.Prefetcher, logID uint64, hash Hash) {
 func (x *Index) PrefetchPut(p *cpucache.Prefetcher, logID uint64) {
 	cpucache.AddPrefix(p, x.logs.Get(logID), unsafe.Offsetof(logState{}.horizon))
 }
+
+// PrefetchSpace adds to p the memory that the next count calls of Put write.
+func (x *Index) PrefetchSpace(p *cpucache.Prefetcher, count int) {
+	if m := x.activeMemtable; m != nil && m.entryCount/chunkEntries < len(m.chunks) {
+		cpucache.AddSpace(p, m.chunks[m.entryCount/chunkEntries][:m.entryCount%chunkEntries], count)
+	}
+}

@@ -72,6 +72,13 @@ func (s *Store) PrefetchAdd(p *cpucache.Prefetcher, logID uint64) {
 	cpucache.AddPrefix(p, s.logsByID.Get(logID), unsafe.Offsetof(logState{}.memtable))
 }
 
+// PrefetchSpace adds to p the memory that the next count calls of Add write.
+func (s *Store) PrefetchSpace(p *cpucache.Prefetcher, count int) {
+	if m := s.memtable; m.slotCount%chunkSlotCount != 0 {
+		cpucache.AddSpace(p, m.chunks[m.slotCount/chunkSlotCount][:m.slotCount%chunkSlotCount], count)
+	}
+}
+
 // Add indexes a committed append, whose stored form is the concatenation of pieces. It retains
 // neither argument. It ignores an append below the end offset, and panics on a gap: Trim sets the
 // first offset of a log that does not start at 0.
