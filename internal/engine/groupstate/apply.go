@@ -23,7 +23,6 @@ type Indexes struct {
 	ObserveAppend func(tenantID uint64, envelope record.Append)
 
 	tenantHints tenantHints
-	prefetcher  cpucache.Prefetcher
 	scan        Scan // Scratch space of State.Apply.
 }
 
@@ -44,13 +43,14 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 	var scanned []scannedAppend
 	if scan != nil {
 		scanned = scan.appends
+		cpucache.PrefetchSlice(scanned[:min(len(scanned), cpucache.BatchSize)])
 	}
 	reader := codec.NewReader(payload)
 	// locateLast returns the location of the size bytes that were read last.
 	locateLast := func(size int) wal.Location { return location.Slice(int(location.Length)-reader.Len()-size, size) }
 	for reader.Len() > 0 {
 		start := len(payload) - reader.Len()
-		if count := countConsecutive(scanned, start); count > 0 {
+		if count := countConsecutive(scanned[:min(len(scanned), cpucache.BatchSize)], start); count > 0 {
 			s.applyScanned(indexes, scanned[:count], payload, location.Slice(int(location.Length)-len(payload), len(payload)))
 			reader, scanned = codec.NewReader(payload[scanned[count-1].end:]), scanned[count:]
 			continue

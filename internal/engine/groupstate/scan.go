@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -31,9 +32,6 @@ type scannedAppend struct {
 
 // Reset empties the scan, and keeps its memory.
 func (s *Scan) Reset() { s.appends = s.appends[:0] }
-
-// CountAppends returns the number of appends in the scan.
-func (s *Scan) CountAppends() int { return len(s.appends) }
 
 // getEnvelope returns the envelope without its key, headers and body size.
 func (a *scannedAppend) getEnvelope() record.Append {
@@ -93,11 +91,25 @@ func countConsecutive(appends []scannedAppend, start int) (count int) {
 	return count
 }
 
-// applyScanned applies appends of payload, which lies at location.
+// applyScanned applies up to cpucache.BatchSize appends of payload, which lies at location.
 func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload []byte, location wal.Location) {
+	var logs [cpucache.BatchSize]*Log
 	for index := range appends {
 		a := &appends[index]
-		log, key := s.getLog(a.logID), a.key
+		cpucache.PrefetchValue(s.appliedLogs.GetHomeSlot(a.logID))
+		indexes.Keys.PrefetchPut(a.logID, a.key.Hash)
+		indexes.Logs.PrefetchAdd(a.logID)
+	}
+	for index := range appends {
+		logID := appends[index].logID
+		logs[index] = s.getLog(logID)
+		cpucache.PrefetchValue(logs[index])
+		indexes.Keys.PrefetchLog(logID)
+		indexes.Logs.PrefetchLog(logID)
+	}
+	for index := range appends {
+		a, log := &appends[index], logs[index]
+		key := a.key
 		envelope := a.getEnvelope()
 		isKeyValid := a.tenantID == log.TenantID && log.KeyHasher == nil
 		if !isKeyValid || indexes.ObserveAppend != nil {

@@ -30,7 +30,9 @@ func (s *Set) proposeAdmitted(now time.Duration) {
 			return
 		}
 		s.rounds.startedAt = now
-		s.prefetchAdmissions()
+		for _, term := range s.terms {
+			term.prefetchAdmissions()
+		}
 		s.scheduler.StartRound(now)
 		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {
 			s.loop.Post(func() {}) // The next round continues.

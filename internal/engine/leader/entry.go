@@ -1,11 +1,13 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/platform/fifo"
 )
 
@@ -115,9 +117,12 @@ func (term *Term) HandleApplied(index uint64) {
 	applied := fifo.PopFirst(&term.proposals)
 	term.unconfirmedTailDeadline = applied.proposedAt + maxUnconfirmedTailTime
 	term.set.rounds.recordCommit(applied.round)
-	for _, op := range applied.operations {
-		op.completeApplied(now)
-		term.set.recycleOperation(op)
+	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
+		prefetchOperations(batch)
+		for _, op := range batch {
+			op.completeApplied(now)
+			term.set.recycleOperation(op)
+		}
 	}
 	for _, done := range applied.callbacks {
 		done(nil)

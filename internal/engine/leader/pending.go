@@ -11,7 +11,6 @@ import (
 type pendingSet struct {
 	recent     operationHeap // Added since the last popExpired, in no order.
 	byDeadline operationHeap
-	addedCount int // Since the last takeAddedCount.
 }
 
 // pendingLink is an operation's position in a pendingSet.
@@ -20,15 +19,7 @@ type pendingLink struct {
 	index int
 }
 
-func (p *pendingSet) add(op *operation) {
-	p.recent.Push(op)
-	p.addedCount++
-}
-
-func (p *pendingSet) takeAddedCount() (count int) {
-	count, p.addedCount = p.addedCount, 0
-	return count
-}
+func (p *pendingSet) add(op *operation) { p.recent.Push(op) }
 
 func (p *pendingSet) remove(op *operation) {
 	switch op.link.heap {

@@ -16,7 +16,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -82,9 +81,6 @@ type Set struct {
 	queuedBytes    int  // Sum of the tenants' pendingBytes.
 	uploads        uploadSet
 	statistics     statistics
-
-	prefetcher cpucache.Prefetcher
-	prefetched []*operation // For the next PrefetchQueued.
 }
 
 // NewSet returns a Set without Terms.

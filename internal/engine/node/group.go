@@ -69,7 +69,6 @@ func (g *group) stepMessage(message *replica.Message) {
 	}
 	switch message.Type {
 	case raftpb.MsgSnap:
-		g.replica.ApplyCommitted()
 		g.receiveSnapshot(message)
 		return
 	case raftpb.MsgHeartbeat:
@@ -201,6 +200,19 @@ func (n *Node) CheckStorageError(err error) error {
 
 // SendMessage implements replica.Host.
 func (g *group) SendMessage(message *replica.Message) { g.node.peers.SendMessage(message) }
+
+// ApplyEntry implements replica.Host.
+func (g *group) ApplyEntry(index uint64, entry replica.Entry, location wal.Location) {
+	g.copies.AbandonSnapshot()
+	if observer := g.node.observer; observer != nil {
+		observer.ObserveEntry(g.id, index, entry.Term, entry.Data)
+	}
+	scan, _ := entry.Decoded.(*groupstate.Scan)
+	g.state.Apply(&g.node.indexes, index, entry.Term, entry.Data, scan, location)
+	if g.leadership != nil && g.leadership.term == entry.Term {
+		g.leadership.HandleApplied(index)
+	}
+}
 
 // InstallSnapshot implements replica.Host.
 func (g *group) InstallSnapshot(encoded []byte) {

@@ -86,7 +86,6 @@ type Node struct {
 	indexes    groupstate.Indexes
 	groups     []*group // Sorted by ID.
 	groupsByID map[uint32]*group
-	applying   applyBatch
 
 	scheduler *admission.Scheduler
 	clock     *clock.Clock
@@ -203,11 +202,9 @@ func (n *Node) releaseDurable() {
 	for _, g := range n.groups {
 		if g.replica.IsStarted() {
 			g.replica.ReleaseMessages(durablePosition)
-			g.queueCommitted()
 			g.observeRole()
 		}
 	}
-	n.applyCommitted()
 }
 
 func (n *Node) runTick() {

@@ -16,10 +16,8 @@ func (h peerHost) HandleMessages(messages []replica.Message) {
 		message := &messages[index]
 		if g := h.groupsByID[message.GroupID]; g != nil && g.replica.GetID() == message.To && g.replica.IsStarted() {
 			g.stepMessage(message)
-			g.queueCommitted()
 		}
 	}
-	h.applyCommitted()
 }
 
 func (h peerHost) HandleEnvelope(nodeID uint32, envelope *peerpb.Envelope) {

@@ -18,7 +18,7 @@ func (r *Replica) GetDivergence() *Divergence { return r.divergence }
 
 // contradictsCommitted reports whether the replica has committed an entry of another term at position.Index.
 func (r *Replica) contradictsCommitted(position Position) bool {
-	if position.Index > r.GetCommitIndex() || position.Term == 0 {
+	if position.Index > r.log.appliedIndex || position.Term == 0 {
 		return false
 	}
 	term := r.log.findTerm(position.Index)
@@ -32,7 +32,7 @@ func (r *Replica) findContradiction(message *Message) (position Position, isFoun
 		// Logs that agree at an index agree before it, so the last index that is committed here decides.
 		position = Position{Term: message.LogTerm, Index: message.Index}
 		for _, entry := range message.Entries {
-			if position.Index >= r.GetCommitIndex() {
+			if position.Index >= r.log.appliedIndex {
 				break
 			}
 			position = Position{Term: entry.Term, Index: position.Index + 1}
@@ -43,7 +43,7 @@ func (r *Replica) findContradiction(message *Message) (position Position, isFoun
 		position = Position{Term: message.HintIndex, Index: message.Commit}
 	case raftpb.MsgSnap:
 		if snapshot, err := DecodeSnapshot(message.Context); err == nil {
-			index := min(snapshot.Index, r.GetCommitIndex())
+			index := min(snapshot.Index, r.log.appliedIndex)
 			position = Position{Term: snapshot.terms.findTerm(index), Index: index}
 		}
 	}
@@ -59,7 +59,7 @@ func (r *Replica) VerifyHistory(message *Message) bool {
 			Index: position.Index, OwnTerm: r.log.findTerm(position.Index), LeaderTerm: position.Term, LeaderID: message.From,
 		}
 		r.changeRole(&raft.SoftState{RaftState: raft.StateFollower})
-		r.node, r.held, r.lag = nil, nil, raftLag{}
+		r.node, r.held = nil, nil
 	}
 	return !isFound
 }

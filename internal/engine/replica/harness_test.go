@@ -126,7 +126,6 @@ func (c *testCluster) deliverAll() {
 				member.durablePosition = uint64(len(member.walBytes))
 			}
 			member.replica.ReleaseMessages(member.durablePosition)
-			member.replica.ApplyCommitted()
 			for _, follower := range member.replica.GetFollowers() {
 				member.replica.SendEntries(follower, 1<<20, true)
 			}
@@ -153,7 +152,6 @@ func (c *testCluster) deliverMessage(message *Message) {
 	} else if err := receiver.replica.Step(message); err != nil {
 		receiver.errors = append(receiver.errors, err)
 	}
-	receiver.replica.ApplyCommitted()
 }
 
 func (c *testCluster) tickReplica(id uint64, tickCount int) {

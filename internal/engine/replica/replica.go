@@ -169,7 +169,7 @@ func (r *Replica) GetTerm() uint64 { return r.log.term }
 // GetLastIndex returns the index of the last entry.
 func (r *Replica) GetLastIndex() uint64 { return r.log.getLastIndex() }
 
-// GetAppliedIndex returns the index of the last applied entry. After ApplyCommitted, that is the commit index.
+// GetAppliedIndex returns the index of the last applied entry, which is also the commit index.
 func (r *Replica) GetAppliedIndex() uint64 { return r.log.appliedIndex }
 
 // CountHeldMessages returns the number of messages that wait for the WAL.

@@ -130,7 +130,6 @@ func TestLeaderCountsNoAcknowledgmentOfAnotherEntry(t *testing.T) {
 		if err := leader.Step(&message); err != nil {
 			t.Fatal(err)
 		}
-		leader.ApplyCommitted()
 	}
 	cluster.checkApplied(1, "a")
 }

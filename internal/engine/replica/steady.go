@@ -20,8 +20,6 @@ type raftLag struct {
 	isBehind bool
 	// lastIndex is the end of raft's log. All later entries are normal ones of the current term.
 	lastIndex uint64
-	// commitIndex is the highest index that a steady step has committed, or 0 once that is applied.
-	commitIndex uint64
 	// acknowledgments has each member's highest acknowledgment.
 	acknowledgments []acknowledgment
 }
@@ -57,31 +55,15 @@ func (r *Replica) stepSteadily(message *Message) bool {
 		return false
 	case message.Type == raftpb.MsgAppResp && !message.Reject && r.isSteadyLeader():
 		r.deferAcknowledgment(acknowledgment{message.From, message.Index})
-		r.lag.commitIndex = r.findQuorumIndex()
+		r.applyThrough(r.findQuorumIndex())
 	case message.Type == raftpb.MsgApp && r.isSteadyAppend(message):
-		r.lag.commitIndex = max(min(message.Commit, message.Index+uint64(len(message.Entries))), r.GetCommitIndex())
-		r.appendSteadily(r.lag.commitIndex, message.Entries...)
+		commitIndex := max(min(message.Commit, message.Index+uint64(len(message.Entries))), r.log.appliedIndex)
+		r.appendSteadily(commitIndex, message.Entries...)
+		r.applyThrough(commitIndex)
 	default:
 		return false
 	}
 	return true
-}
-
-// GetCommitIndex returns the highest index that is known to be committed.
-func (r *Replica) GetCommitIndex() uint64 { return max(r.lag.commitIndex, r.log.appliedIndex) }
-
-// ListCommitted returns the entries that ApplyCommitted would apply.
-func (r *Replica) ListCommitted() []Entry { return r.log.listUnappliedThrough(r.lag.commitIndex) }
-
-// ApplyCommitted applies what Step and ReleaseMessages have committed. The host calls it after a series of those
-// calls, and before any other that modifies the replica.
-func (r *Replica) ApplyCommitted() { r.ApplyCommittedThrough(r.lag.commitIndex) }
-
-// ApplyCommittedThrough does the part of ApplyCommitted up to index.
-func (r *Replica) ApplyCommittedThrough(index uint64) {
-	if r.applyThrough(min(index, r.lag.commitIndex)); index >= r.lag.commitIndex {
-		r.lag.commitIndex = 0
-	}
 }
 
 // isSteadyAppend reports whether an append of the current term only extends the log, and commits no configuration change.
@@ -104,10 +86,10 @@ func (r *Replica) deferAcknowledgment(received acknowledgment) {
 	r.lag.acknowledgments = append(r.lag.acknowledgments, received)
 }
 
-// findQuorumIndex returns the highest index that is committed, or durable on a quorum. A steady leader has applied
+// findQuorumIndex returns the highest index that is applied, or durable on a quorum. A steady leader has applied
 // the first entry of its term, so it never commits one of an earlier term by counting.
 func (r *Replica) findQuorumIndex() uint64 {
-	quorumIndex := r.GetCommitIndex()
+	quorumIndex := r.log.appliedIndex
 	raiseTo := func(index uint64) {
 		hasIndex := func(replicaID uint64) bool {
 			if replicaID == r.id {
@@ -139,7 +121,6 @@ func (r *Replica) catchUpRaft() *raft.RawNode {
 	if !r.lag.isBehind || r.node == nil {
 		return r.node
 	}
-	r.ApplyCommitted()
 	r.lag.isBehind = false
 	r.replayEntries(r.lag.lastIndex)
 	for _, deferred := range r.lag.acknowledgments {

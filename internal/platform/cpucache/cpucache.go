@@ -10,7 +10,7 @@ import (
 )
 
 // BatchSize is the most items to prefetch for at a time, so that they stay in the cache until they are used.
-const BatchSize = 64
+const BatchSize = 32
 
 // PrefetchValue prefetches *value. A nil value is permitted.
 func PrefetchValue[Value any](value *Value) {

@@ -16,21 +16,10 @@ func AddValue[Value any](p *Prefetcher, value *Value) {
 	p.addRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
-// AddPrefix is AddValue for the first sizeBytes of *value. Taking the address of a field would read *value.
-func AddPrefix[Value any](p *Prefetcher, value *Value, sizeBytes uintptr) {
-	p.addRange(uintptr(unsafe.Pointer(value)), sizeBytes)
-}
 
 // AddSlice adds the elements of values to the next Run of p.
 func AddSlice[Value any](p *Prefetcher, values []Value) {
 	p.addRange(uintptr(unsafe.Pointer(unsafe.SliceData(values))), uintptr(len(values))*unsafe.Sizeof(values[0]))
-}
-
-// AddSpace adds the capacity of values that count further elements would take to the next Run of p.
-func AddSpace[Value any](p *Prefetcher, values []Value, count int) {
-	if count > 0 {
-		AddSlice(p, values[len(values):min(len(values)+count, cap(values))])
-	}
 }
 
 func (p *Prefetcher) addRange(start, sizeBytes uintptr) {

@@ -2,11 +2,7 @@
 // CPU cache takes three or four dependent ones. See journal/engine.md.
 package idmap
 
-import (
-	"math/bits"
-
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
-)
+import "math/bits"
 
 type slot[Value any] struct {
 	id    uint64
@@ -42,11 +38,12 @@ func (m *Map[Value]) Get(id uint64) *Value {
 	return m.slots[m.findIndex(id)].value
 }
 
-// Prefetch adds to p the slot that Get reads first.
-func (m *Map[Value]) Prefetch(p *cpucache.Prefetcher, id uint64) {
-	if m.count > 0 {
-		cpucache.AddValue(p, &m.slots[m.getHomeIndex(id)])
+// GetHomeSlot returns the address of the slot that Get reads first, or nil, for a prefetch.
+func (m *Map[Value]) GetHomeSlot(id uint64) *uint64 {
+	if m.count == 0 {
+		return nil
 	}
+	return &m.slots[m.getHomeIndex(id)].id
 }
 
 // Set sets the value of id, which must not be nil.

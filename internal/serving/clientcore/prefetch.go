@@ -29,7 +29,7 @@ func (s *appendStream) prefetchCalls(results []*fairlogv1.AppendResult) {
 	calls := &s.inFlight.calls
 	var prefetcher cpucache.Prefetcher
 	for _, result := range results {
-		calls.Prefetch(&prefetcher, result.RequestId)
+		cpucache.AddValue(&prefetcher, calls.GetHomeSlot(result.RequestId))
 	}
 	prefetcher.Run()
 	for _, result := range results {

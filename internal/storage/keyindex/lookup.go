@@ -130,7 +130,7 @@ func keepMatches(selected []selectedProbe, hash Hash) []selectedProbe {
 // may override it, oldest first.
 func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value, found bool) {
 	for _, table := range x.memtables {
-		stored := table.findEntry(logID, key.Hash)
+		stored, _ := table.findEntry(logID, key.Hash)
 		if stored != nil && stored.commitTime >= log.horizon && (!found || stored.commitTime > value.CommitTime) {
 			value, found = stored.getValue(), true
 		}

@@ -3,8 +3,6 @@ package keyindex
 import (
 	"math/bits"
 	"unsafe"
-
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 const (
@@ -13,8 +11,6 @@ const (
 	bucketIndexMask = 2*maxMemtableKeys - 1
 	// chunkEntries is the unit of allocation, small enough not to pause the loop.
 	chunkEntries = 1 << 10
-	// maxUnindexedCount is the number of entries by which the buckets may lag, so that their cache misses overlap.
-	maxUnindexedCount = cpucache.BatchSize
 )
 
 // memtableEntry is an entry with its log, without padding.
@@ -39,14 +35,12 @@ type memtableLog struct {
 }
 
 // memtable is a hash table of fixed capacity with linear probing. It never resizes: the index starts
-// another when it is full. An entry never changes, so a flush can read it meanwhile.
+// another when it is full. Only logs changes once it no longer takes entries.
 type memtable struct {
-	buckets      []uint32 // At most half are used.
-	chunks       [][]memtableEntry
-	entryCount   int // A key has one entry for each Put. Its bucket names the one that wins.
-	indexedCount int // The later entries are not in buckets yet.
-	logs         []memtableLog
-	prefetcher   cpucache.Prefetcher
+	buckets    []uint32 // At most half are used.
+	chunks     [][]memtableEntry
+	entryCount int
+	logs       []memtableLog
 }
 
 func newMemtable(capacity int) *memtable {
@@ -55,7 +49,7 @@ func newMemtable(capacity int) *memtable {
 
 func (m *memtable) removeAll() {
 	clear(m.buckets)
-	m.entryCount, m.indexedCount, m.logs = 0, 0, m.logs[:0]
+	m.entryCount, m.logs = 0, m.logs[:0]
 }
 
 func (m *memtable) isFull() bool { return m.entryCount == len(m.buckets)/2 }
@@ -73,17 +67,8 @@ func (m *memtable) getBucket(hash Hash, probeCount uint64) *uint32 {
 	return &m.buckets[((hash[0]^hash[1])+probeCount)&uint64(len(m.buckets)-1)]
 }
 
-// findEntry returns the key's entry, or nil.
-func (m *memtable) findEntry(logID uint64, hash Hash) *memtableEntry {
-	if m.indexedCount < m.entryCount {
-		m.indexEntries()
-	}
-	found, _ := m.searchBuckets(logID, hash)
-	return found
-}
-
-// searchBuckets returns the key's indexed entry, or nil, and the bucket where it is or belongs.
-func (m *memtable) searchBuckets(logID uint64, hash Hash) (*memtableEntry, *uint32) {
+// findEntry returns the key's entry, or else nil and the free bucket where it belongs.
+func (m *memtable) findEntry(logID uint64, hash Hash) (*memtableEntry, *uint32) {
 	tag := uint32(hash[0]) &^ bucketIndexMask
 	for probeCount := uint64(0); ; probeCount++ {
 		bucket := m.getBucket(hash, probeCount)
@@ -95,33 +80,23 @@ func (m *memtable) searchBuckets(logID uint64, hash Hash) (*memtableEntry, *uint
 		}
 		candidate := m.getEntry(*bucket&bucketIndexMask - 1)
 		if log := &m.logs[candidate.logIndex]; candidate.hash == hash && log.logID == logID && !log.dropped {
-			return candidate, bucket
+			return candidate, nil
 		}
 	}
 }
 
 // putEntry stores value unless the key has one that is at least as new. The memtable must not be full.
 func (m *memtable) putEntry(logIndex uint32, hash Hash, value Value) {
-	if m.entryCount == len(m.chunks)*chunkEntries {
-		m.chunks = append(m.chunks, make([]memtableEntry, min(chunkEntries, len(m.buckets)/2)))
-	}
-	*m.getEntry(uint32(m.entryCount)) = memtableEntry{hash, value.CommitTime, value.FirstOffset, value.Digest, value.RecordCount, logIndex}
-	m.entryCount++
-	if m.entryCount-m.indexedCount == maxUnindexedCount {
-		m.indexEntries()
-	}
-}
-
-// indexEntries raises indexedCount to entryCount.
-func (m *memtable) indexEntries() {
-	for index := m.indexedCount; index < m.entryCount; index++ {
-		cpucache.AddValue(&m.prefetcher, m.getBucket(m.getEntry(uint32(index)).hash, 0))
-	}
-	m.prefetcher.Run()
-	for ; m.indexedCount < m.entryCount; m.indexedCount++ {
-		added := m.getEntry(uint32(m.indexedCount))
-		if previous, bucket := m.searchBuckets(m.logs[added.logIndex].logID, added.hash); previous == nil || previous.commitTime < added.commitTime {
-			*bucket = uint32(added.hash[0])&^bucketIndexMask | uint32(m.indexedCount+1)
+	destination, bucket := m.findEntry(m.logs[logIndex].logID, hash)
+	if destination == nil {
+		if m.entryCount == len(m.chunks)*chunkEntries {
+			m.chunks = append(m.chunks, make([]memtableEntry, min(chunkEntries, len(m.buckets)/2)))
 		}
+		destination = m.getEntry(uint32(m.entryCount))
+		m.entryCount++
+		*bucket = uint32(hash[0])&^bucketIndexMask | uint32(m.entryCount)
+	} else if destination.commitTime >= value.CommitTime {
+		return
 	}
+	*destination = memtableEntry{hash, value.CommitTime, value.FirstOffset, value.Digest, value.RecordCount, logIndex}
 }

@@ -64,20 +64,11 @@ func (m *memtable) loadEntry(loaded *entry, number uint32, end Boundary) {
 	}
 }
 
-// PrefetchLogSlot adds to p what PrefetchAdd reads.
-func (s *Store) PrefetchLogSlot(p *cpucache.Prefetcher, logID uint64) { s.logsByID.Prefetch(p, logID) }
+// PrefetchAdd prefetches what Add and PrefetchLog read first.
+func (s *Store) PrefetchAdd(logID uint64) { cpucache.PrefetchValue(s.logsByID.GetHomeSlot(logID)) }
 
-// PrefetchAdd adds to p the state of a log that Add changes.
-func (s *Store) PrefetchAdd(p *cpucache.Prefetcher, logID uint64) {
-	cpucache.AddPrefix(p, s.logsByID.Get(logID), unsafe.Offsetof(logState{}.memtable))
-}
-
-// PrefetchSpace adds to p the memory that the next count calls of Add write.
-func (s *Store) PrefetchSpace(p *cpucache.Prefetcher, count int) {
-	if m := s.memtable; m.slotCount%chunkSlotCount != 0 {
-		cpucache.AddSpace(p, m.chunks[m.slotCount/chunkSlotCount][:m.slotCount%chunkSlotCount], count)
-	}
-}
+// PrefetchLog prefetches the state of a log.
+func (s *Store) PrefetchLog(logID uint64) { cpucache.PrefetchValue(s.logsByID.Get(logID)) }
 
 // Add indexes a committed append, whose stored form is the concatenation of pieces. It retains
 // neither argument. It ignores an append below the end offset, and panics on a gap: Trim sets the
