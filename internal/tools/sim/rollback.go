@@ -83,8 +83,9 @@ func (m *machine) watchCatchUp() {
 // hasUnhealedReplica reports whether a replica without a leader was allocated after the node's last catch-up from a
 // rollback. Until it has synchronized its metadata, the node must assume that its lost state had that replica.
 func (m *machine) hasUnhealedReplica() bool {
-	return m.hasForked && slices.ContainsFunc(m.process.engine.GetReport().Replicas, func(r *fairlogv1.ReplicaReport) bool {
-		return r.LeaderNodeId == 0 && r.ReplicaId >= m.firstUnhealedID
+	return m.hasForked && m.hasMember(func(replicaID uint64) bool {
+		hasLeader := func(r *fairlogv1.ReplicaReport) bool { return r.ReplicaId == replicaID && r.LeaderNodeId != 0 }
+		return replicaID >= m.firstUnhealedID && !slices.ContainsFunc(m.process.engine.GetReport().Replicas, hasLeader)
 	})
 }
 
