@@ -82,3 +82,10 @@ No test covered the rule that a timed-out request's entry is encoded before the 
 
 Of seeds 2,300,001 to 2,308,000, only 2302879 failed. A group was added just after one node's rollback, and the simulator rolled back a second member before the first had caught up in it.
 The group rightly waited for the operator. The simulator now counts such a replica toward its limit of one node with lost data.
+
+8,000 recovery seeds with an archive and 5,000 without then left two failures, which are not fixed. The seeds are those of 880b05e.
+
+| Seed | Cause |
+|---|---|
+| 3336 | The model tracks logs by group. It confuses a move's old source with the unfinished target of the move back |
+| 4200, with an archive | Every replica was lost while the last segment had a trim, but not yet all keys below it. The log continues at the trim, so the reported start of the loss is too late for those keys |

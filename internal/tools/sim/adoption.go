@@ -27,6 +27,9 @@ func (s *simulation) observeAdoptedAppends() {
 	for _, a := range deferred {
 		switch {
 		case s.metadata.GetTenant(a.tenantID).GetGroupId() == a.groupID:
+			if t := s.model.tenantsByID[a.tenantID]; t.expectsChain { // The adopted log has its own start.
+				s.discardAppendsFrom(t, a.envelope.FirstOffset)
+			}
 			s.model.applyingGroupID = a.groupID
 			s.ObserveAppend(a.tenantID, a.envelope)
 		case s.metadata.GetGroup(a.groupID).GetRecovery() != nil:

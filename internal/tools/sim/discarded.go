@@ -20,6 +20,7 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 		w.key.stored, w.key.isResolving, w.key.wasDiscarded, w.isAbandoned = nil, true, true, true
 	}
 	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
+	t.expectsChain = false
 	for _, k := range t.keys {
 		k.fenceToken = 0
 	}
@@ -36,7 +37,6 @@ func (s *simulation) discardUnadoptedChain(t *tenant, offset uint64) {
 		state := m.process.engine.GetGroupState(record.GroupId)
 		if state != nil && state.KeepsLogs && state.Logs[record.LogId] != nil && state.Logs[record.LogId].Phase == groupstate.Active {
 			s.discardAppendsFrom(t, offset)
-			t.expectsChain = false
 		}
 	}
 }
