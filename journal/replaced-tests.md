@@ -54,7 +54,8 @@ Each restored case passes without a change of the product.
 | The outage after a power loss | 300 ms instead of 800, but **only for a steady leader.** The old timing and bound are back as a third case |
 | The copy of a one-node cluster | **Weaker:** nothing tested a copy that also has the old `--join`. Restored |
 | Unapplied entries in a recovery | Rightly checks the log's end. It checks the epoch's end again too |
-| Admission beside a replica that is behind | **Removed, although the rule stayed:** the package's tests passed with the rule disabled. A new test fails then. The rule is milder than before: it cuts a round trip's bytes by 28%, and no longer to 128 KiB |
+| Admission beside a replica that is behind | **Removed, although the rule stayed:** the package's tests passed with the rule disabled. A new test fails then |
+| A backlog on a long path during a catch-up | **Weaker:** the varying delay was gone. Restored. A lasting backlog is now held back by design: the old load stores 63 to 86 MB instead of 120 |
 | A group that does not commit | Looser by design: 2.2 MB instead of 512 KiB, because the in-share band has a rate and no window. The new load offers 10 MB, so the bound is tested |
 | Admission's window tests (6), and the pacer's stall limit | Removed with their mechanisms. The model tests are the successors. The token bucket is back at 0.5% |
 | The pacer's congestion flag; small reads beside other work | **Weaker:** the onset got more time, and checkpoints were no longer checked. Both restored |

@@ -193,14 +193,30 @@ func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
 
 // An election backlogs the busiest payers, so the over-share band must carry them while the third replica catches up.
 func TestBacklogDrainsOverALongPathDuringCatchUp(t *testing.T) {
-	t.Parallel()
-	c, _ := startPayments(smallDisk)
-	c.nodes[1].linkDelay, c.nodes[2].state = 15*time.Millisecond, admission.Behind
-	c.runFor(2 * time.Second)
-	backlog := c.addPopulation(load{tenantCount: 20, concurrency: 150, cost: 8000, isOneGroup: true})
-	backlog.setConcurrency(0)
-	c.runFor(admission.MaxQueueTime)
-	backlog.expectGoodput(t, 20*150*8000)
+	runCases(t, map[string][]time.Duration{
+		"constant delay": {15 * time.Millisecond},
+		"varying delay":  {10 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond},
+	}, func(t *testing.T, linkDelays []time.Duration) {
+		const period, expected = 200 * time.Millisecond, 20 * 150 * 8000
+		c, _ := startPayments(smallDisk)
+		c.nodes[2].state = admission.Behind
+		runPeriod := func() {
+			c.nodes[1].linkDelay = linkDelays[int(c.now/period)%len(linkDelays)]
+			c.runFor(period)
+		}
+		for range 10 {
+			runPeriod()
+		}
+		backlog, actual := c.addPopulation(load{tenantCount: 20, concurrency: 150, cost: 8000, isOneGroup: true}), 0
+		backlog.setConcurrency(0)
+		for range admission.MaxQueueTime / period {
+			runPeriod()
+			actual += backlog.measured.storedBytes
+		}
+		if actual != expected {
+			t.Errorf("stored %d bytes in %v, expected %d", actual, admission.MaxQueueTime, expected)
+		}
+	})
 }
 
 func TestPaymentsThatFitAreNotThrottledOnANoisyHost(t *testing.T) {
