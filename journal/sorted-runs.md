@@ -82,7 +82,20 @@ Once the sort had given way, a tail at 3,000 IOPS still paid 1,000 to 1,800 scat
 - Loading four windows ahead made it worse: each tenant of a round ran further than the last, and the first ones' windows were evicted. The scan now loads one window ahead, and a read
   enters a window only if another has started in it.
 
-This path was only traced on overloaded machines, where the tail did not catch up within 17 s if most of its backlog was unsorted. On a quiet one the sort keeps up, and it is not needed.
+In a deterministic model of 40 uneven logs, the second rule takes 711 disk reads against 1,215. Real processes were traced only on overloaded machines, where the tail did not catch up within 17 s if most of its backlog was unsorted. On a quiet one the sort keeps up, and it is not needed.
+
+## The unexplained windows were key filters
+
+`steady-state` ran for its 13 minutes at `--memory-limit 1GiB`, with the node and the generator on one 8-core machine. Its 24 GB of disk do not hold the whole workload.
+
+| Build | Variant | p99; worst window, ms | Disk reads a second | Peak RSS, MiB |
+|---|---|---|---|---|
+| d7f441f | 270 s of retention | 13.1; **27.0** and 11.7; **463** | 1,571 and 1,467 | 562 and 559 |
+| With the changes below | The same | 11.3; 17.2 and 11.6; 18.3 | 209 and 205 | 607 and 684 |
+| The same | All retained, records of 300 bytes | 9.7; 18.4 | 126 | 642 |
+
+The window of 463 ms had fast flushes, and followed a large merge of key runs. With short memory that merge's output had almost no filters until the next plan, up to a second later.
+In a test, 86% of lookups then read the disk, and 4% if the plan follows at once, as it now does. The key index also has 96 MiB instead of 64, which removes most of the other reads.
 
 ## Open
 

@@ -97,6 +97,9 @@ func TestSortKeepsUpDespiteOccasionalStallsOfAnotherCause(t *testing.T) {
 }
 
 func TestRandomStallsDoNotSpaceFlushes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 15 minutes of flushes")
+	}
 	for _, meanInterval := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, time.Second} {
 		random := rand.New(rand.NewPCG(1, 1))
 		var nextStall time.Duration
