@@ -90,3 +90,6 @@ The group rightly waited for the operator. The simulator now counts such a repli
 |---|---|
 | 3336 | The model tracks logs by group. It confuses a move's old source with the unfinished target of the move back |
 | 4200, with an archive | Every replica was lost while the last segment had a trim, but not yet all keys below it. The log continues at the trim, so the reported start of the loss is too late for those keys |
+
+Of the next 5,000 seeds, 2310160 fails, and is not fixed. A node with a full disk had less free space after each of several starts that an fsync error ended, and then could not start.
+Probably a failed start does not take back the restart reserve that it has removed.
