@@ -10,7 +10,7 @@ import (
 // journal/link-priority.md has the measurements of these numbers.
 const (
 	// linkQueueFraction is the part of the latency target that spare traffic may add to a link's delay.
-	linkQueueFraction      = 0.025
+	linkQueueFraction      = 0.25
 	minLinkWindowBytes     = 16 << 10
 	initialLinkWindowBytes = 256 << 10
 	// minGrowthFraction lets a window grow while the delay is just below its limit.
