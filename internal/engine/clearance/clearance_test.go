@@ -126,6 +126,29 @@ func TestOnlyARegisteredLossExcusesAVoter(t *testing.T) {
 	f.expectStarted(true)
 }
 
+func TestReplacementOfALostVoterMustAnswer(t *testing.T) {
+	f := newFixture(t, 1, 2, 4, 3)
+	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+	f.expectStarted(false)
+	f.receiveAnswers(makeState(4, 30, 1, 2, 4))
+	if f.expectStarted(true); f.replica.GetFloor().Index != 30 {
+		t.Fatalf("floor = %v, expected index 30", f.replica.GetFloor())
+	}
+}
+
+func TestUnregisteredReplacementIsExcusedOnceItReportsNoNewerMetadata(t *testing.T) {
+	f := newFixture(t, 1, 2, 4, 3)
+	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
+	f.cluster.Nodes[3] = &metadatapb.Node{Id: 4}
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+	f.expectStarted(false)
+	f.testimonies[4], f.peerMetadataVersion = witness.Testimony{DiskID: 7}, 2
+	f.expectStarted(false) // The newer metadata can hold its registration.
+	f.peerMetadataVersion = 1
+	f.expectStarted(true)
+}
+
 func TestAnswerToAnEarlierBootIsIgnored(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3))

@@ -139,6 +139,9 @@ func (s *Set) listMissingAnswers(m *member) []uint64 {
 	// voters have been deleted.
 	if len(voters) == 0 || m.isSoleVoter() || slices.ContainsFunc(voters, hasLeft) {
 		voters = append(slices.DeleteFunc(voters, hasLeft), members...)
+	} else if slices.ContainsFunc(voters, s.isLost) {
+		// A lost voter can still have been running, so it and m can have promoted any member.
+		voters = append(voters, slices.DeleteFunc(slices.Clone(members), s.awaitsRegistration)...)
 	}
 	return slices.DeleteFunc(voters, func(replicaID uint64) bool {
 		return replicaID == m.replica.GetID() || m.answers[replicaID] != nil || s.isLost(replicaID)
@@ -160,6 +163,15 @@ func (s *Set) findSecondFailedNode(m *member) uint32 {
 // isLost reports whether the metadata has given up the disk that held a replica.
 func (s *Set) isLost(replicaID uint64) bool {
 	return metadata.IsReplicaLost(s.Metadata.GetNode(metadata.GetNodeID(replicaID)), replicaID)
+}
+
+// awaitsRegistration reports whether a replica's node runs and knows of no registered disk of its own. Such a node
+// cannot answer, and its registration needs the metadata group.
+func (s *Set) awaitsRegistration(replicaID uint64) bool {
+	nodeID := metadata.GetNodeID(replicaID)
+	diskID := s.Metadata.GetNode(nodeID).GetDiskId()
+	isUnregistered, isRunning := diskID == 0 || diskID == metadata.LostDiskID, s.getTestimony(replicaID).DiskID != 0
+	return isUnregistered && isRunning && s.Host.GetPeerMetadataVersion(nodeID) <= s.Metadata.GetVersion()
 }
 
 // listOtherMembers returns the group's other replicas that are not lost.
