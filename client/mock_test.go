@@ -73,6 +73,8 @@ type mockNode struct {
 	address  string
 	server   *grpc.Server
 	isPaused bool // Protected by cluster.mutex.
+
+	omitsLeaders bool // From its routes, like a node that is cut off from its peers. Protected by cluster.mutex.
 }
 
 // startCluster starts a cluster with the tenant "a" in group 1 and "b" in group 2.
@@ -255,6 +257,9 @@ func (n *mockNode) GetRoutes(_ context.Context, request *fairlogv1.GetRoutesRequ
 			response.Nodes = append(response.Nodes, &fairlogv1.GetRoutesResponse_Node{Id: node.id, GrpcAddress: node.address})
 		}
 		for groupID, leader := range m.leaders {
+			if n.omitsLeaders {
+				leader = 0
+			}
 			response.Groups = append(response.Groups, &fairlogv1.GetRoutesResponse_Group{Id: groupID, LeaderNodeId: leader, ReplicaNodeIds: []uint32{1, 2, 3}})
 		}
 		for _, name := range request.Tenants {

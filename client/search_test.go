@@ -64,3 +64,19 @@ func TestSearchesOfOtherClientsDoNotBlockASearch(t *testing.T) {
 		requireNoError(t, <-result)
 	}
 }
+
+func TestSearchDialsRestartedReplicasThatNoNodeNames(t *testing.T) {
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{SilenceTimeout: 100 * time.Millisecond})
+	cluster.update(func() { cluster.nodes[3].omitsLeaders = true })
+	restarted := cluster.nodes[1:3]
+	for _, node := range restarted {
+		node.server.Stop()
+	}
+	finished := startAppend(newContext(t), c, newRequest("a", "during"))
+	cluster.waitUntil("the client polls node 3", func() bool { return cluster.eventCounts["GetRoutes"] > 10 })
+	for _, node := range restarted {
+		node.startServer(listenLocally(t, node.address))
+	}
+	requireNoError(t, <-finished)
+}

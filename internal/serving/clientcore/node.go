@@ -188,10 +188,10 @@ func (c *Client) checkNode(node *node) bool {
 	return node != nil && !node.isDown
 }
 
-// checkWithoutDialing is checkNode, but probes only on an open stream. A search dials a node that is down once a replica
-// names it as the leader, or no other is left.
-func (c *Client) checkWithoutDialing(node *node) bool {
-	if node != nil && node.stream != nil {
+// checkWithBackoff is checkNode, but probes only on an open stream or at node.reconnectTime. A search dials a node that
+// is down sooner if a replica names it as the leader, or no other replica is left.
+func (c *Client) checkWithBackoff(node *node) bool {
+	if node != nil && (node.stream != nil || c.now >= node.reconnectTime) {
 		return c.checkNode(node)
 	}
 	return node != nil && !node.isDown

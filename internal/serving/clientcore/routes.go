@@ -51,7 +51,7 @@ func (c *Client) routeCall(call *call) *node {
 	case tenant.group == nil:
 		waitInList(&tenant.waitingCalls, call)
 		c.requestResolution(tenant)
-	case c.checkWithoutDialing(tenant.group.leader):
+	case c.checkWithBackoff(tenant.group.leader):
 		return tenant.group.leader
 	default:
 		waitInList(&tenant.group.waitingCalls, call)

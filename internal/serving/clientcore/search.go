@@ -81,7 +81,7 @@ func (c *Client) searchLeader(group *group, mustWait bool) {
 			c.lock()
 		}
 		// A leader that is up again needs no lookup.
-		if group.waitingCalls.IsEmpty() || c.checkWithoutDialing(group.leader) {
+		if group.waitingCalls.IsEmpty() || c.checkWithBackoff(group.leader) {
 			group.isSearching, group.searchEndTime = false, c.now
 			c.searchCount--
 			group.waitingCalls.drainCalls(c.dispatchCall)
@@ -141,9 +141,12 @@ func (c *Client) chooseReplica(group *group) *node {
 	}
 	for range group.replicaNodeIDs {
 		group.replicaIndex = (group.replicaIndex + 1) % len(group.replicaNodeIDs)
-		if node := c.nodesByID[group.replicaNodeIDs[group.replicaIndex]]; c.checkWithoutDialing(node) && canQuery(node) {
+		if node := c.nodesByID[group.replicaNodeIDs[group.replicaIndex]]; c.checkWithBackoff(node) && canQuery(node) {
 			return node
 		}
+	}
+	for _, nodeID := range group.replicaNodeIDs { // Only a replica knows the leader.
+		c.checkNode(c.nodesByID[nodeID])
 	}
 	// The replicas may all have been replaced.
 	if node := c.chooseAnyNode(); canQuery(node) {
