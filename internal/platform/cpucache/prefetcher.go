@@ -16,7 +16,6 @@ func AddValue[Value any](p *Prefetcher, value *Value) {
 	p.addRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
-
 // AddSlice adds the elements of values to the next Run of p.
 func AddSlice[Value any](p *Prefetcher, values []Value) {
 	p.addRange(uintptr(unsafe.Pointer(unsafe.SliceData(values))), uintptr(len(values))*unsafe.Sizeof(values[0]))
