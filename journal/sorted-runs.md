@@ -91,7 +91,7 @@ In a deterministic model of 40 uneven logs, the second rule takes 711 disk reads
 | Build | Variant | p99; worst window, ms | Disk reads a second | Peak RSS, MiB |
 |---|---|---|---|---|
 | d7f441f | 270 s of retention | 13.1; **27.0** and 11.7; **463** | 1,571 and 1,467 | 562 and 559 |
-| With the changes below | The same | 11.3; 17.2 and 11.6; 18.3 | 209 and 205 | 607 and 684 |
+| 88a7598 | The same | 11.3; 17.2 and 11.6; 18.3 | 209 and 205 | 607 and 684 |
 | The same | All retained, records of 300 bytes | 9.7; 18.4 | 126 | 642 |
 
 The window of 463 ms had fast flushes, and followed a large merge of key runs. With short memory that merge's output had almost no filters until the next plan, up to a second later.
