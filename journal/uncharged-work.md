@@ -52,7 +52,9 @@ One case became worse, for a reason that was not found. By the estimates, a tena
 - 2,000 connections are not the worst case: most are refused, and those refusals use up the tenant's processor time. Run with `-connections 32` too.
 - Charging measured time would need no estimates, but Go has no clock of a goroutine's processor time, and elapsed time charges a tenant for being descheduled. It was not built.
 
-## What remains
+## What remained
+
+[Processor isolation](processor-isolation.md) continues from here.
 
 In a run of 68 behaviors at both connection counts, before the last change of the first table, no call of the payer failed and the largest RSS was 760 MiB. These had a p99 of 20 ms or more in one of its
 five kinds of call (alone: 4 to 12). The figures are the append's p99 and the worst.

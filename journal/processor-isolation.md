@@ -1,0 +1,75 @@
+# Isolation on processors
+
+## Problem
+
+After [the review of uncharged work](uncharged-work.md), 26 behaviors of `neighbor` held the payer at a p99 of 20 to 152 ms, and overloaded nodes on two cores stored 60 to 68% of
+their capacity at a p99 of 44 to 193 ms. Times below are in ms. Unless stated, a figure is one run of 5 to 8 s on an 8-core virtual machine.
+
+## The measurement
+
+| Setup | The payer's p99 alone | Use |
+|---|---|---|
+| Three nodes on two cores each, the neighbor on one, a real disk | 3 to 13; up to 33 with stolen time | Most figures here. It is the harshest for the product, because the payer alone uses over half of one node's cores |
+| The same on tmpfs | The same | Rejected: allocating a WAL segment took both cores for 200 to 300 ms, because the machine's memory is faulted in on first use |
+| Five machines | 8 to 33 | Their network is a tunnel in software, which both tenants share. Good only for large effects |
+
+`capped-tenant` was the generator. Its spikes came every 5 s, when 200,000 appends of the capped tenant end together in the process that also times the payments. The worst window was 16 to 283
+on four machines, and 4.4 to 10.4 on five with the two populations in separate processes.
+
+## One tenant against another
+
+Execution traces showed leaders that were half idle, with up to 1,870 runnable goroutines. The payer's slow calls fell into the collector's marking, which took 40 to 140 ms about once a second.
+The first four changes were measured together, so the table gives each the behavior that its trace pointed to. The figures are the worst p99 of five kinds of call.
+
+| Cause | Change | Behavior | Before | After |
+|---|---|---|---|---|
+| Handshakes precede any account | One account for all, with turns by source address | `http2-abandoned`, `reconnect` | 153, 69 | 64, 28 (stolen time); 16 and 14 for the first in two more runs |
+| 64 reads of 16 MiB started before the first was charged | Storage pauses a log's queued reads during the debt | `read-16m`, `http-read-16m` | 67, 217 | 17, 19 |
+| A collection every second | Every 10 s, within the same 256 MiB | Collections in a traced run | 1 to 6 | 1 or 2 |
+| A tenant at its limit kept its rate while the collector marked | Four times the price while no processor is idle | `stream-headers`, `read-16m`, `append-and-resolve`, with only this change off and on | 52, 56, 52 | 11, 17, 12 |
+| The collector's worker holds one of two processors for 10 ms | `GOMAXPROCS` is at least 4 | `resolve`, `stream-mismatch`, two runs each | 140, 317; 47, 131 | 35, 41; 15, 32 |
+| Forwarded pages shared one connection | A second one for tenants with large pages | `read-forwarded`, five machines | 3,956 | READFWD |
+| Duplicates on the stream of a token for all tenants were free | They are charged, and the tenant's appends wait in the inbox | `gateway-duplicate` | Not run | 5 |
+
+The traces also showed `accept` blocking for 25 ms at each doubling of the descriptor table, which is now sized at startup. Three more holes were closed from the code, with tests and no
+measurement: an upload's pauses add up to at most 2 minutes, boundary searches take turns by log, and a page holds an append's key and headers once.
+
+### What failed
+
+- **A burst of 8 ms instead of 20, with the higher price for every waiting tenant.** One stall put the payer into debt, the price then kept it there, and its reads reached 100 to 1,080. Hence the 250 ms before the price applies.
+- **Four slots for a tenant's reads in the gate** (fdb4724) gave the figures of the second row, but a tenant's cached reads would wait behind its own cold and archived ones. The pause in storage replaced them.
+- **`GOMAXPROCS=8` first looked much worse,** because the gate took it for the number of cores.
+- Pacing `accept` itself was not built: the kernel's backlog is one queue, so every tenant's new connections would wait behind the flood.
+
+## Floods that start together
+
+1,000 floods sent 64,000 appends at once, and decoding them delayed the payments before admission saw anything. A client's tenants now share 512 KiB of their initial windows.
+The first second's p99 in `floods-together`, with both clients in turn, twice on each of five machines: 73 to 171 before, 30 to 78 after. On a quiet 32-core machine its worst second was 13 in two shortened runs.
+Tenants with a client each still get a full window each.
+
+## Overloaded processors
+
+Three nodes on two cores each of a quiet 32-core machine, offered 600,000 appends/s of 1 KB. Two runs each, of 11 or 12 s.
+
+| `GOMAXPROCS` | Other change | Payments' p99 | Surge, 1,000/s | Closed loops, 1,000/s |
+|---|---|---|---|---|
+| 2 | | 42, 42 | 183, 231 | 292 to 430 |
+| **4** | | 28, 29 | 211, 238 | 299 to 343 |
+| 8 | | 25, 24 | 213, 193 | 211, 332 |
+| 4 | The windows aim for 15 ms of queue, not 50 | 40, 35 | 218, 247 | |
+| 4 | For 6 ms | 37, 47 | 275, 270 | |
+| 4 | A backlog is sent every 8 ms (8632dc4) | 35, 33 | 252, 226 | |
+| 8 | The same | 31, 26 | 189, 193 | |
+
+The closed loops omit each machine's first run, which gave about 140. Four processors may cost a fifth of their best rate, and were chosen for the latency.
+
+Checkpoint jobs on threads with a niceness of 10, or with `SCHED_IDLE`, gave 84 and 135 against 32 on a shared host. Probably the checkpoints fell behind, which stops appends. That variant was not committed.
+
+The guess that refusals and queued appends cost the goodput was at most partly right. Nodes refuse about 1% of what reaches them, and the rest waits in the clients. But an open loop of 200,000/s without admission
+cost 22.6 µs per write against 23 to 25 in overload, and one of 150,000/s already used 4.8 of the 6 cores. Closed loops reach their rate with commits of 15 to 25 ms, probably through larger batches.
+In a trace, results paused for 9 to 24 ms four times a second, and only once during marking. In the pauses that were inspected, the loop shared two cores with stream readers and checkpoint jobs, or ran one long batch.
+
+## What remains
+
+- [Performance](../docs/performance.md#isolation-on-processors) has the misses. Marking the stacks of 2,000 connections still takes 40 to 150 ms on two cores.
+- A stream whose tenant has no key checks left still refuses the retry of a stored key. Waiting instead would let gRPC buffer 2 MiB for each stream. Only the tenant's own flood causes it.
