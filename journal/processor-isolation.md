@@ -11,7 +11,7 @@ their capacity at a p99 of 44 to 193 ms. Times below are in ms. Unless stated, a
 |---|---|---|
 | Three nodes on two cores each, the neighbor on one, a real disk | 3 to 13; up to 33 with stolen time | Most figures here. It is the harshest for the product, because the payer alone uses over half of one node's cores |
 | The same on tmpfs | The same | Rejected: allocating a WAL segment took both cores for 200 to 300 ms, because the machine's memory is faulted in on first use |
-| Five machines | 8 to 33 | Their network is a tunnel in software, which both tenants share. Good only for large effects |
+| Five machines | 8 to 43 | Their network is a tunnel in software, which both tenants share. Good only for large effects |
 
 `capped-tenant` was the generator. Its spikes came every 5 s, when 200,000 appends of the capped tenant end together in the process that also times the payments. The worst window was 16 to 283
 on four machines, and 4.4 to 10.4 on five with the two populations in separate processes.
@@ -28,7 +28,7 @@ The first four changes were measured together, so the table gives each the behav
 | A collection every second | Every 10 s, within the same 256 MiB | Collections in a traced run | 1 to 6 | 1 or 2 |
 | A tenant at its limit kept its rate while the collector marked | Four times the price while no processor is idle | `stream-headers`, `read-16m`, `append-and-resolve`, with only this change off and on | 52, 56, 52 | 11, 17, 12 |
 | The collector's worker holds one of two processors for 10 ms | `GOMAXPROCS` is at least 4 | `resolve`, `stream-mismatch`, two runs each | 140, 317; 47, 131 | 35, 41; 15, 32 |
-| Forwarded pages shared one connection | A second one for tenants with large pages | `read-forwarded`, five machines | 3,956 | READFWD |
+| Forwarded pages shared one connection | A second one for tenants with large pages | `read-forwarded`, five machines | 3,956 | 51 |
 | Duplicates on the stream of a token for all tenants were free | They are charged, and the tenant's appends wait in the inbox | `gateway-duplicate` | Not run | 5 |
 
 The traces also showed `accept` blocking for 25 ms at each doubling of the descriptor table, which is now sized at startup. Three more holes were closed from the code, with tests and no
