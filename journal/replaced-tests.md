@@ -91,5 +91,5 @@ The group rightly waited for the operator. The simulator now counts such a repli
 | 3336 | The model tracks logs by group. It confuses a move's old source with the unfinished target of the move back |
 | 4200, with an archive | Every replica was lost while the last segment had a trim, but not yet all keys below it. The log continues at the trim, so the reported start of the loss is too late for those keys |
 
-Of the next 5,000 seeds, 2310160 fails, and is not fixed. A node with a full disk had less free space after each of several starts that an fsync error ended, and then could not start.
-Probably a failed start does not take back the restart reserve that it has removed.
+Of the next 5,000 seeds, 2310160 failed. A node with a full disk had less free space after each of several starts that an fsync error ended, and then could not start.
+A start took back the restart reserve without a sync of the directory, so a power loss freed it for the program that fills the disk. The start now syncs; that changes the seed's schedule, so a unit test covers it.

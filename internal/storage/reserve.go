@@ -60,6 +60,7 @@ func (s *Store) loadReserves() error {
 	for ; sizes[restartReserve] == 0 && sizeBytes > 0; sizeBytes = vfs.AlignDown(sizeBytes - sizeBytes/8) {
 		if err := vfs.AllocateFile(s.directory.fs, path, int64(sizeBytes)); err == nil {
 			sizes[restartReserve] = sizeBytes
+			return s.directory.fs.SyncDirectory(s.directory.path) // Otherwise a power loss leaves the space to other programs.
 		} else if !vfs.IsNoSpace(err) {
 			return err
 		}

@@ -142,6 +142,18 @@ func TestRestartReserveOutlastsBootsOnAFullDisk(t *testing.T) {
 	}
 }
 
+func TestRestoredRestartReserveOutlastsAPowerLoss(t *testing.T) {
+	runOnBothFilesystems(t, 10, func(t *testing.T, f *fixture) {
+		f.loop.Advance(time.Second)
+		f.disk.Crash()
+		f.takeFreeSpace()
+		f.restartStore()
+		if f.disk.Crash(); f.disk.GetFileBytes(testDirectory+"/"+reserveNames[restartReserve]) == 0 {
+			t.Fatal("the restart reserve has 0 bytes after the power loss, so another program can take its space")
+		}
+	})
+}
+
 func TestEmptyRestartReserveIsAllocatedAtTheNextBoot(t *testing.T) {
 	f, path := startFixture(t), testDirectory+"/"+reserveNames[restartReserve]
 	f.loop.Advance(time.Second)
