@@ -12,9 +12,8 @@ import (
 const (
 	// minPercent keeps the cost of collections bounded when the live heap is many times the budget.
 	minPercent = 10
-	// targetInterval is the time between collections. Marking slows every request for up to 100 ms on two cores,
-	// so it must take under 1% of the time to stay out of the 99th percentile.
-	targetInterval = 10 * time.Second
+	// targetInterval is the time between collections, each of which delays other goroutines by milliseconds.
+	targetInterval = time.Second
 )
 
 // budget is the allocation that is permitted between two collections.
