@@ -18,6 +18,9 @@ import (
 const (
 	// maxCachedTenantCount limits a stream's tenant cache, which is emptied when it is full.
 	maxCachedTenantCount = 1 << 16
+	// A tenant leaves that cache after one or two idle periods of this length. The entries of every stream and
+	// tenant would otherwise be most of what the garbage collector marks.
+	tenantEvictionPeriod = time.Second
 	// parkedOverheadBytes is the memory of a parked append beyond its encoding, including its refusal.
 	parkedOverheadBytes = 512
 )
@@ -31,6 +34,7 @@ type appendSubmitter struct {
 	// mutex orders the submissions of submitAppends and retryParked.
 	mutex         sync.Mutex
 	tenants       map[string]*streamTenant
+	evictionTime  time.Duration   // Of the next evictIdleTenants.
 	parked        []encodedAppend // Appends of unknown tenants, in arrival order.
 	parkedNames   map[string]bool
 	isSyncing     bool
@@ -48,6 +52,7 @@ type streamTenant struct {
 	account         *gate.Account
 	lastRefusedID   uint64 // At least the highest request ID of this tenant that the server refused.
 	unansweredBytes atomic.Int32
+	isUsed          bool // Since the last evictIdleTenants.
 	pipeline        nodeapi.Pipeline
 }
 
@@ -73,6 +78,7 @@ func (s *appendSubmitter) submitAppends(appends []encodedAppend, message *pinned
 	defer s.mutex.Unlock()
 	tokenFailure := s.server.checkToken(s.stream.caller)
 	batch := submission{message: message, metadataVersion: s.server.metadata.GetVersion(), now: gate.ReadClock()}
+	s.evictIdleTenants(batch.now)
 	for index := range appends {
 		if tokenFailure != nil {
 			s.refuseAppend(&appends[index], tokenFailure)
@@ -199,6 +205,7 @@ func (s *appendSubmitter) recordRefusal(encoded *encodedAppend) {
 func (s *appendSubmitter) findTenant(encoded *encodedAppend, metadataVersion uint64) (*streamTenant, *fairlogv1.Failure) {
 	cached := s.tenants[string(encoded.tenantName)]
 	if cached != nil && cached.metadataVersion == metadataVersion && (encoded.tenantID == 0 || encoded.tenantID == cached.id) {
+		cached.isUsed = true
 		return cached, nil
 	}
 	tenant, failure := s.server.lookUpTenant(s.stream.caller, string(encoded.tenantName), encoded.tenantID)
@@ -214,7 +221,21 @@ func (s *appendSubmitter) findTenant(encoded *encodedAppend, metadataVersion uin
 		s.tenants[tenant.Name] = cached
 	}
 	cached.metadataVersion = metadataVersion
+	cached.isUsed = true
 	return cached, nil
+}
+
+func (s *appendSubmitter) evictIdleTenants(now time.Duration) {
+	if now < s.evictionTime {
+		return
+	}
+	s.evictionTime = now + tenantEvictionPeriod
+	for name, tenant := range s.tenants {
+		if !tenant.isUsed && tenant.unansweredBytes.Load() == 0 {
+			delete(s.tenants, name)
+		}
+		tenant.isUsed = false
+	}
 }
 
 // parkAppend holds a copy of the append until a metadata update that starts later has ended.
