@@ -97,3 +97,5 @@ Runs of one variant differ by up to a factor of two with one producer, and by 20
 In the server, a key is now copied beside its append instead of aliased through `unsafe`. The direct conversion of JSON records stays on the strength of
 [its earlier measurement](request-paths.md#large-http-requests). So does the use of two methods of gRPC's transport stream, without which a message cannot be
 refused before it is buffered. That assertion is now checked.
+
+[commit-latency.md](commit-latency.md) measures these parts in a cluster. It restores the prefetching, and removes the spinning.

@@ -134,6 +134,7 @@ Thousands of clients in one process collapsed for good on 8 cores, in two ways.
 | After a node's death, 2,000 clients shared the processors for their handshakes, timed out together and started again | At most two clients per core start a search at once | 6,000 clients at 7,500/s: outages of 5.4, 7.0, 10.1 and 12.1 s | 149 to 404 ms in nine runs, and **48 s in one** at 9% steal time |
 | Each of them also redialed the dead node | Only once a replica names it | p99 of 913 and 1,045 ms | 680 ms in one run on that machine. The 48 s run had it too |
 
+The last change also had a defect: with all replicas down and another node up, a search never dialed them again. d2c569e fixes that, and the runs here precede it.
 A limit on each lookup, with eight per core, was tried first, and passed one run of four. On 32 cores, `reconnecting-clients` had an outage of 103 ms and no refusal.
 
 ## One caller
