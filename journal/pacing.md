@@ -72,3 +72,22 @@ With a least window of a third of `point_capacity` it gave 24, 18 and 27, so tha
 
 - That the first second of `floods-together.yaml` (47) came from admitted bursts. Commits took 25 to 60 ms while 5 to 10 MB/s was admitted: the cost was that of receiving 64,000 appends at once.
 - That imports cause most of the p99 of `hollowmere-modelled.yaml`. Without imports it was 7.6/12.9, and with them, on another host, 8.0/15.4.
+
+## Results
+
+One run each on the 32-core host, beside other programs.
+
+| Workload | Payments | Verdict |
+|---|---|---|
+| `failover.yaml` | 7.0/14.7 | Passes. An earlier option missed the recovery ratio, with 0.87 |
+| `flood-leader-change.yaml` | 7.1/12.5 | Passes |
+| `imports.yaml`, 24 s | 4.6/10.7 | Passes |
+| `hollowmere-modelled.yaml`, 16 s | 7.3/13.8 | Imports 458 MB/s. The worst tenant had 23.6 |
+| `single-log-import.yaml` | 5.7/20.1 | Fails. Five seconds had 26 to 70 |
+
+## Known costs
+
+- The model passes at its default seed. Over seeds 1 to 24, 44 cases miss their bounds, most of them with jitter or steal time. Three of those refuse payments.
+- A stall that meets a probe excuses later stalls for seconds. On a disk that stalls under load, 2 of 24 seeds leave 10 and 16% of the payments over 20 ms.
+- Imports without floods follow only the mean delay.
+- With two cores per node, a demand of 1.3 times the capacity stored 60 and 64% of it, at a p99 of 40 and 88. The nodes were nearly as busy as at capacity, and each write cost half as much again.
