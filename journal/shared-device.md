@@ -35,6 +35,7 @@ and throttles a large one. `hollowmere` needs 1 GB/s, and writes 3.4 bytes for e
 | Used machine | p99 **28.0**, worst tenant **59.4** | p99 **33.0**, worst tenant **67.1**. Another run had **274**: a stall of 4 s, and otherwise windows of 9.7 to 21.4. With 6 to 9% steal time, **3% refused** |
 
 Both builds met episodes of about 5 s with a p99 of 20 to 27 ms. In the traced build, single flushes then took 17 to 20 ms. Those episodes also accompany `ledger`'s miss: p99 15.9, worst tenant **23.2**.
+A second, untraced run of `ledger` had a p99 of **291**, with one window of 676.
 
 ## Open
 
