@@ -11,6 +11,8 @@ import (
 const (
 	// appendOverheadBytes is the memory of an unanswered append beyond its cost, in the server and the engine.
 	appendOverheadBytes = 512
+	// guaranteedBurstTime covers the burst of a share and its commit, in time at the guaranteed rate.
+	guaranteedBurstTime = 100 * time.Millisecond
 
 	// The windows of a backlogged tenant keep what it is served in targetQueueTime queued in the node, and
 	// at most maxQueuedBytes. That outlasts a round trip to the client, so the tenant never loses its turn.
@@ -44,7 +46,7 @@ func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration)
 	request.account, request.arrivalTime = a, now
 	if current := a.throttle.Load(); current != nil && now < current.endTime {
 		request.Refusal = current.failure
-	} else if request.Refusal = a.TryAcquire(AppendBytes, costBytes+appendOverheadBytes); request.Refusal == nil {
+	} else if request.Refusal = a.reserveAppend(costBytes + appendOverheadBytes); request.Refusal == nil {
 		request.chargedBytes, request.accountBytes = costBytes+appendOverheadBytes, a.holders[AppendBytes].GetUsed()
 		return nil
 	}
@@ -55,6 +57,17 @@ func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration)
 		a.Post(func() { a.gate.options.Engine.CountThrottled(a.tenantID, a.uncountedRefusals.Swap(0)) })
 	}
 	return request.Refusal
+}
+
+// reserveAppend keeps the last quarter of AppendBytes for a tenant's first append and for its guaranteed burst.
+// The pool's own reserve is 3/(n+3), which hundreds of floods reduce to a few appends.
+func (a *Account) reserveAppend(sizeBytes int) *fairlogv1.Failure {
+	pool := &a.gate.pools[AppendBytes]
+	isScarce := pool.GetUsed() > pool.GetCapacity()/4*3
+	if isScarce && float64(a.holders[AppendBytes].GetUsed()) > float64(a.weight.Load())*guaranteedBurstTime.Seconds() {
+		return pool.countRefusal()
+	}
+	return a.TryAcquire(AppendBytes, sizeBytes)
 }
 
 // EstimateEngineWork returns the work of admitted appends, as far as it is known before their results.

@@ -175,3 +175,16 @@ func TestManyDelayedTenantsShrinkOnlyThePartsOfTheirEquals(t *testing.T) {
 		}
 	}
 }
+
+func TestManyFloodsLeaveMemoryForAGuaranteedBurst(t *testing.T) {
+	g, _, _ := newTestGate()
+	for range 16 {
+		for tenantID := range uint64(1000) {
+			g.GetAccount(2+tenantID).AdmitAppend(new(Append), 16000, ReadClock())
+		}
+	}
+	g.GetAccount(1).weight.Store(1e6)
+	if refusal := submitAppends(g, 1, 60, ReadClock()).Refusal; refusal != nil {
+		t.Errorf("a burst of 60 ms at the guaranteed rate was refused: %v", refusal)
+	}
+}
