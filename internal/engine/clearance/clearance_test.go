@@ -227,6 +227,21 @@ func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
 	}
 }
 
+func TestProblemNamesTheConfirmationThatReplacesAFounder(t *testing.T) {
+	for _, verdict := range []continuity.Verdict{continuity.Unknown, continuity.Current} {
+		f := newFixture(t, 1, 2, 3)
+		f.set.Mark.SetVerdict(0, 1, verdict)
+		f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 3, Term: 1})
+		f.set.ConfirmDisk(0, false)
+		f.expectStarted(false)
+		if problems := f.set.ListProblems(); len(problems) != 1 || !strings.Contains(problems[0].Message, "--accept-data-loss") {
+			t.Fatalf("problems with verdict %d = %v, expected one that names --accept-data-loss", verdict, problems)
+		}
+		f.set.ConfirmDisk(f.now, true)
+		f.expectStarted(true)
+	}
+}
+
 func TestUnusedDirectoriesDoNotFoundAnAddedGroup(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.cluster.FoundingGroupCount = 0

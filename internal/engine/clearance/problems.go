@@ -69,7 +69,7 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 			"If their disks are lost for good, run 'fairlog node recover %d'",
 			formatNodes(silent), s.NodeID)
 	}
-	if founders := s.listMissingFounders(m); len(founders) > 0 && verdict == continuity.Unknown {
+	if founders := s.listMissingFounders(m); len(founders) > 0 && !verdict.IsOld() {
 		return KindUnconfirmed, fmt.Sprintf("a new cluster needs its first two zones, so it waits for an answer from %s. "+
 			"If that directory is destroyed, run 'fairlog node confirm-disk %d --accept-data-loss'", formatNodes(founders), s.NodeID)
 	}
