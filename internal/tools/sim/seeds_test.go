@@ -56,8 +56,8 @@ func TestSmallClustersGrowToThreeReplicas(t *testing.T) {
 				s.crashAllNodes()
 				s.advance(2 * time.Second)
 				if first, added := s.machines[0], s.addNode(zone); len(s.machines) == 2 {
-					first.seeds = []string{added.getAddress()}
 					(&script{simulation: s}).waitFor("the first node", first.isReadyInAllGroups)
+					first.seeds = []string{added.getAddress()}
 					first.process.crash(false)
 				}
 			}
