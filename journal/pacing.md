@@ -84,10 +84,14 @@ One run each on the 32-core host, beside other programs.
 | `imports.yaml`, 24 s | 4.6/10.7 | Passes |
 | `hollowmere-modelled.yaml`, 16 s | 7.3/13.8 | Imports 458 MB/s. The worst tenant had 23.6 |
 | `single-log-import.yaml` | 5.7/20.1 | Fails. Five seconds had 26 to 70 |
+| `floods-together.yaml` | 7.4/13.6 | Passes |
+| `overload.yaml`, 22 s | 7.8/13.9 | The surge stores 136,000/s. The worst tenant had 27.8 |
+| `cpu-overload.yaml` at a capacity of 353,000/s | 9.9/39 | Fails, with 175,000/s stored |
+| `three-nodes.yaml`, 14 s | | Fails, with 223,000/s stored. It was not compared with `--admission none` |
 
 ## Known costs
 
-- The model passes at its default seed. Over seeds 1 to 24, 44 cases miss their bounds, most of them with jitter or steal time. Three of those refuse payments.
+- The model passes at its default seed. Over seeds 1 to 24, 47 checks miss their bounds, most of them with jitter or steal time. Three of those refuse payments.
 - A stall that meets a probe excuses later stalls for seconds. On a disk that stalls under load, 2 of 24 seeds leave 10 and 16% of the payments over 20 ms.
 - Imports without floods follow only the mean delay.
 - With two cores per node, a demand of 1.3 times the capacity stored 60 and 64% of it, at a p99 of 40 and 88. The nodes were nearly as busy as at capacity, and each write cost half as much again.
