@@ -25,7 +25,7 @@ The first four changes were measured together, so the table gives each the behav
 |---|---|---|---|---|
 | Handshakes precede any account | One account for all, with turns by source address | `http2-abandoned`, `reconnect` | 153, 69 | 64, 28 (stolen time); 16 and 14 for the first in two more runs |
 | 64 reads of 16 MiB started before the first was charged | Storage pauses a log's queued reads during the debt | `read-16m`, `http-read-16m` | 67, 217 | 17, 19 |
-| A collection every second | Every 10 s, within the same 256 MiB | Collections in a traced run | 1 to 6 | 1 or 2 |
+| A collection every second | Every 10 s, within the same 256 MiB. Reverted: see below | Collections in a traced run | 1 to 6 | 1 or 2 |
 | A tenant at its limit kept its rate while the collector marked | Four times the price while no processor is idle | `stream-headers`, `read-16m`, `append-and-resolve`, with only this change off and on | 52, 56, 52 | 11, 17, 12 |
 | The collector's worker holds one of two processors for 10 ms | `GOMAXPROCS` is at least 4 | `resolve`, `stream-mismatch`, two runs each | 140, 317; 47, 131 | 35, 41; 15, 32 |
 | Forwarded pages shared one connection | A second one for tenants with large pages | `read-forwarded`, five machines | 3,956 | 51 |
@@ -36,6 +36,8 @@ measurement: an upload's pauses add up to at most 2 minutes, boundary searches t
 
 ### What failed
 
+- **A collection every 10 s** (fdb4724 to ee16f8a, so in most figures here) was adopted without a measurement of its own. It grew the heap by 120 MiB, and `three-nodes` near saturation had a higher p99 in 13 of 15 pairs of runs,
+  five of which ran it first. Without it, 9 of 73 behaviors had some p99 of 20 or more, against 16 with it.
 - **A burst of 8 ms instead of 20, with the higher price for every waiting tenant.** One stall put the payer into debt, the price then kept it there, and its reads reached 100 to 1,080. Hence the 250 ms before the price applies.
 - **Four slots for a tenant's reads in the gate** (fdb4724) gave the figures of the second row, but a tenant's cached reads would wait behind its own cold and archived ones. The pause in storage replaced them.
 - **`GOMAXPROCS=8` first looked much worse,** because the gate took it for the number of cores.
@@ -69,7 +71,14 @@ The guess that refusals and queued appends cost the goodput was at most partly r
 cost 22.6 µs per write against 23 to 25 in overload, and one of 150,000/s already used 4.8 of the 6 cores. Closed loops reach their rate with commits of 15 to 25 ms, probably through larger batches.
 In a trace, results paused for 9 to 24 ms four times a second, and only once during marking. In the pauses that were inspected, the loop shared two cores with stream readers and checkpoint jobs, or ran one long batch.
 
+### Large records
+
+A surge of 16 KB records got payments throttled. Hundreds of tenants leave `append_bytes` a reserve of 3/(n+3), which is a few appends. Windows that divide only half of the pool did not help: payments were refused in two of five runs,
+probably because windows are granted while the pool is empty. The last quarter of the pool is now for guaranteed bursts. No payment was refused in 15 runs, although the pool refused others in each. The earlier build did not
+fail in the 15 runs between them either, so only the unit test shows the difference.
+
 ## What remains
 
 - [Performance](../docs/performance.md#isolation-on-processors) has the misses. Marking the stacks of 2,000 connections still takes 40 to 150 ms on two cores.
+- Among handshakes from one address, the newest goes first, so a reconnecting tenant can starve a new client behind the same proxy. That made five calls fail in the last run.
 - A stream whose tenant has no key checks left still refuses the retry of a stored key. Waiting instead would let gRPC buffer 2 MiB for each stream. Only the tenant's own flood causes it.
