@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 )
 
@@ -62,6 +63,20 @@ func checkAddressFree(address string) error {
 	return listener.Close()
 }
 
+// claims keeps the sockets of claimAddress open, by address.
+var claims sync.Map
+
+// claimAddress checks that a TCP address is free, and binds the same UDP address until the process exits. FindFreePorts
+// in any process then skips it, also while no node listens there.
+func claimAddress(address string) error {
+	claim, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	claims.Store(address, claim)
+	return checkAddressFree(address)
+}
+
 // FindFreePorts returns the first of portCount consecutive free ports outside reservedAddresses.
 func FindFreePorts(portCount int, reservedAddresses []string) (int, error) {
 	ephemeral := readEphemeralRange()
@@ -69,7 +84,11 @@ search:
 	for range 100 {
 		basePort := drawBasePort(portCount, ephemeral)
 		for port := basePort; port < basePort+portCount; port++ {
-			if address := formatAddress(port); slices.Contains(reservedAddresses, address) || checkAddressFree(address) != nil {
+			address := formatAddress(port)
+			if slices.Contains(reservedAddresses, address) {
+				continue search
+			}
+			if err := claimAddress(address); err != nil {
 				continue search
 			}
 		}

@@ -17,3 +17,14 @@ func TestPortsAvoidTheEphemeralRangeIfItLeavesEnough(t *testing.T) {
 		}
 	}
 }
+
+func TestFoundPortsAreNotFoundAgain(t *testing.T) {
+	isFound := map[int]bool{}
+	for range 500 {
+		port, err := FindFreePorts(1, nil)
+		if err != nil || isFound[port] {
+			t.Fatalf("FindFreePorts = %d, %v, expected a new port", port, err)
+		}
+		isFound[port] = true
+	}
+}
