@@ -107,8 +107,11 @@ func TestReplacedConnectionStopsWaitingForProcessorTime(t *testing.T) {
 	c.startCall(fairlogv1.ClusterService_GetRoutes_FullMethodName, true)
 	f.waitUntil("the call waits", func() bool { return f.leader.gate.GetDelayedCount() == 1 })
 	for range 40 + minSpareSockets {
-		silent := must(net.Dial("tcp", f.leader.httpAddress))
-		defer func() { _ = silent.Close() }()
+		// The response shows that the handshake is over. Until then, the next socket would replace this one instead.
+		anonymous := must(net.Dial("tcp", f.leader.httpAddress))
+		defer func() { _ = anonymous.Close() }()
+		must(anonymous.Write([]byte("GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")))
+		must(anonymous.Read(make([]byte, 1)))
 	}
 	f.waitUntil("the call has stopped waiting", func() bool { return f.leader.gate.GetDelayedCount() == 0 })
 }
