@@ -461,3 +461,37 @@ refilled a wiped node; the same commit gave 18.2 ms on a new cluster. Background
 | `TestTrimFreesSegmentsUnlessPinned` permits 15 segments, not 14 | As strict | The new trim reserve is exactly one segment |
 | `matchRead` accepts any nonempty prefix | Weaker alone | Pages may now be short. With pages of one append, `TestLoneReadIsNotShortened` fails |
 | A flipped bit in a data file may give `ErrDamaged` | As strict | Sorted appends are repaired like those in the WAL. Wrong or missing data still fails |
+
+## After the new bands, pacer, elections and entry encoding
+
+The same recorder, with TLS, on 8-core virtual machines that each ran a whole cluster. It still detects each of its 14 alterations. It now also steps the demand for goodput,
+and fails after ten unanswered resolutions of one tenant on a healthy cluster. At b435240, no run violated guarantees 1 to 7 or 9.
+
+| Run at b435240 | Operations | Acknowledged appends | Faults; moves |
+|---|---|---|---|
+| Recorder: 3 nodes, archive and restore | 1,025,340 | 653,880 | 43; 87 |
+| Recorder: the same with 6 nodes on a disk | 824,650 | 469,200 | 37; 208 |
+| Recorder: cd4b575 writes under faults, then this commit opens its directories | 268,576 | 167,440 | 16; 26 |
+| Recorder: `--memory-limit 256MiB`, with a peak RSS of 250 MiB | 218,678 | 133,520 | 7; 17 |
+| Recorder: race detector, no report | 85,554 | 42,857 | 6; 19 |
+| Recorder: goodput and isolation | 81,161 | 51,038 | 0; 5 |
+| `fairlog check`, 2 minutes: 3 nodes with an archive, and 6 nodes (seeds 3406, 3407) | 888,469 | 97,361 | 733 events |
+| The test of `scripts/test-upgrade` | | 52,836 | |
+| Seeds 2,437,001 to 2,447,000 | | | |
+
+Two earlier rounds, at be101bd and d2c569e, and seeds 2,400,001 to 2,437,000 found three defects.
+
+1. **One restored disk lost acknowledged appends** (seed 2401893 at be101bd). A node that `node remove` had given up still ran, and promoted its replacement with the leader while the third voter
+   was cut off. The leader's disk was then restored. It excused the removed voter and did not know of the promotion, so the stale third voter cleared it. Beside a lost voter, every member must now
+   answer, except one that runs and is not registered yet (c7edfb9). The cost is that a reboot also waits for a replacement that is down. Not tested: a second replacement that neither stale node's metadata names.
+2. **An SDK client stayed unavailable for over 3 minutes on a healthy cluster** of 6 nodes. Since b0d921a, a search dialed a replica that was down only if a node named it as the leader, and nodes outside
+   the group name nobody. It now dials when no replica is left, and otherwise with the reconnection backoff (d2c569e). The recorder only became slow, because its HTTP calls succeeded.
+3. **A problem advised a command that cannot help** (seed 2417621 at d2c569e). A crashed node whose group had lost a founder before its first election named `confirm-disk` without `--accept-data-loss` (ffab4d6).
+
+No quiet tenant's append failed in 15 isolation runs. Their worst p99 was 12.9 to 17.9 ms in ten of them, 15.4 and 15.7 ms at b435240. **With 256 MiB and an archive interval of 1 s, it was 17.2, 22.4, 22.5, 24.8
+and 29.5 ms.** That memory limit alone gave 14 ms, and the archive alone 16 ms. The cause was not traced.
+
+On disks of 20 MB/s, demands of 9.6, 19.2, 38, 77 and 231 MB/s stored 9.6, 19.1, 17.8, 17.7 and 18.8 MB/s. So **goodput fell by 7% beyond saturation,** and by 8% and 12% in the earlier rounds.
+The steps ran in that order, for 8 s each, so demand and background work were not told apart. One catch-up after an absence of 9 s took 33 s and three snapshots, with six nodes on one disk.
+
+`TestSmallClustersGrowToThreeReplicas` gave a sole node seeds while it was still down for a reboot, after which it rightly waits. It now sets them once the node is ready (a10327b).
