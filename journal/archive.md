@@ -108,3 +108,5 @@ They did pay one disk operation for each unsorted append. Packs that were queued
 - **That a survivor's applied state names its chain.** A copy skips evicted appends as it skips trimmed ones, so a recovery from an unfinished refill or move showed them as trimmed, or
   the whole log as empty. Storing the source's description with each skip would need three format changes, and misses the logs that the copy has not reached. The recovery reads the head from the bucket instead.
 - **That packs outlive a recovery.** The lost members could replace them by a segment that the recovery then discards, and a restore failed at the gap. The survivor now uploads again from the end of its chain.
+- **That only a busy disk skips sorts.** At 15,000/s on a fast disk, most were skipped even without an archive. Each frame in the last 128 KiB of a WAL segment got a buffer of its own,
+  so a segment of 32 MiB took up to 69 MiB of the cache, and runs left it before their sort.

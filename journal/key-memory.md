@@ -56,3 +56,5 @@ A node that is loading its filters now lets the other voters campaign first, so 
 
 For that case I limited a cold node to 4 concurrent lookups, to leave the disk to the filters. With one node, 450 million keys and 25,000/s, the first second after a restart had
 a p99 of 647 ms with the limit and 362 without, and the next 7.4 and 2.8. It was not kept.
+
+On a quiet 32-core machine the workload had a p99 of 7.6 ms. At a load average of 35 most seconds had 20 to 60, and the restarted node needed snapshots until the run ended.
