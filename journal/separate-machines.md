@@ -97,3 +97,42 @@ These runs were stopped 9 s after the load, before their verification had ended.
 | 48, the second cluster | 800,000/s | 798,000/s | 3,566 |
 
 Several runs on 12 nodes were stopped in the same way. In one, at 300,000/s without a fault, a follower had needed snapshots. No verification that ended found a wrong answer.
+
+## Where the median goes
+
+Later runs used sets of three nodes and one generator, at a quarter of the rates. The median at 15,000/s was 9.5 ms against the roofline's 5.1. Wrong guess: that the rounds and the SDK's
+batching made the difference. Separate runs seemed to confirm it (9.9 ms, and 6.2 with a round timeout of 0.1 ms), but that was noise. Changing the setting every second of one run removes it:
+
+| Median, two sets of machines | 15,000/s | 75,000/s |
+|---|---|---|
+| Roofline, run before | 4.5; 4.1 | 5.1; 5.5 |
+| Unchanged | 5.3; 5.0 | 9.7; 6.7 |
+| No wait between rounds | 4.8; 4.4 | 8.7; 6.4 |
+| A round timeout of 0.33 ms | 4.7; 4.5 | 9.0; 6.5 |
+| Flushes always overlap | 5.1; 4.7 | 11.2; 6.7 |
+| An SDK interval of 0.4 ms | 5.0; 4.7 | 10.8; 6.6 |
+
+The cause was the WAL's first pass over new blocks. A flush took 2.0 to 2.4 ms for the first 20 to 25 s, and 0.5 to 0.9 ms once segments were recycled. An acknowledgment waits for about 1.7 flushes.
+The roofline writes its ring before it starts, and every earlier run had ended within that first pass. In the steady state, 5.0 ms are 2.3 for the commit, 0.5 for the round, about 0.5 for the SDK's batch,
+and the client's round trip. None of the variants was kept: each gains at most 0.6 ms on a quiet set, for more entries or flushes.
+
+## A slow zone exposes the other link
+
+With a zone at 150 ms and 75,000/s, most seconds had a p99 of 15 to 35 ms, and one in about ten had 60 to 200. A ping over the same link had the same delay. The period of 10 s is that of BBR's round-trip probe,
+which is these kernels' default. CUBIC on the peer connections (73446b0) gave a p99 of 42, 37, infinite and 4,456 against 67, 117, 311 and 86, and the period stayed. So the stalls probably come from the tunnel below. It was not kept.
+
+The same commit has the link queue of 0.5 ms from [link-priority.md](link-priority.md#a-shorter-queue).
+
+## Unpinned clients
+
+Thirty-two clients on three nodes have as many streams as one client on 96. At 50,000/s, SDK intervals of 1, 4 and 8 ms gave medians of 10.6, 12.6 and 14.4 ms. Ignoring results as a trigger gave 12.0 and 13.3 for the last two.
+So fewer messages do not help there, and the setup does not reproduce the cost of 96 peers.
+
+## A follower that is behind when a zone slows down
+
+In one of three runs with a zone at 60 IOPS, a follower in another zone had fallen behind just before, and had been offered snapshots from a leader in the zone that then slowed down. A catch-up is urgent only if no quorum is current without it, and
+the slow disk counted as current. Four groups committed through that disk or not at all until the cap ended: an outage of 5.9 s, 97,847 refusals and 16,383 unknown outcomes.
+The rule for a congested link is the likely reason why the follower was behind.
+
+Not solved. The simulator shows a similar wait: a follower returns over a path that is 8 ms longer while the other one's fsync takes 150 ms, and the p99 is still 209 ms after 2 s. Counting a catch-up as urgent
+whenever the quorum includes a persistently slow disk did not change that figure, and was not kept.
