@@ -136,3 +136,16 @@ The rule for a congested link is the likely reason why the follower was behind.
 
 Not solved. The simulator shows a similar wait: a follower returns over a path that is 8 ms longer while the other one's fsync takes 150 ms, and the p99 is still 209 ms after 2 s. Counting a catch-up as urgent
 whenever the quorum includes a persistently slow disk did not change that figure, and was not kept.
+
+## The builds of the published figures
+
+| Rows | Commit |
+|---|---|
+| The plain rates, the events, and the first pair with 200 clients | dd4cfbc |
+| Slow zones, floods and capped disks | 36ceb68 |
+| The others, and the history check | fea9de8 |
+
+Left out: two pairs with 200 clients whose generators missed the start time, and two during which a test suite ran on a generator (9.5/22 and 12.7/31; 13.0/104 and 18.9/112, with 7 refusals).
+A power loss that was meant for the next run hit the verification of the floods on capped disks. That run failed for the restart alone.
+
+Many runs without a fault copied snapshots, also on quiet machines. That was not traced. If the rule for a congested link leaves those followers behind, it costs more than its one measured case shows.
