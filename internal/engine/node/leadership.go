@@ -27,8 +27,9 @@ type leadership struct {
 	settling bool
 	// nextTransferAt is the earliest start of an automatic transfer, after one has failed.
 	nextTransferAt time.Duration
-	// verifiedTopologyVersion is the last one for which verifyLogs has found nothing to do, or is at work.
+	// verifiedTopologyVersion is the last one for which verifyLogs has found nothing to do.
 	verifiedTopologyVersion uint64
+	nextVerificationAt      time.Duration
 }
 
 func (g *group) startLeadership() {

@@ -8,19 +8,20 @@ import (
 // verifyLogs reports the logs that recovered metadata may be wrong about. Every recovery changes the topology.
 func (l *leadership) verifyLogs() {
 	n := l.node
-	if l.verifiedTopologyVersion == n.metadata.GetTopologyVersion() {
+	if l.verifiedTopologyVersion == n.metadata.GetTopologyVersion() || n.loop.Now() < l.nextVerificationAt {
 		return
 	}
-	if l.verifiedTopologyVersion = n.metadata.GetTopologyVersion(); l.VerifyLogs(l.group.id) == nil {
+	if l.VerifyLogs(l.group.id) == nil {
+		l.verifiedTopologyVersion = n.metadata.GetTopologyVersion()
 		return
 	}
-	retry := func(*fairlogv1.Failure) { l.verifiedTopologyVersion = 0 }
+	// An attempt can go to the lost metadata leader, so the next one does not wait for its timeout.
+	l.nextVerificationAt = n.loop.Now() + recoveryRetryDelay
 	l.ConfirmReads(func(failure *fairlogv1.Failure) {
 		request := l.VerifyLogs(l.group.id)
 		if failure != nil || request == nil {
-			retry(failure)
 			return
 		}
-		n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_VerifyLogs{VerifyLogs: request}}, retry)
+		n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_VerifyLogs{VerifyLogs: request}}, func(*fairlogv1.Failure) {})
 	})
 }
