@@ -113,7 +113,9 @@ Lines that had just been prefetched still showed as misses in the profile. That 
 | Two shards | All, three times | 4.0, 4.4, 4.0 | 12.7, 34.8, 15.1 | 41, 93, 52 | 27, 27, 24 |
 
 **Shards are the better design, and are not built beyond this prototype.** One loop takes about 1.8 µs for each write of the cluster, in a flat profile.
-It stored all of 480,000/s without admission, so the backlog of the excess also costs it a tenth of its rate.
+It stored all of 480,000/s without admission in one run, so the backlog of the excess probably lowers its rate too.
+On an otherwise idle machine, b435240 stored all of 600,000/s at a p99 of 119 ms. Variants with rounds of at least 2 ms stored 258,000 to 364,000/s at 3 to 8% steal time,
+and runs with 32 to 60% stored 83,000 to 339,000/s.
 
 Real shards need:
 

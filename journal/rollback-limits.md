@@ -128,3 +128,13 @@ so the restored cluster had the record, called its key not stored, and would hav
 | Discard the whole object | It can be a segment in the survivor's chain |
 | Ignore the keys of earlier epochs, and export all keys again | A full export for each tenant, while its group has one voter |
 | The epoch records the time from which the survivor uploads its fences again. A restore drops later fences of earlier epochs | Chosen |
+
+## Repeating the verification of logs
+
+After a recovery of the metadata group, `node recover` listed intact tenants as possibly affected in two of four runs. Their verification outlasted the command's wait of 3 s,
+probably because its first attempt went to the lost metadata leader, and took 5 s to fail.
+
+| Option | Result |
+|---|---|
+| Wait 7 s; not committed | Four of four runs passed |
+| Repeat the attempt every 200 ms (aa32944) | 262 of 264 passed. One failure was not captured; the other was a `tenant create` with an unknown outcome |
