@@ -11,8 +11,9 @@ import (
 const (
 	FormatVersion1 uint32 = 1
 	FormatVersion2 uint32 = 2
+	FormatVersion3 uint32 = 3
 	// MaxFormatVersion is the highest version that this program supports, and the version of a new cluster.
-	MaxFormatVersion = FormatVersion2
+	MaxFormatVersion = FormatVersion3
 )
 
 // GetFormatVersion returns the format version that every registered node supports. It takes no lock.
