@@ -923,8 +923,10 @@ type CheckDeletionRequest struct {
 	TrimOffset     uint64               `protobuf:"varint,2,opt,name=trim_offset,json=trimOffset,proto3" json:"trim_offset,omitempty"`
 	RetentionAge   *durationpb.Duration `protobuf:"bytes,3,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`
 	RetentionBytes uint64               `protobuf:"varint,4,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the request fails with TENANT_NOT_FOUND unless the tenant has this ID.
+	TenantId      uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckDeletionRequest) Reset() {
@@ -981,6 +983,13 @@ func (x *CheckDeletionRequest) GetRetentionAge() *durationpb.Duration {
 func (x *CheckDeletionRequest) GetRetentionBytes() uint64 {
 	if x != nil {
 		return x.RetentionBytes
+	}
+	return 0
+}
+
+func (x *CheckDeletionRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
 	}
 	return 0
 }
@@ -2374,13 +2383,14 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"F\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
-	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\xb4\x01\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\xd1\x01\n" +
 	"\x14CheckDeletionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vtrim_offset\x18\x02 \x01(\x04R\n" +
 	"trimOffset\x12>\n" +
 	"\rretention_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fretentionAge\x12'\n" +
-	"\x0fretention_bytes\x18\x04 \x01(\x04R\x0eretentionBytes\"\xb0\x01\n" +
+	"\x0fretention_bytes\x18\x04 \x01(\x04R\x0eretentionBytes\x12\x1b\n" +
+	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\"\xb0\x01\n" +
 	"\x15CheckDeletionResponse\x120\n" +
 	"\x14deleted_record_count\x18\x01 \x01(\x04R\x12deletedRecordCount\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x12!\n" +

@@ -404,6 +404,7 @@ func (m *CheckDeletionRequest) CloneVT() *CheckDeletionRequest {
 	r.TrimOffset = m.TrimOffset
 	r.RetentionAge = (*durationpb.Duration)((*durationpb1.Duration)(m.RetentionAge).CloneVT())
 	r.RetentionBytes = m.RetentionBytes
+	r.TenantId = m.TenantId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1813,6 +1814,11 @@ func (m *CheckDeletionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RetentionBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionBytes))
@@ -3322,6 +3328,9 @@ func (m *CheckDeletionRequest) SizeVT() (n int) {
 	}
 	if m.RetentionBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionBytes))
+	}
+	if m.TenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6259,6 +6268,25 @@ func (m *CheckDeletionRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11446,6 +11474,25 @@ func (m *CheckDeletionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -103,9 +103,11 @@ type AppendRequest struct {
 	// The append is stored only after that request has itself stored the key, not if it is a duplicate.
 	AfterRequestId uint64 `protobuf:"varint,15,opt,name=after_request_id,json=afterRequestId,proto3" json:"after_request_id,omitempty"`
 	// The epoch in which expected_offset was read.
-	LogEpoch      uint64 `protobuf:"varint,16,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogEpoch uint64 `protobuf:"varint,16,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// Set by a node that forwards the append: the ID of its client's token. Ignored from other callers.
+	ForwardedTokenId string `protobuf:"bytes,17,opt,name=forwarded_token_id,json=forwardedTokenId,proto3" json:"forwarded_token_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -248,6 +250,13 @@ func (x *AppendRequest) GetLogEpoch() uint64 {
 		return x.LogEpoch
 	}
 	return 0
+}
+
+func (x *AppendRequest) GetForwardedTokenId() string {
+	if x != nil {
+		return x.ForwardedTokenId
+	}
+	return ""
 }
 
 type AppendResponse struct {
@@ -1413,7 +1422,7 @@ var File_api_fairlog_v1_log_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"\x18api/fairlog/v1/log.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x05\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf0\x05\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
@@ -1434,7 +1443,8 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12(\n" +
 	"\x10after_request_id\x18\x0f \x01(\x04R\x0eafterRequestId\x12\x1b\n" +
-	"\tlog_epoch\x18\x10 \x01(\x04R\blogEpoch\x1a:\n" +
+	"\tlog_epoch\x18\x10 \x01(\x04R\blogEpoch\x12,\n" +
+	"\x12forwarded_token_id\x18\x11 \x01(\tR\x10forwardedTokenId\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +

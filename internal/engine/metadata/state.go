@@ -33,6 +33,7 @@ type State struct {
 	version           atomic.Uint64
 	term              atomic.Uint64
 	topologyVersion   atomic.Uint64
+	revocationVersion atomic.Uint64
 	formatVersion     atomic.Uint32 // As in metadatapb.Cluster.
 	latencyTargetNs   atomic.Int64  // As in metadatapb.Cluster.
 	isBalancingPaused atomic.Bool
@@ -57,7 +58,7 @@ type State struct {
 
 // NewState returns an empty State at version 0.
 func NewState() *State {
-	s := &State{}
+	s := &State{revokedTokenIDs: btree.NewOrderedG[string](btreeDegree)}
 	s.Restore(&metadatapb.Cluster{})
 	s.topologyVersion.Store(0)
 	return s
@@ -84,6 +85,9 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.setGroups(cluster.Groups)
 	for _, tenant := range cluster.Tenants {
 		s.insertTenant(tenant)
+	}
+	if slices.ContainsFunc(cluster.RevokedTokenIds, func(id string) bool { return !s.revokedTokenIDs.Has(id) }) {
+		s.revocationVersion.Store(cluster.Version)
 	}
 	s.revokedTokenIDs = btree.NewOrderedG[string](btreeDegree)
 	for _, tokenID := range cluster.RevokedTokenIds {
@@ -158,7 +162,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_AddGroups:
 		return s.addGroups(int(operation.AddGroups.Count))
 	case *metadatapb.Command_RevokeToken:
-		return s.revokeToken(operation.RevokeToken.TokenId)
+		return s.revokeToken(operation.RevokeToken.TokenId, version)
 	case *metadatapb.Command_RaiseFormatVersion:
 		return s.raiseFormatVersion(operation.RaiseFormatVersion)
 	case *metadatapb.Command_UpdateCluster:
@@ -188,13 +192,18 @@ func (s *State) allocateID() uint64 {
 	return s.nextID - 1
 }
 
-func (s *State) revokeToken(tokenID string) *fairlogv1.Failure {
+func (s *State) revokeToken(tokenID string, version uint64) *fairlogv1.Failure {
 	if s.revokedTokenIDs.Len() >= maxRevokedTokenCount && !s.revokedTokenIDs.Has(tokenID) {
 		return newPreconditionFailure("the cluster has reached its limit of %d revoked tokens", maxRevokedTokenCount)
 	}
-	s.revokedTokenIDs.ReplaceOrInsert(tokenID)
+	if _, wasRevoked := s.revokedTokenIDs.ReplaceOrInsert(tokenID); !wasRevoked {
+		s.revocationVersion.Store(version)
+	}
 	return nil
 }
+
+// GetRevocationVersion returns a version that has every revocation of this State.
+func (s *State) GetRevocationVersion() uint64 { return s.revocationVersion.Load() }
 
 // GetVersion returns the Raft index of the last applied command.
 func (s *State) GetVersion() uint64 { return s.version.Load() }

@@ -50,7 +50,7 @@ func (n *Node) tickMembership(now time.Duration) {
 	switch {
 	case record == nil || n.failed || !n.isMetadataCurrent():
 	case record.DiskId == n.store.GetDiskID():
-		if !m.reconciled && n.persistence.savedMetadataVersion < m.changedVersion {
+		if !m.reconciled && n.persistence.savedMetadataVersion.Load() < m.changedVersion {
 			n.saveMetadata()
 		} else if !m.reconciled {
 			n.reconcileReplicas(record)

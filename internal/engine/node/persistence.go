@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -33,8 +34,8 @@ type persistence struct {
 	// checkpointPosition is the end of the WAL at the last checkpoint's capture. That checkpoint
 	// includes the effect of all records below it, but for unapplied entries.
 	checkpointPosition   uint64
-	metadataVersion      uint64 // Of the last checkpoint.
-	savedMetadataVersion uint64 // A durable checkpoint holds at least this version.
+	metadataVersion      uint64        // Of the last checkpoint.
+	savedMetadataVersion atomic.Uint64 // A durable checkpoint holds at least this version.
 	isSavingMetadata     bool
 	prefix               []byte // Scratch space of encodePrefix.
 }
@@ -104,9 +105,14 @@ func (n *Node) tickPersistence() {
 	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
 		n.writeWitnessedMarks()
 	}
-	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() {
+	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() || n.HasUnsavedRevocation() {
 		n.saveMetadata()
 	}
+}
+
+// HasUnsavedRevocation reports whether a restart would lose a token's revocation. Any goroutine may call it.
+func (n *Node) HasUnsavedRevocation() bool {
+	return n.metadata.GetRevocationVersion() > n.persistence.savedMetadataVersion.Load()
 }
 
 func (n *Node) writeWitnessedMarks() {
@@ -119,7 +125,10 @@ func (n *Node) writeWitnessedMarks() {
 func (n *Node) saveMetadata() {
 	if p, version := &n.persistence, n.metadata.GetVersion(); !p.isSavingMetadata {
 		p.isSavingMetadata = true
-		n.store.RequestCheckpoint(func() { p.isSavingMetadata, p.savedMetadataVersion = false, version })
+		n.store.RequestCheckpoint(func() {
+			p.isSavingMetadata = false
+			p.savedMetadataVersion.Store(version)
+		})
 	}
 }
 
@@ -132,7 +141,8 @@ func (n *Node) recoverState() error {
 			return fmt.Errorf("%w: decode checkpointed metadata: %w", vfs.ErrCorrupt, err)
 		}
 		n.metadata.Restore(cluster)
-		n.persistence.metadataVersion, n.persistence.savedMetadataVersion = cluster.Version, cluster.Version
+		n.persistence.metadataVersion = cluster.Version
+		n.persistence.savedMetadataVersion.Store(cluster.Version)
 	}
 	if len(state) > 0 {
 		if err := n.restoreCheckpoint(state); err != nil {

@@ -57,6 +57,8 @@ type call struct {
 	run        runFunc
 	policy     RetryPolicy
 
+	forwardedTokenID string // Set by ForwardAppend.
+
 	costBytes      int
 	chargedBytes   int // Acquired from buffer.
 	buffer         *fairpool.Holder

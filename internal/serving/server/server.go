@@ -58,6 +58,8 @@ type Options struct {
 
 	// GetClusterTime decides the expiry of tokens. The default is time.Now.
 	GetClusterTime func() time.Time
+	// HasUnsavedRevocation reports whether Metadata has a revocation that a restart would lose. The default is never.
+	HasUnsavedRevocation func() bool
 	// GetProcessReport may be nil.
 	GetProcessReport func() *fairlogv1.ProcessReport
 	// GetCertificateExpireTime is nil without TLS.
@@ -106,6 +108,9 @@ type Server struct {
 func New(options Options) (*Server, error) {
 	if options.GetClusterTime == nil {
 		options.GetClusterTime = time.Now
+	}
+	if options.HasUnsavedRevocation == nil {
+		options.HasUnsavedRevocation = func() bool { return false }
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Server{
