@@ -182,11 +182,11 @@ func (s *simulation) visitSomeLinks(m *machine, visit func(*link)) {
 	}
 }
 
-func (s *simulation) cutLinks(m *machine) {
-	s.visitSomeLinks(m, func(l *link) {
-		l.isCut = true
-		s.scheduleRepair(func() { l.isCut = false })
-	})
+func (s *simulation) cutLinks(m *machine) { s.visitSomeLinks(m, s.cutLink) }
+
+func (s *simulation) cutLink(l *link) {
+	l.isCut = true
+	s.scheduleRepair(func() { l.isCut = false })
 }
 
 func (s *simulation) delayLinks(m *machine) {

@@ -26,6 +26,7 @@ func (s *simulation) listRollbackFaults() []fault {
 		{"restore of any backup", 3, s.restoreAnyBackup},
 		{"membership change with a restore", 3, s.rollBackDuringMembershipChange},
 		{"tenant move with a restore", 3, s.rollBackDuringMove},
+		{"restore with entries in flight", 3, s.rollBackWithEntriesInFlight},
 		{"repeated restarts", 2, alwaysPossible(s.restartRepeatedly)},
 		{"confirmed disk", 1, s.confirmDisk},
 	}
@@ -199,6 +200,43 @@ func (s *simulation) rollBackDuringMove(m *machine) bool {
 		}
 	})
 	return s.moveRandomTenant(m)
+}
+
+// rollBackWithEntriesInFlight restores m while stalled disks and slow links keep entries that it has acknowledged from
+// the other disks. While m asks for clearance, the other nodes lose links and are killed, each at a random time.
+func (s *simulation) rollBackWithEntriesInFlight(m *machine) bool {
+	b := m.keepBackup()
+	if b == nil {
+		return false
+	}
+	others, generation := slices.DeleteFunc(s.listMachines(), func(other *machine) bool { return other == m }), s.injector.generation
+	scheduleFault := func(maxDelay time.Duration, inject func()) {
+		s.after(s.drawDuration(0, maxDelay), func() {
+			if s.injector.generation == generation {
+				inject()
+			}
+		})
+	}
+	for _, other := range others {
+		if s.drawChance(0.5) {
+			s.stallDisk(other)
+			s.delayLinks(other)
+		}
+	}
+	scheduleFault(200*time.Millisecond, func() {
+		if !s.restoreBackup(m, b) {
+			return
+		}
+		for _, other := range others {
+			if s.drawChance(0.5) {
+				scheduleFault(300*time.Millisecond, func() { s.cutLink(s.getLink(other.id, m.id)) })
+			}
+			if s.drawChance(0.8) {
+				scheduleFault(time.Second, func() { s.crashNode(other, s.drawChance(0.2)) })
+			}
+		}
+	})
+	return true
 }
 
 func (s *simulation) setZoneIsolated(zone string, isCut bool) {
