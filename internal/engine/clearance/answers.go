@@ -1,6 +1,7 @@
 package clearance
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,14 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 )
+
+// answer is what another replica has said in reply to the latest question of this boot that it has answered.
+type answer struct {
+	*peerpb.ReplicaState
+	questionNumber uint64
+	// firstReceivedNumber is the number of the last question that had been sent when the replica's first answer arrived.
+	firstReceivedNumber uint64
+}
 
 // sendQuestions asks all members, since any of them can have the newest configuration. A replica that is
 // catching up without a leader asks too, because its floor may have to be lowered.
@@ -21,15 +30,16 @@ func (s *Set) sendQuestions() {
 			continue
 		}
 		others := s.listOtherMembers(m)
-		maps.DeleteFunc(m.answers, func(replicaID uint64, _ *peerpb.ReplicaState) bool { return !slices.Contains(others, replicaID) })
+		maps.DeleteFunc(m.answers, func(replicaID uint64, _ answer) bool { return !slices.Contains(others, replicaID) })
 		for _, replicaID := range others {
 			if nodeID := metadata.GetNodeID(replicaID); s.hasReturnedMark(replicaID) && !s.getTestimony(replicaID).IsLegacy {
 				groupIDsByNode[nodeID] = append(groupIDsByNode[nodeID], m.groupID)
 			}
 		}
 	}
+	s.questionNumber++
 	for _, nodeID := range slices.Sorted(maps.Keys(groupIDsByNode)) {
-		question := &peerpb.ClearanceQuestion{BootId: s.Witnesses.GetOwnMark().BootID, GroupIds: groupIDsByNode[nodeID]}
+		question := &peerpb.ClearanceQuestion{BootId: s.Witnesses.GetOwnMark().BootID, GroupIds: groupIDsByNode[nodeID], Number: s.questionNumber}
 		s.Host.SendEnvelope(nodeID, &peerpb.Envelope{ClearanceQuestion: question})
 	}
 }
@@ -40,7 +50,7 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 	if s.isAnswering[nodeID] || !s.Witnesses.IsAdmitted(nodeID, question.BootId) {
 		return
 	}
-	answer := &peerpb.ClearanceAnswer{BootId: question.BootId}
+	answer := &peerpb.ClearanceAnswer{BootId: question.BootId, QuestionNumber: question.Number}
 	for _, groupID := range question.GroupIds {
 		if m := s.findMember(groupID); m != nil {
 			r, last := m.replica, m.replica.GetLastPosition()
@@ -59,16 +69,42 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 }
 
 // HandleAnswer records an answer to a question of this boot.
-func (s *Set) HandleAnswer(now time.Duration, answer *peerpb.ClearanceAnswer) {
-	if answer.BootId != s.Witnesses.GetOwnMark().BootID {
+func (s *Set) HandleAnswer(now time.Duration, received *peerpb.ClearanceAnswer) {
+	if received.BootId != s.Witnesses.GetOwnMark().BootID {
 		return
 	}
-	for _, state := range answer.Replicas {
-		if m := s.findMember(state.GroupId); m != nil && m.stage <= catchingUp {
-			m.answers[state.ReplicaId] = state
+	// An answer of format version 2 has no number, so only the time of its arrival is known.
+	questionNumber := cmp.Or(received.QuestionNumber, s.questionNumber)
+	for _, state := range received.Replicas {
+		m := s.findMember(state.GroupId)
+		if m == nil || m.stage > catchingUp {
+			continue
+		}
+		if previous, exists := m.answers[state.ReplicaId]; !exists {
+			m.answers[state.ReplicaId] = answer{state, questionNumber, s.questionNumber}
+		} else if questionNumber >= previous.questionNumber {
+			m.answers[state.ReplicaId] = answer{state, questionNumber, previous.firstReceivedNumber}
 		}
 	}
 	s.AdvanceReplicas(now)
+}
+
+func (m *member) hasAnswer(replicaID uint64) bool { return m.answers[replicaID].ReplicaState != nil }
+
+// listStaleAnswers returns those of replicaIDs whose answer is to a question from before the first answer of another one.
+//
+// A leader can commit an entry with the acknowledgment of an earlier boot of m, before the entry is on its own disk.
+// If the leader's boot survives until its first answer, the entry is in that answer. Otherwise that boot has committed
+// all that it ever will, and the entry is in every later answer of the voter that completed the quorum.
+func (m *member) listStaleAnswers(replicaIDs []uint64) (staleIDs []uint64) {
+	for _, replicaID := range replicaIDs {
+		if slices.ContainsFunc(replicaIDs, func(otherID uint64) bool {
+			return otherID != replicaID && m.answers[replicaID].questionNumber <= m.answers[otherID].firstReceivedNumber
+		}) {
+			staleIDs = append(staleIDs, replicaID)
+		}
+	}
+	return staleIDs
 }
 
 func (m *member) findHighestTerm() (term uint64) {

@@ -2,7 +2,7 @@
 // disk may be an old copy that has forgotten votes and acknowledgments, so the replica is cleared only if
 //
 //  1. the continuity mark shows that the disk is current, and a majority has witnessed nothing later; or
-//  2. every other voter has told it its term and the end of its log; or
+//  2. every other voter has told it its term and the end of its log, after each of the others has done so once; or
 //  3. the operator vouches for the disk, and a majority has witnessed nothing later.
 //
 // After the second, the replica never votes in the highest of those terms, and until it has caught up it supports
@@ -74,6 +74,7 @@ type Set struct {
 	acceptsDataLoss   bool
 	isSyncingMetadata bool
 	firstNewReplicaID uint64          // The replica IDs from this one on were allocated during this boot. 0 if unknown.
+	questionNumber    uint64          // Of the last questions.
 	isAnswering       map[uint32]bool // By the ID of the node that asked.
 	nextLogTime       time.Duration   // 0 while there is no problem.
 }
@@ -83,8 +84,8 @@ type member struct {
 	groupID uint32
 	replica *replica.Replica
 	stage   stage
-	// answers has the last answer of each other replica. All follow the admission of this boot, so none expires.
-	answers     map[uint64]*peerpb.ReplicaState
+	// answers is indexed by replica ID. All follow the admission of this boot.
+	answers     map[uint64]answer
 	quorumSince time.Duration // Since when a majority has returned its marks; 0 before.
 	// reliesOnMark is set if the replica has started on the strength of an earlier boot's continuity mark.
 	reliesOnMark bool
@@ -106,7 +107,7 @@ func NewSet(config Config) *Set {
 
 // AddReplica adds a replica that has not started.
 func (s *Set) AddReplica(groupID uint32, r *replica.Replica) {
-	s.members = append(s.members, &member{groupID: groupID, replica: r, answers: map[uint64]*peerpb.ReplicaState{}})
+	s.members = append(s.members, &member{groupID: groupID, replica: r, answers: map[uint64]answer{}})
 }
 
 // RemoveReplica removes the replica of a group.

@@ -2,7 +2,9 @@ package clearance
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,10 +37,13 @@ type fixture struct {
 	peerMetadataVersion uint64
 	durableWaiters      []func()
 	sentAnswerCount     int
+	lastQuestionNumber  uint64
+	// peerStates has the state with which each replica answers the questions of expectStarted.
+	peerStates map[uint64]*peerpb.ReplicaState
 }
 
 func newFixture(t *testing.T, members ...uint64) *fixture {
-	f := &fixture{t: t, testimonies: map[uint32]witness.Testimony{}, cluster: &metadatapb.Cluster{
+	f := &fixture{t: t, peerStates: map[uint64]*peerpb.ReplicaState{}, testimonies: map[uint32]witness.Testimony{}, cluster: &metadatapb.Cluster{
 		Version: 1, FormatVersion: metadata.FormatVersion2, FoundingGroupCount: 1,
 		Groups: []*metadatapb.Group{{DesiredReplicas: members[:3], MemberReplicas: members}},
 	}}
@@ -58,6 +63,7 @@ func newFixture(t *testing.T, members ...uint64) *fixture {
 
 func (f *fixture) SendEnvelope(_ uint32, envelope *peerpb.Envelope) {
 	f.sentAnswerCount += len(envelope.ClearanceAnswer.GetReplicas())
+	f.lastQuestionNumber = max(f.lastQuestionNumber, envelope.ClearanceQuestion.GetNumber())
 }
 
 func (f *fixture) AppendRecord(_, _ []byte, _ *bufferpool.Buffer) wal.Location { return wal.Location{} }
@@ -71,13 +77,26 @@ func (f *fixture) GetOwnMark() witness.Mark                                    {
 func (f *fixture) GetTestimony(nodeID uint32) witness.Testimony                { return f.testimonies[nodeID] }
 func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool                     { return bootID == 1 }
 
+// receiveAnswers answers the last question, and all later ones.
 func (f *fixture) receiveAnswers(states ...*peerpb.ReplicaState) {
 	for _, state := range states {
-		testimony := f.testimonies[uint32(state.ReplicaId)]
-		testimony.DiskID = 1
-		f.testimonies[uint32(state.ReplicaId)] = testimony
-		f.set.HandleAnswer(f.now, &peerpb.ClearanceAnswer{BootId: ownBootID, Replicas: []*peerpb.ReplicaState{state}})
+		f.peerStates[state.ReplicaId] = state
+		f.receiveAnswerTo(f.lastQuestionNumber, state)
 	}
+}
+
+func (f *fixture) receiveAnswerTo(questionNumber uint64, state *peerpb.ReplicaState) {
+	testimony := f.testimonies[uint32(state.ReplicaId)]
+	testimony.DiskID = 1
+	f.testimonies[uint32(state.ReplicaId)] = testimony
+	f.set.HandleAnswer(f.now, &peerpb.ClearanceAnswer{BootId: ownBootID, QuestionNumber: questionNumber, Replicas: []*peerpb.ReplicaState{state}})
+}
+
+// runRound sends the next questions, which the replicas in peerStates answer.
+func (f *fixture) runRound() {
+	f.now += time.Hour
+	f.set.Tick(f.now)
+	f.receiveAnswers(slices.Collect(maps.Values(f.peerStates))...)
 }
 
 // expectStarted lets every timeout pass first.
@@ -85,8 +104,7 @@ func (f *fixture) expectStarted(expected bool) {
 	f.t.Helper()
 	f.set.Metadata.Restore(f.cluster)
 	for range 2 {
-		f.now += time.Hour
-		f.set.Tick(f.now)
+		f.runRound()
 	}
 	if actual := f.replica.IsStarted(); actual != expected {
 		f.t.Fatalf("IsStarted = %t, expected %t; problems: %v", actual, expected, f.set.ListProblems())
@@ -156,9 +174,46 @@ func TestAnswerToAnEarlierBootIsIgnored(t *testing.T) {
 	f.expectStarted(false)
 }
 
+func TestAnswerCountsOnlyIfItsQuestionFollowedTheFirstAnswerOfEveryOtherVoter(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.receiveAnswerTo(0, makeState(2, 10, 1, 2, 3))
+	f.expectStarted(false)
+	delayedNumber := f.lastQuestionNumber
+	f.receiveAnswers(makeState(3, 10, 1, 2, 3))
+	f.expectStarted(false)
+	f.receiveAnswerTo(delayedNumber, makeState(2, 10, 1, 2, 3))
+	f.expectStarted(false)
+	f.receiveAnswerTo(f.lastQuestionNumber, makeState(2, 11, 1, 2, 3))
+	f.receiveAnswerTo(delayedNumber, makeState(2, 10, 1, 2, 3))
+	if f.expectStarted(true); f.replica.GetFloor().Index != 11 {
+		t.Fatalf("floor = %v, expected index 11", f.replica.GetFloor())
+	}
+}
+
+func TestAnswersWithoutNumbersClearAReplicaInTwoRounds(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	for _, expected := range []bool{false, true} {
+		f.receiveAnswerTo(0, makeState(2, 10, 1, 2, 3))
+		f.receiveAnswerTo(0, makeState(3, 10, 1, 2, 3))
+		f.expectStarted(expected)
+	}
+}
+
+func TestFloorDoesNotFallToTheFirstAnswerOfANewVoter(t *testing.T) {
+	f := newFixture(t, 1, 2, 3, 4)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3), makeState(3, 12, 1, 2, 3))
+	f.expectStarted(true)
+	f.receiveAnswerTo(f.lastQuestionNumber, makeState(2, 11, 1, 2, 3, 4))
+	f.receiveAnswerTo(f.lastQuestionNumber, makeState(3, 10, 1, 2, 3))
+	if f.receiveAnswerTo(f.lastQuestionNumber, makeState(4, 10, 1, 2, 3)); f.replica.GetFloor().Index != 12 {
+		t.Fatalf("floor = %v, expected index 12", f.replica.GetFloor())
+	}
+}
+
 func TestFloorFallsWhenItsOnlyLogIsLost(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3), makeState(3, 11, 1, 2, 3))
+	f.expectStarted(true)
 	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
 	if f.expectStarted(true); f.replica.GetFloor().Index != 10 || f.set.AreAllCleared() {
 		t.Fatalf("floor = %v, expected index 10 and a replica that is still catching up", f.replica.GetFloor())

@@ -22,7 +22,7 @@ func (s *Set) listMissingFounders(m *member) []uint64 {
 	}
 	voters := m.replica.GetConfiguration().Voters
 	return slices.DeleteFunc(slices.Clone(voters[:len(voters)/2+1]), func(replicaID uint64) bool {
-		return replicaID == m.replica.GetID() || m.answers[replicaID] != nil
+		return replicaID == m.replica.GetID() || m.hasAnswer(replicaID)
 	})
 }
 

@@ -129,7 +129,7 @@ func (s *Set) hasAllAnswers(m *member) bool {
 	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed
 }
 
-// listMissingAnswers returns the replicas that must answer and have not.
+// listMissingAnswers returns the replicas that must answer and have not or, once all have, those that must answer again.
 func (s *Set) listMissingAnswers(m *member) []uint64 {
 	voters, members := m.listVoters(), s.Metadata.GetGroup(m.groupID).GetMemberReplicas()
 	hasLeft := func(replicaID uint64) bool {
@@ -143,9 +143,11 @@ func (s *Set) listMissingAnswers(m *member) []uint64 {
 		// A lost voter can still have been running, so it and m can have promoted any member.
 		voters = append(voters, slices.DeleteFunc(slices.Clone(members), s.awaitsRegistration)...)
 	}
-	return slices.DeleteFunc(voters, func(replicaID uint64) bool {
-		return replicaID == m.replica.GetID() || m.answers[replicaID] != nil || s.isLost(replicaID)
-	})
+	voters = slices.DeleteFunc(voters, func(replicaID uint64) bool { return replicaID == m.replica.GetID() || s.isLost(replicaID) })
+	if silentIDs := slices.DeleteFunc(slices.Clone(voters), m.hasAnswer); len(silentIDs) > 0 {
+		return silentIDs
+	}
+	return m.listStaleAnswers(voters)
 }
 
 // findSecondFailedNode returns another node whose voter is lost or old, or 0.

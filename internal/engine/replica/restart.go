@@ -96,8 +96,8 @@ func (r *Replica) announceCommit() {
 
 // DiscardProgress forgets what follower has acknowledged, because it has restarted and its disk may be an old copy.
 //
-// Raft's own match index cannot be lowered, so an earlier acknowledgment can still commit an entry. That entry
-// is in this leader's log already, so it is within the floor that the follower learns before it votes.
+// Raft's own match index cannot be lowered, so an earlier acknowledgment can still commit an entry. The follower's
+// floor covers that entry, because it asks every voter again after this replica has answered.
 func (r *Replica) DiscardProgress(follower *Follower) {
 	follower.discardedIndex = cmp.Or(follower.matchIndex, follower.discardedIndex)
 	follower.matchIndex = 0

@@ -234,3 +234,27 @@ func TestOldDiskCatchesUpWithAnIdleLeaderThatHoldsItsLostAcknowledgment(t *testi
 		s.waitFor("the catch-up", s.b.isReadyInAllGroups)
 	})
 }
+
+// Leader a commits an append with the acknowledgment that b has lost, after c has answered b. Only c stores it.
+func TestOldDiskDoesNotCombineAnswersFromBeforeAndAfterACommit(t *testing.T) {
+	runWithAndWithoutReboot(t, func(s *script, isReboot bool) {
+		b, w := s.b.takeBackup(), s.newPayment()
+		s.a.disk.isStalled, s.getLink(s.a.id, s.c.id).extraDelay = true, 200*time.Millisecond
+		result := s.submitTo(s.a, w)
+		s.advance(20 * time.Millisecond)
+		s.b.rollBackDisk(b, isReboot)
+		s.b.restartNode()
+		s.advance(150 * time.Millisecond)
+		s.getLink(s.c.id, s.b.id).isCut = true
+		result.expectSuccess()
+		s.c.stopNode(false)
+		s.a.stopNode(false)
+		s.a.disk.repairDisk()
+		s.healNetwork()
+		s.a.restartNode()
+		s.expectNoLeader(5 * time.Second)
+		s.expectProblem(s.b, clearance.KindRolledBack, fmt.Sprintf("an answer from node %d.", s.c.id))
+		s.c.restartNode()
+		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
+	})
+}

@@ -425,9 +425,11 @@ func (x *Status) GetClusterUnixNano() int64 {
 
 // ClearanceQuestion asks for the state of the receiver's replicas. It is repeated until it is answered.
 type ClearanceQuestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BootId        uint64                 `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	GroupIds      []uint32               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BootId   uint64                 `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	GroupIds []uint32               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// Increases with each question of the boot, from 1.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,14 +478,23 @@ func (x *ClearanceQuestion) GetGroupIds() []uint32 {
 	return nil
 }
 
+func (x *ClearanceQuestion) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // ClearanceAnswer is sent once the questioner's boot has been admitted, and the states are durable.
 type ClearanceAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the question.
-	BootId        uint64          `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Replicas      []*ReplicaState `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootId   uint64          `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Replicas []*ReplicaState `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// That of the question. A program of format version 2 leaves it 0.
+	QuestionNumber uint64 `protobuf:"varint,3,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClearanceAnswer) Reset() {
@@ -528,6 +539,13 @@ func (x *ClearanceAnswer) GetReplicas() []*ReplicaState {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *ClearanceAnswer) GetQuestionNumber() uint64 {
+	if x != nil {
+		return x.QuestionNumber
+	}
+	return 0
 }
 
 type ReplicaState struct {
@@ -1279,13 +1297,15 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\vshare_rates\x18R \x03(\x04R\n" +
 	"shareRates\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
-	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13\"I\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13\"a\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +
-	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"b\n" +
+	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\x8b\x01\n" +
 	"\x0fClearanceAnswer\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x126\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1a.fairlog.peer.ReplicaStateR\breplicas\"\xa2\x02\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1a.fairlog.peer.ReplicaStateR\breplicas\x12'\n" +
+	"\x0fquestion_number\x18\x03 \x01(\x04R\x0equestionNumber\"\xa2\x02\n" +
 	"\fReplicaState\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
