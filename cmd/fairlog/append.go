@@ -85,11 +85,15 @@ atomic append of at most 16 MiB and 65,536 records.`,
 			defer func() { _ = file.Close() }()
 			input = file
 		}
-		appendInput := importLines
-		if slices.ContainsFunc(atomicAppendFlagNames, flags.Changed) {
-			appendInput = appendAtomically
+		information, err := input.Stat()
+		if err != nil {
+			return err
 		}
-		err := appendInput(command, connection, arguments[0], input, options)
+		storeInput := importLines
+		if slices.ContainsFunc(atomicAppendFlagNames, flags.Changed) {
+			storeInput = appendAtomically
+		}
+		err = storeInput(command, connection, arguments[0], &appendInput{input, information}, options)
 		if errors.Is(err, importer.ErrNotText) {
 			return fmt.Errorf("%w\nTo keep these bytes, use --raw-lines (a record for each line) or --binary (one record)", err)
 		}
@@ -99,7 +103,7 @@ atomic append of at most 16 MiB and 65,536 records.`,
 }
 
 // appendAtomically stores the whole input as one append.
-func appendAtomically(command *cobra.Command, connection *client.Client, tenant string, input *os.File, options *appendFlags) (err error) {
+func appendAtomically(command *cobra.Command, connection *client.Client, tenant string, input *appendInput, options *appendFlags) (err error) {
 	if command.Flags().Changed("key") && options.key == "" {
 		return newUsageError("--key is empty, expected 1 to %d bytes", fairlogv1.MaxKeyBytes)
 	}
@@ -115,9 +119,9 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 		request.Headers[name] = value
 	}
 	if options.binary {
-		request.Records, err = importer.ReadBinary(command.Context(), input)
+		request.Records, err = importer.ReadBinary(command.Context(), input.newReader(command.Context()))
 	} else {
-		request.Records, err = importer.ReadLines(command.Context(), input, importer.LineOptions{Raw: options.rawLines})
+		request.Records, err = importer.ReadLines(command.Context(), input.newReader(command.Context()), importer.LineOptions{Raw: options.rawLines})
 	}
 	if err != nil {
 		return err

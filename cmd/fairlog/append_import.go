@@ -26,11 +26,8 @@ type importResult struct {
 }
 
 // importLines runs the resumable form of `fairlog append`.
-func importLines(command *cobra.Command, connection *client.Client, tenant string, input *os.File, flags *appendFlags) error {
-	information, err := input.Stat()
-	if err != nil {
-		return err
-	}
+func importLines(command *cobra.Command, connection *client.Client, tenant string, input *appendInput, flags *appendFlags) (err error) {
+	information := input.information
 	options := importer.Options{Tenant: tenant, ID: flags.importID, Stream: !information.Mode().IsRegular()}
 	options.Raw = flags.rawLines
 	interactive := term.IsTerminal(int(input.Fd()))
@@ -44,7 +41,7 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 			return newUsageError("--import-id: %w", err)
 		}
 		options.RequireFinalNewline = options.Stream
-	case input != os.Stdin && !options.Stream && !flags.newImport:
+	case input.File != os.Stdin && !options.Stream && !flags.newImport:
 		options.EarliestStartTime = information.ModTime() // The ID depends on the content.
 		stopProgress := startProgress(func() string {
 			position, _ := input.Seek(0, io.SeekCurrent)
@@ -59,7 +56,8 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 			return err
 		}
 	default:
-		options.ID = importer.NewID()
+		options.ID, options.IsNewID = importer.NewID(), true
+		options.RejectTruncatedPipe = options.Stream && !interactive
 		if !interactive {
 			options.OnLongInput = sync.OnceFunc(func() {
 				fmt.Fprintf(command.ErrOrStderr(), "if interrupted, resume with --import-id %s\n", options.ID)
@@ -82,7 +80,7 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 			return formatImportProgress(progress, totalBytes, time.Since(startTime))
 		})
 	}
-	err = job.ImportLines(command.Context(), input)
+	err = job.ImportLines(command.Context(), input.newReader(command.Context()))
 	stopProgress()
 	if err == nil {
 		err = printImportResult(command, options.ID, job.GetProgress())

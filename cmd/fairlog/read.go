@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
+	"github.com/hollowmere/fairlog/internal/serving/importer"
 )
 
 func init() { rootCommand.AddCommand(newReadCommand()) }
@@ -62,7 +63,7 @@ func newReadCommand() *cobra.Command {
 		if command.Flags().Changed("offset") || command.Flags().Changed("position") {
 			page, err = connection.Read(ctx, request)
 		} else {
-			page, err = readFirstPage(ctx, connection, request)
+			page, err = importer.ReadFirstPage(ctx, connection, request)
 		}
 		if err != nil {
 			return err
@@ -106,16 +107,4 @@ func streamRecords(ctx context.Context, connection *client.Client, printer *reco
 		return nil
 	}
 	return cmp.Or(context.Cause(ctx), err)
-}
-
-// readFirstPage reads at the log's start offset, which a concurrent trim can advance.
-func readFirstPage(ctx context.Context, connection *client.Client, request client.ReadRequest) (client.ReadResult, error) {
-	for {
-		page, err := connection.Read(ctx, request)
-		var trimmed *client.OffsetTrimmedError
-		if !errors.As(err, &trimmed) || trimmed.StartOffset <= request.Position.Offset {
-			return page, err
-		}
-		request.Position = client.Position{LogEpoch: trimmed.LogEpoch, Offset: trimmed.StartOffset}
-	}
 }

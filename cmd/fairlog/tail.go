@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/spf13/cobra"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
 )
@@ -46,7 +49,7 @@ func newTailCommand() *cobra.Command {
 					return newUsageError("--position: %w", err)
 				}
 			} else if !command.Flags().Changed("offset") {
-				page, err := readFirstPage(ctx, connection, client.ReadRequest{Tenant: tenant, MaxBytes: 1})
+				page, err := readAtEndOffset(ctx, connection, tenant)
 				if err != nil {
 					return err
 				}
@@ -70,11 +73,32 @@ func newTailCommand() *cobra.Command {
 			}
 			return errLimitReached
 		})
-		// A signal is the normal end of this command.
-		if errors.Is(err, errLimitReached) || ctx.Err() != nil {
+		// Without --limit, a signal is the normal end of this command.
+		if errors.Is(err, errLimitReached) || ctx.Err() != nil && printer.limit == 0 {
 			return nil
 		}
 		return err
 	})
 	return command
+}
+
+// readAtEndOffset returns a page with the log's identity and bounds. It reads no old record, which may be large, or only
+// in an archive that is unavailable: the refusals of an offset above every log name the epoch, and then the end offset.
+func readAtEndOffset(ctx context.Context, connection *client.Client, tenant string) (client.ReadResult, error) {
+	request := client.ReadRequest{Tenant: tenant, Position: client.Position{Offset: math.MaxUint64}, MaxBytes: 1}
+	for {
+		page, err := connection.Read(ctx, request)
+		next := request.Position
+		switch failure := client.GetFailure(err); failure.GetReason() {
+		case fairlogv1.Reason_POSITION_DISCARDED:
+			next.LogEpoch = failure.LogEpoch
+		case fairlogv1.Reason_OFFSET_OUT_OF_RANGE, fairlogv1.Reason_OFFSET_TRIMMED:
+			next.LogEpoch, next.Offset = failure.LogEpoch, failure.EndOffset
+		default:
+		}
+		if next == request.Position {
+			return page, err
+		}
+		request.Position = next
+	}
 }

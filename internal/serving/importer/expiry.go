@@ -4,40 +4,116 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 )
 
 // An import's first key expires before its later records do, and a run that does not find that key would append
 // them again. So an import also fences a marker key after its appends, which therefore expires last.
 
-// markerInterval is the time after which a running import renews its marker.
-const markerInterval = 10 * time.Minute
+const (
+	// minMarkerInterval limits the rate of an import's fences.
+	minMarkerInterval = 100 * time.Millisecond
+	// finalMarkerTimeout limits the renewal of the marker after a failure or an interruption.
+	finalMarkerTimeout = 2 * time.Second
+)
 
 // ErrProgressExpired means that the tenant may have forgotten an earlier run of the import. Nothing was appended.
 var ErrProgressExpired = errors.New("the tenant's oldest keys have expired, so an earlier import of this input cannot be ruled out")
 
-func (m *Importer) formatMarkerKey() string { return "import/" + m.options.ID + "/marker" }
+func (m *Importer) formatMarkerKey() string { return m.formatKeyPrefix() + "marker" }
+
+// probeKey sends an append that cannot be stored, because no log ends at its expected offset. It returns the
+// result of a duplicate, or an error such as a conflict or a fence, which LookupKey does not report. If key
+// has no state, the error satisfies isOffsetRefusal.
+func (m *Importer) probeKey(ctx context.Context, key string, records [][]byte) (client.AppendResult, error) {
+	probe := m.newAppend(key, records)
+	probe.ExpectedOffset = new(uint64(math.MaxUint64))
+	return m.client.Append(ctx, probe)
+}
+
+func isOffsetRefusal(err error) bool {
+	reason := client.GetFailure(err).GetReason()
+	return reason == fairlogv1.Reason_OFFSET_MISMATCH || reason == fairlogv1.Reason_POSITION_DISCARDED
+}
 
 // checkUnstarted returns nil if the import, whose first key is not stored, has never stored one.
 func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyRequest) error {
-	// LookupKey does not report a fence. An append does, and no log ends at this offset.
-	probe := m.newAppend(m.formatMarkerKey(), [][]byte{nil})
-	probe.ExpectedOffset = new(uint64(math.MaxUint64))
-	_, err := m.client.Append(ctx, probe)
-	hasMarker := errors.Is(err, client.ErrKeyFenced)
-	_, isMismatch := errors.AsType[*client.OffsetMismatchError](err)
-	_, isDiscarded := errors.AsType[*client.PositionDiscardedError](err)
-	if isOffsetRefused := isMismatch || isDiscarded; !isOffsetRefused && !hasMarker {
+	_, err := m.probeKey(ctx, m.formatMarkerKey(), [][]byte{nil})
+	hasStarted := errors.Is(err, client.ErrKeyFenced)
+	if !hasStarted && !isOffsetRefusal(err) {
 		return err
+	}
+	if !hasStarted {
+		if hasStarted, err = m.hasRetainedKey(ctx); err != nil {
+			return err
+		}
 	}
 	firstKey.FirstSentTime = m.options.EarliestStartTime
 	key, err := m.client.LookupKey(ctx, firstKey)
-	if key.State == client.KeyExpired || key.State == client.KeyNotFound && hasMarker {
+	if key.State == client.KeyExpired || key.State == client.KeyNotFound && hasStarted {
 		return ErrProgressExpired
 	}
 	return err
+}
+
+// hasRetainedKey reports whether the log's first page has an append of the import whose key is still stored.
+// That finds the appends after the last marker of a killed process: once the marker has expired, they are the oldest.
+func (m *Importer) hasRetainedKey(ctx context.Context) (bool, error) {
+	page, err := ReadFirstPage(ctx, m.client, client.ReadRequest{Tenant: m.options.Tenant, Position: client.Position{TenantID: m.tenantID}})
+	if client.GetFailure(err).GetReason() == fairlogv1.Reason_PERMISSION_DENIED {
+		return false, nil // The token cannot read, so the marker decides.
+	}
+	for _, record := range slices.Backward(page.Records) {
+		// Another ID can start with this ID and a slash.
+		if suffix, ok := strings.CutPrefix(record.Key, m.formatKeyPrefix()); ok && strings.Count(suffix, "/") == 1 {
+			key, err := m.client.LookupKey(ctx, m.newKeyRequest(record.Key))
+			return key.State == client.KeyStored, err
+		}
+	}
+	return false, err
+}
+
+// ReadFirstPage reads at the log's start offset, which a concurrent trim can advance.
+func ReadFirstPage(ctx context.Context, connection *client.Client, request client.ReadRequest) (client.ReadResult, error) {
+	for {
+		page, err := connection.Read(ctx, request)
+		var trimmed *client.OffsetTrimmedError
+		if !errors.As(err, &trimmed) || trimmed.StartOffset <= request.Position.Offset {
+			return page, err
+		}
+		request.Position.LogEpoch, request.Position.Offset = trimmed.LogEpoch, trimmed.StartOffset
+	}
+}
+
+// checkLastKey fails if the key of the last verified append has expired. Keys expire in order, so otherwise a later key
+// that was missing had never been stored.
+func (m *Importer) checkLastKey(ctx context.Context) error {
+	key, err := m.client.LookupKey(ctx, m.newKeyRequest(m.lastKey))
+	if err == nil && key.State != client.KeyStored {
+		return ErrProgressExpired
+	}
+	return err
+}
+
+// renewMarkerAfterAppends renews the marker after each signal of m.appendSignal, until ctx ends.
+func (m *Importer) renewMarkerAfterAppends(ctx context.Context) {
+	for {
+		select {
+		case <-m.appendSignal:
+		case <-ctx.Done():
+			return
+		}
+		_ = m.renewMarker(ctx) // The next append or the import's end repeats it.
+		select {
+		case <-time.After(minMarkerInterval):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // renewMarker fences the marker key, if the import has stored an append.
@@ -45,7 +121,6 @@ func (m *Importer) renewMarker(ctx context.Context) error {
 	if m.GetProgress().GetRecordCount() == 0 {
 		return nil
 	}
-	m.markerTime = time.Now()
 	_, err := m.client.ResolveKey(ctx, m.newKeyRequest(m.formatMarkerKey()))
 	return err
 }

@@ -14,6 +14,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type Options struct {
 	Tenant string
 	// ID names the import within the tenant. See ValidateID, NewID and ComputeFileID.
 	ID string
+	// IsNewID is set if ID comes from NewID, so that no earlier run can have used it.
+	IsNewID bool
 	// Stream is set for an input whose reads can block indefinitely, such as a pipe.
 	Stream bool
 	LineOptions
@@ -74,10 +77,12 @@ type Importer struct {
 	options Options
 	reader  *lineReader
 
-	tenantID    uint64    // From the first answer, so that the import never continues in a recreated tenant.
-	markerTime  time.Time // Of the last renewMarker.
-	runNumber   int
-	recordIndex uint64 // Number of records before the next append.
+	tenantID     uint64 // From the first answer, so that the import never continues in a recreated tenant.
+	runNumber    int
+	recordIndex  uint64        // Number of records before the next append.
+	lastKey      string        // Of the last append that acquireRun has stored or verified.
+	hasSent      bool          // This process has sent an append that may be new.
+	appendSignal chan struct{} // Has an element while a new append is not followed by a renewal of the marker.
 
 	mutex    sync.Mutex
 	progress Progress // Protected by mutex.
@@ -85,7 +90,7 @@ type Importer struct {
 
 // New returns an Importer that appends through connection.
 func New(connection *client.Client, options Options) *Importer {
-	return &Importer{client: connection, options: options, markerTime: time.Now()}
+	return &Importer{client: connection, options: options, appendSignal: make(chan struct{}, 1)}
 }
 
 // GetProgress returns the current progress.
@@ -104,22 +109,33 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m.reader = startLineReader(ctx, input, m.options.LineOptions)
+	go m.renewMarkerAfterAppends(ctx)
 	err := m.acquireRun(ctx)
 	if err == nil {
 		err = m.appendRemainder(ctx)
 	}
-	switch {
-	case err == io.EOF: //nolint:errorlint // Only the reader's own io.EOF is success, not a network error that wraps one.
+	if err == io.EOF { //nolint:errorlint // Only the reader's own io.EOF is success, not a network error that wraps one.
 		return m.renewMarker(ctx)
-	case errors.Is(err, client.ErrKeyFenced):
+	}
+	if m.hasSent {
+		markerContext, cancelMarker := context.WithTimeout(context.WithoutCancel(ctx), finalMarkerTimeout)
+		defer cancelMarker()
+		_ = m.renewMarker(markerContext) // err is the result, and hasRetainedKey covers a missing renewal.
+	}
+	if errors.Is(err, client.ErrKeyFenced) {
 		return ErrSuperseded
 	}
 	return err
 }
 
-func (m *Importer) formatNextKey() string {
-	return fmt.Sprintf("import/%s/%d/%d", m.options.ID, m.runNumber, m.recordIndex)
+func (m *Importer) formatKeyPrefix() string { return "import/" + m.options.ID + "/" }
+
+// formatKey returns the key that the next append has in a run.
+func (m *Importer) formatKey(runNumber int) string {
+	return fmt.Sprintf("%s%d/%d", m.formatKeyPrefix(), runNumber, m.recordIndex)
 }
+
+func (m *Importer) formatNextKey() string { return m.formatKey(m.runNumber) }
 
 func (m *Importer) newAppend(key string, records [][]byte) client.AppendRequest {
 	return client.AppendRequest{Tenant: m.options.Tenant, TenantID: m.tenantID, Key: key, Records: records}
@@ -132,11 +148,14 @@ func (m *Importer) newKeyRequest(key string) client.KeyRequest {
 // lookUpNextKey looks up the key of the next append.
 func (m *Importer) lookUpNextKey(ctx context.Context) (client.KeyResult, error) {
 	query := m.newKeyRequest(m.formatNextKey())
-	if m.recordIndex == 0 {
+	if m.recordIndex == 0 && !m.options.IsNewID {
 		query.FirstSentTime = time.Unix(1, 0) // A missing key is then KeyExpired if the tenant has forgotten any.
 	}
 	key, err := m.client.LookupKey(ctx, query)
-	if m.tenantID = key.TenantID; key.State == client.KeyExpired {
+	if m.tenantID == 0 {
+		m.tenantID = key.TenantID
+	}
+	if key.State == client.KeyExpired {
 		key.State, err = client.KeyNotFound, m.checkUnstarted(ctx, m.newKeyRequest(query.Key))
 	}
 	return key, err
@@ -162,16 +181,18 @@ func (m *Importer) recordProgress(result client.AppendResult, skipped bool, inpu
 		m.progress.SkippedRecordCount += uint64(result.RecordCount)
 	} else {
 		m.progress.AppendedRecordCount += uint64(result.RecordCount)
+		select {
+		case m.appendSignal <- struct{}{}:
+		default:
+		}
 	}
 }
 
-// appendNext stores records under the next key, waits for the result and advances recordIndex.
-func (m *Importer) appendNext(ctx context.Context, records [][]byte) (client.AppendResult, error) {
-	result, err := m.client.Append(ctx, m.newAppend(m.formatNextKey(), records))
-	if err == nil {
-		m.recordIndex += uint64(len(records))
-	}
-	return result, err
+// advancePast makes the append after result, which is stored, the next one.
+func (m *Importer) advancePast(result client.AppendResult, skipped bool) {
+	m.recordIndex += uint64(result.RecordCount)
+	m.lastKey = result.Key
+	m.recordProgress(result, skipped, m.reader.current.inputBytes)
 }
 
 // acquireRun skips the records that are already stored, and returns nil once this process owns a run.
@@ -180,10 +201,7 @@ func (m *Importer) acquireRun(ctx context.Context) error {
 	for {
 		key, err := m.lookUpNextKey(ctx)
 		if err == nil && key.State == client.KeyNotFound && m.recordIndex != runStartIndex {
-			// The run's owner may still have this append in flight. With no input left, no fence is needed.
-			if err = m.reader.waitForRecord(ctx, nil); err == nil {
-				key, err = m.client.ResolveKey(ctx, m.newKeyRequest(m.formatNextKey()))
-			}
+			key, err = m.endRun(ctx)
 		}
 		if err != nil {
 			return err
@@ -205,16 +223,38 @@ func (m *Importer) acquireRun(ctx context.Context) error {
 	}
 }
 
+// endRun fences the next key, which was missing, because the run's owner may still have that append in flight.
+// With no input left, no fence is needed, and it returns io.EOF unless a later run has more records.
+func (m *Importer) endRun(ctx context.Context) (client.KeyResult, error) {
+	readErr := m.reader.waitForRecord(ctx, nil)
+	if readErr == nil {
+		return m.client.ResolveKey(ctx, m.newKeyRequest(m.formatNextKey()))
+	} else if !errors.Is(readErr, io.EOF) {
+		return client.KeyResult{}, readErr
+	}
+	key, err := m.client.LookupKey(ctx, m.newKeyRequest(m.formatKey(m.runNumber+1)))
+	if key.State == client.KeyStored {
+		err = fmt.Errorf("%w: it ends after %d records, and more are stored", ErrInputDiffers, m.recordIndex)
+	}
+	return key, cmp.Or(err, readErr)
+}
+
 // startRun sends the first append of a run, and reports whether this process stored it first.
 func (m *Importer) startRun(ctx context.Context) (owned bool, err error) {
 	records, err := m.readNewBatch(ctx)
 	if err != nil {
 		return false, err
 	}
+	if m.lastKey != "" {
+		if err := m.checkLastKey(ctx); err != nil {
+			return false, err
+		}
+	}
 	if !m.reader.ended && m.options.OnLongInput != nil {
 		m.options.OnLongInput()
 	}
-	result, err := m.appendNext(ctx, records)
+	m.hasSent = true
+	result, err := m.client.Append(ctx, m.newAppend(m.formatNextKey(), records))
 	if errors.Is(err, client.ErrKeyConflict) {
 		m.reader.pushBack(records)
 		return false, nil
@@ -222,7 +262,7 @@ func (m *Importer) startRun(ctx context.Context) (owned bool, err error) {
 		return false, err
 	}
 	// The duplicate of a retry is most likely this process's own append, but does not prove ownership.
-	m.recordProgress(result, result.Duplicate && result.AttemptCount == 1, m.reader.current.inputBytes)
+	m.advancePast(result, result.Duplicate && result.AttemptCount == 1)
 	return !result.Duplicate, nil
 }
 
@@ -236,9 +276,11 @@ func (m *Importer) skipStoredAppend(ctx context.Context, recordCount int) error 
 		return err
 	}
 	if len(records) == recordCount {
-		result, err := m.appendNext(ctx, records)
+		result, err := m.probeKey(ctx, m.formatNextKey(), records)
 		if err == nil {
-			m.recordProgress(result, true, m.reader.current.inputBytes)
+			m.advancePast(result, true)
+		} else if isOffsetRefusal(err) {
+			return ErrProgressExpired // Since the lookup.
 		}
 		if !errors.Is(err, client.ErrKeyConflict) {
 			return err
@@ -255,9 +297,6 @@ func (m *Importer) appendRemainder(ctx context.Context) error {
 	writer := m.client.NewWriter(m.options.Tenant, client.WriterOptions{MaxPendingAppends: pendingAppendCount})
 	for {
 		records, readErr := m.readNewBatch(readContext)
-		if readErr == nil && time.Since(m.markerTime) >= markerInterval {
-			readErr = m.renewMarker(ctx)
-		}
 		if readErr != nil {
 			// Cancellation of ctx ends each pending append, so this wait is bounded.
 			if err := writer.Close(context.WithoutCancel(ctx)); err != nil {

@@ -19,12 +19,17 @@ const (
 	byteOrderMark    = "\xef\xbb\xbf"
 	// maxLineBytes is the size of the longest valid line, with a byte order mark and CRLF.
 	maxLineBytes = len(byteOrderMark) + fairlogv1.MaxPayloadBytes + len("\r\n")
+	// minProducerBufferBytes is the usual size of the blocks in which a program writes to a pipe. A shorter input was
+	// written at its producer's exit, so a failure cannot have truncated it between two blocks.
+	minProducerBufferBytes = 4096
 )
 
 // LineOptions configures how an input is split into lines.
 type LineOptions struct {
 	// RequireFinalNewline makes an unterminated last line an error, since a failed producer may have truncated it.
 	RequireFinalNewline bool
+	// RejectTruncatedPipe is RequireFinalNewline for an input with several lines and at least minProducerBufferBytes.
+	RejectTruncatedPipe bool
 	// Raw accepts the input that would otherwise fail with ErrNotText.
 	Raw bool
 }
@@ -74,15 +79,18 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, options Li
 			}
 			data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 		}
-		if options.RequireFinalNewline && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
+		inputBytes += int64(len(scanner.Bytes()))
+		mayBeTruncated := options.RejectTruncatedPipe && lineCount > 0 && inputBytes >= minProducerBufferBytes
+		if (options.RequireFinalNewline || mayBeTruncated) && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
 			return fmt.Errorf("line %d was not appended: it has no newline, so the pipe may have been truncated; if it is complete, add the newline", lineCount+1)
 		}
-		inputBytes += int64(len(scanner.Bytes()))
 		var records [][]byte
 		var lengthErr error
 		for line := range bytes.Lines(data) {
 			lineCount++
-			line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+			if content, isTerminated := bytes.CutSuffix(line, []byte("\n")); isTerminated {
+				line = bytes.TrimSuffix(content, []byte("\r"))
+			}
 			if len(line) > fairlogv1.MaxPayloadBytes {
 				lengthErr = newLengthError(lineCount)
 				break

@@ -80,8 +80,8 @@ func FuzzLineReaderMatchesReference(f *testing.F) {
 	f.Add(byteOrderMark + "a\r\n\nlonger than a batch\r")
 	f.Fuzz(func(t *testing.T, input string) {
 		var expected []string
-		for line := range strings.SplitSeq(strings.TrimPrefix(input, byteOrderMark), "\n") {
-			if line = strings.TrimSuffix(line, "\r"); line != "" {
+		for line := range strings.SplitSeq(strings.ReplaceAll(strings.TrimPrefix(input, byteOrderMark), "\r\n", "\n"), "\n") {
+			if line != "" {
 				expected = append(expected, line)
 			}
 		}

@@ -107,6 +107,11 @@ func (n *Node) Upload(stream fairlogv1.LogService_UploadServer) error {
 
 // Read returns the rest of one append, so that a test pages through a small log.
 func (n *Node) Read(_ context.Context, request *fairlogv1.ReadRequest) (*fairlogv1.ReadResponse, error) {
+	if n.options.CheckRead != nil {
+		if failure := n.options.CheckRead(request); failure != nil {
+			return nil, NewError(failure)
+		}
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if request.Offset < n.startOffset {
@@ -125,6 +130,9 @@ func (n *Node) Read(_ context.Context, request *fairlogv1.ReadRequest) (*fairlog
 
 // Tail follows the request's first position.
 func (n *Node) Tail(request *fairlogv1.TailRequest, stream fairlogv1.LogService_TailServer) error {
+	if n.options.OnTail != nil {
+		n.options.OnTail()
+	}
 	for offset := request.Positions[0].Offset; ; {
 		if err := n.WaitForRecords(stream.Context(), int(offset)+1); err != nil {
 			return err
@@ -166,6 +174,13 @@ func (n *Node) ExpireKey(key string, horizon time.Time) {
 	defer n.mutex.Unlock()
 	delete(n.keys, key)
 	n.keyHorizon = horizon
+}
+
+// IsFenced reports whether key has a fence.
+func (n *Node) IsFenced(key string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.keys[key].fenceToken != 0
 }
 
 // ResolveKey implements fairlogv1.LogServiceServer.

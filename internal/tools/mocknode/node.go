@@ -28,6 +28,10 @@ const (
 type Options struct {
 	// HandleAppend, if set, is called for each append attempt. store performs the append.
 	HandleAppend func(request *fairlogv1.AppendRequest, store func() *fairlogv1.AppendResult) *fairlogv1.AppendResult
+	// CheckRead, if set, can refuse a Read.
+	CheckRead func(request *fairlogv1.ReadRequest) *fairlogv1.Failure
+	// OnTail, if set, is called at the start of each Tail.
+	OnTail func()
 	// HandleCluster, if set, answers the ClusterService methods other than GetRoutes.
 	HandleCluster func(method string, request any) (any, error)
 }

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"time"
+)
+
+// maxSignalDelay limits the wait for a signal at the end of a pipe.
+const maxSignalDelay = 100 * time.Millisecond
+
+// appendInput is the input of `fairlog append`.
+type appendInput struct {
+	*os.File
+	information os.FileInfo
+}
+
+func (i *appendInput) newReader(ctx context.Context) io.Reader {
+	if i.information.Mode().IsRegular() {
+		return i.File
+	}
+	return newPipeReader(ctx, i.File)
+}
+
+// pipeReader reports an interruption instead of the end of a pipe. A terminal's SIGINT goes to the whole pipeline, and
+// the producer's exit can close the pipe before this process has handled the signal.
+type pipeReader struct {
+	ctx       context.Context
+	input     io.Reader
+	startTime time.Time
+}
+
+func newPipeReader(ctx context.Context, input io.Reader) io.Reader {
+	return &pipeReader{ctx: ctx, input: input, startTime: time.Now()}
+}
+
+// Read delays io.EOF by at most the age of the reader, so an input that was complete from the start does not wait.
+func (r *pipeReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.input.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		select {
+		case <-r.ctx.Done():
+		case <-time.After(min(time.Since(r.startTime), maxSignalDelay)):
+		}
+		if r.ctx.Err() != nil {
+			err = context.Cause(r.ctx)
+		}
+	}
+	return byteCount, err
+}

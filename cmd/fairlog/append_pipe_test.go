@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/tools/mocknode"
+)
+
+func TestPipeWithAGeneratedIDStoresNoTruncatedLine(t *testing.T) {
+	node, runner := startMockCluster(t, mocknode.Options{})
+	input := strings.Repeat("payment 10\n", 1000)
+	runner.checkCommand("append payments", input[:8192], exitFailure, "line 745 was not appended")
+	if actual, expected := strings.Join(node.GetRecords(), "\n")+"\n", input[:744*11]; actual != expected {
+		t.Errorf("the log has %d bytes of lines, expected %d", len(actual), len(expected))
+	}
+	// Neither a short input nor a single line is taken for the output of a failed producer.
+	runner.checkCommand("append payments", "a\nb", 0, "appended 2 records")
+	runner.checkCommand("append payments", strings.Repeat("x", 10000), 0, "appended 1 record")
+}
+
+func TestEndOfPipeWaitsForTheSignalThatKilledItsProducer(t *testing.T) {
+	for _, isInterrupted := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			reader, pipe := io.Pipe()
+			time.AfterFunc(time.Second, func() { _ = pipe.Close() })
+			var expected error
+			if isInterrupted {
+				expected = context.Canceled
+				time.AfterFunc(time.Second+10*time.Millisecond, cancel)
+			}
+			if _, actual := io.ReadAll(newPipeReader(ctx, reader)); !errors.Is(actual, expected) {
+				t.Errorf("error = %v, expected %v", actual, expected)
+			}
+		})
+	}
+}

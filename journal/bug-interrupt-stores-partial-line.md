@@ -1,0 +1,16 @@
+# Ctrl-C on a piped import stored a truncated line
+
+Found by a model that tested the clients. After SIGINT to `producer | fairlog append`, 10 of 180 runs ended with a record such as `payme`, and the printed import ID then failed with "the input differs".
+
+**Cause.** The producer's exit closed the pipe before the signal had canceled the context, and only an explicit `--import-id` required a final newline. A producer that crashed had the same effect, and an interrupted atomic append (`--key`, `--binary`) could store a part of its input.
+
+**Fix.**
+- The end of a pipe waits for a signal, for at most 100 ms and at most as long as the pipe has been read. This covers atomic appends too.
+- A pipe with several lines and at least 4 KiB must end with a newline.
+- A lone CR at the end of the input was dropped as a line end. It is now kept with `--raw-lines`, and otherwise refused.
+
+**Rejected.** Requiring the newline of every pipe breaks `printf 'a\nb' | fairlog append`. Requiring it once the ID has been printed makes the result depend on timing. A producer that crashes within its first 4 KiB or its first line cannot be told from a complete input; `--import-id` refuses those too.
+
+**Tests.** `TestPipeWithAGeneratedIDStoresNoTruncatedLine`, `TestEndOfPipeWaitsForTheSignalThatKilledItsProducer`. The reference of `FuzzLineReaderMatchesReference` dropped the final CR too, and now expects it.
+
+**Cost.** A long pipe ends up to 100 ms later. A complete pipe of 4 KiB or more without a final newline now fails at its last line.
