@@ -18,7 +18,8 @@ const (
 	maxWindowEntryCount = 128 << 10
 	// maxRunWindowEntryCount applies instead to a run, whose windows are in log order together.
 	maxRunWindowEntryCount = 8 << 10
-	// A compaction writes one data file of up to about maxWindowCount windows.
+	// A compaction writes one data file, which ends with the append that reaches the size of maxWindowCount windows.
+	// That also applies to a run: its bulk appends can have any amount of chunks from before its start.
 	maxWindowCount          = 32
 	maxCompactionEntryCount = 2 << 20
 	// dataFileOverheadBytes bounds the header and padding of a data file.
@@ -62,15 +63,16 @@ type compaction struct {
 	isOptional bool
 	isStopping bool // The compaction ends after the current window.
 
-	view        wal.CacheView
-	walReader   *wal.Reader // Of the current step.
-	jobBytes    int         // What the current step may still write.
-	files       fileCache
-	window      window
-	windowBytes int
-	windowCount int
-	entryCount  int
-	damages     []Damage // Found since the last prepareStep.
+	view          wal.CacheView
+	walReader     *wal.Reader // Of the current step.
+	jobBytes      int         // What the current step may still write.
+	files         fileCache
+	window        window
+	windowBytes   int
+	windowCount   int
+	entryCount    int
+	selectedBytes int      // Of the entries of all windows.
+	damages       []Damage // Found since the last prepareStep.
 }
 
 // window is the appends that are being copied.
@@ -188,10 +190,13 @@ func (c *compaction) hasUnwritten() bool {
 	return len(c.unwritten) > 0 || c.window.doneCount < len(c.window.entries)
 }
 
+func (c *compaction) hasNextEntry() bool {
+	return len(c.logs) > 0 && c.selectedBytes < maxWindowCount*c.windowBytes
+}
+
 func (c *compaction) hasNextWindow() bool {
-	isFileFull := c.windowCount >= maxWindowCount || c.entryCount >= maxCompactionEntryCount ||
-		c.data.getSize() >= maxWindowCount*maxWindowBytes
-	return len(c.logs) > 0 && (c.windowCount == 0 || !c.isStopping && (c.isRun || !isFileFull))
+	isLong := c.windowCount >= maxWindowCount || c.entryCount >= maxCompactionEntryCount
+	return c.hasNextEntry() && (c.windowCount == 0 || !c.isStopping && (c.isRun || !isLong))
 }
 
 // selectWindow takes the next entries, and plans the reads of their pieces that are not in the view.
@@ -204,8 +209,9 @@ func (c *compaction) selectWindow() error {
 	}
 	var readLengths []uint32
 	readBytes := 0
-	for len(c.logs) > 0 && readBytes < c.windowBytes && len(w.entries) < maxEntryCount {
+	for c.hasNextEntry() && readBytes < c.windowBytes && len(w.entries) < maxEntryCount {
 		next := &c.logs[0].entries.entry
+		c.selectedBytes += next.getSizeBytes()
 		w.entries = append(w.entries, windowEntry{c.logs[0], next.start, next.end, len(w.parts), len(w.parts) + len(next.pieces)})
 		for index, piece := range next.pieces {
 			part, isCached := findCached(c.view, piece)
@@ -298,7 +304,9 @@ func (c *compaction) takeNextAppends() error {
 	for _, next := range w.entries[first:w.doneCount] {
 		stored := w.scratch[skippedBytes:][:next.end.Byte-next.start.Byte]
 		c.damages = c.files.directory.restoreAppend(c.damages, next.log.id, next.start, next.end, stored)
-		c.addEntry(&next.log.output, next.start, next.end, skippedBytes)
+		if err := c.addEntry(&next.log.output, next.start, next.end, skippedBytes); err != nil {
+			return err
+		}
 		skippedBytes += len(stored)
 	}
 	if c.unwritten = w.scratch; w.hasUnreadable && len(c.damages) > 0 {

@@ -1,6 +1,8 @@
 package logstore
 
 import (
+	"fmt"
+
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -23,10 +25,24 @@ func (s *Store) newDataWriter() dataWriter {
 	}
 }
 
+// locateAppend returns the location of an append of sizeBytes that follows the next skippedBytes of the file.
+// It fails if an index entry cannot encode that location.
+func (w *dataWriter) locateAppend(skippedBytes, sizeBytes int) (wal.Location, error) {
+	fileOffset := w.data.getSize() + uint64(skippedBytes)
+	if w.dataFileNumber > maxDataFileNumber || sizeBytes > maxAppendBytes || fileOffset+uint64(sizeBytes) > maxDataFileBytes {
+		return wal.Location{}, fmt.Errorf("an append of %d bytes at offset %d of data file %d exceeds the limits of %d bytes, file size %d and file number %d",
+			sizeBytes, fileOffset, w.dataFileNumber, maxAppendBytes, maxDataFileBytes, uint64(maxDataFileNumber))
+	}
+	return wal.Location{Position: makeDataPosition(w.dataFileNumber, fileOffset), Length: uint32(sizeBytes)}, nil
+}
+
 // addEntry adds an append to entries. Its bytes follow the next skippedBytes of the file.
-func (w *dataWriter) addEntry(entries *blockList, start, end Boundary, skippedBytes int) {
-	position := makeDataPosition(w.dataFileNumber, w.data.getSize()+uint64(skippedBytes))
-	entries.addEntry(&entry{start, end, []wal.Location{{Position: position, Length: uint32(end.Byte - start.Byte)}}})
+func (w *dataWriter) addEntry(entries *blockList, start, end Boundary, skippedBytes int) error {
+	piece, err := w.locateAppend(skippedBytes, int(end.Byte-start.Byte))
+	if err == nil {
+		entries.addEntry(&entry{start, end, []wal.Location{piece}})
+	}
+	return err
 }
 
 // moveUnwritten moves bytes from unwritten to the file, and returns the size of the write that this took, if

@@ -27,6 +27,9 @@ const (
 	// A position in a data file is compactedFlag | file number << dataOffsetBits | file offset.
 	compactedFlag  = 1 << 63
 	dataOffsetBits = 31
+	// maxDataFileBytes leaves a step of unused positions after each file, so that no read spans two files.
+	maxDataFileBytes  = 1<<dataOffsetBits - stepBytes
+	maxDataFileNumber = compactedFlag>>dataOffsetBits - 1
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

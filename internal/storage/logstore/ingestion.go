@@ -99,7 +99,9 @@ func (i *Ingestion) indexPart(part IngestedPart, skippedBytes int) error {
 				part.LogID, start, decoded.RecordCount, target.end)
 		}
 		target.end = Boundary{decoded.GetEndOffset(), start.Byte + uint64(sizeBytes), max(start.PreviousCommitTime, decoded.CommitTime)}
-		i.addEntry(&target.entries, start, target.end, skippedBytes)
+		if err := i.addEntry(&target.entries, start, target.end, skippedBytes); err != nil {
+			return err
+		}
 		rest, skippedBytes = rest[sizeBytes:], skippedBytes+sizeBytes
 	}
 	return nil

@@ -131,7 +131,7 @@ func (s *Store) startRemoval() {
 
 func (s *Store) removeUnlistedFiles() error {
 	isListed := map[string]bool{}
-	for _, listed := range s.tables.current {
+	for _, listed := range s.tables.committed {
 		isListed[getIndexFileName(listed.number)] = true
 		for _, file := range listed.dataFiles {
 			isListed[getDataFileName(file.number)] = true

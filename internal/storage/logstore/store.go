@@ -107,7 +107,8 @@ type Store struct {
 }
 
 // Open loads the store that manifest describes, or an empty one if manifest is nil. It deletes the
-// files in directory that manifest does not list. It blocks, and reads one directory for each table.
+// files in directory that manifest does not list. It blocks, reads one directory for each table, and
+// rewrites oversized data files.
 func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory string, manifest []byte, options Options) (*Store, error) {
 	if options.WAL == nil || options.Random == nil {
 		return nil, errors.New("open offset index: the options WAL and Random are required")
@@ -137,6 +138,9 @@ func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory stri
 	}
 	if err := s.removeUnlistedFiles(); err != nil {
 		return nil, fmt.Errorf("remove unlisted files in %q: %w", directory, err)
+	}
+	if err := s.rewriteOversizedFiles(); err != nil {
+		return nil, err
 	}
 	return s, nil
 }

@@ -24,6 +24,8 @@ type tableWriter struct {
 	segmentBytes uint64
 	sourceTables []*table
 	inputs       []tableInput // Those not yet started, sorted by incarnation.
+	// relocateEntry, if it is set, may replace the pieces of each entry of sourceTables before it is encoded.
+	relocateEntry func(*entry) error
 
 	cursor      cursor
 	isInSection bool
@@ -89,6 +91,11 @@ func (w *tableWriter) encodeNext() error {
 			return nil
 		}
 		return w.startSection()
+	}
+	if w.relocateEntry != nil {
+		if err := w.relocateEntry(&w.cursor.entry); err != nil {
+			return err
+		}
 	}
 	w.blocks.addEntry(&w.cursor.entry)
 	w.recordReferences(&w.cursor.entry)
