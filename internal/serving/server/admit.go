@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	grpcmetadata "google.golang.org/grpc/metadata"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
@@ -17,11 +19,14 @@ type callHeader struct {
 	source        *connection
 	isLogCall     bool // A method of LogService, or its HTTP route.
 	isMultiplexed bool // Its connection can have other calls at the same time.
+	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
+
+	forwardedTokenID string // The value of forwardedTokenHeader.
 }
 
 // admitCall authenticates a call, waits for its account's processor time, and counts it until ctx ends.
 func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Context, *fairlogv1.Failure) {
-	c, failure := s.authenticateCall(header.authorization, header.source)
+	c, failure := s.authenticateCall(header)
 	if failure != nil {
 		s.counters.authenticationFailures.Inc()
 		if !header.isMultiplexed || header.source.payer.Load() != s.gate.GetAccount(0) {
@@ -33,20 +38,32 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if c.NodeID != 0 {
 		c.connection.markPeer()
 	}
-	if failure = c.connection.reserveFor(c.account); failure == nil {
+	callContext, abort := context.WithCancel(ctx)
+	c.abort = abort
+	if failure = c.connection.addCall(c); failure == nil {
 		failure = c.account.TryAcquire(gate.Calls, 1)
 	}
 	// An operator can see and end the cause of a full pool.
 	if isAdministration := c.account.IsShared() && !header.isLogCall; failure != nil && !isAdministration {
 		c.connection.markRefused()
+		c.finish()
 		return nil, failure
 	}
 	if failure == nil {
 		c.callHolder.Store(c.account)
-		context.AfterFunc(ctx, func() { c.callHolder.Swap(nil).Release(gate.Calls, 1) })
 	}
-	ctx, c.abort = context.WithCancel(ctx)
-	return context.WithValue(ctx, callerKey{}, c), nil
+	context.AfterFunc(ctx, c.finish)
+	callContext = grpcmetadata.AppendToOutgoingContext(callContext, forwardedTokenHeader, c.getClientTokenID())
+	return context.WithValue(callContext, callerKey{}, c), nil
+}
+
+// finish releases what admitCall has reserved for the call.
+func (c *caller) finish() {
+	c.abort()
+	c.connection.removeCall(c)
+	if holder := c.callHolder.Swap(nil); holder != nil {
+		holder.Release(gate.Calls, 1)
+	}
 }
 
 // payForCall makes the caller's account the payer of its connection, and stops that connection while

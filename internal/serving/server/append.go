@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -152,7 +153,7 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	if failure != nil {
 		return nil, failure
 	}
-	request.TenantId = tenant.Id
+	request.TenantId, request.ForwardedTokenId = tenant.Id, getCaller(ctx).getClientTokenID()
 	local := s.newAttempt()
 	local.TenantID = tenant.Id
 	isBulk, failure := convertAppend(request, local.getRequest())
@@ -194,12 +195,25 @@ func runAttempt(ctx context.Context, local *attempt, records [][]byte, memory *a
 	if ctx.Err() != nil {
 		return nodeapi.AppendResult{Failure: newTimeoutRefusal()}
 	}
+	c := getCaller(ctx)
+	cause := c.server.checkToken(c) // Why the attempt was canceled.
+	if cause != nil {
+		return nodeapi.AppendResult{Failure: cause}
+	}
+	tokenEnded := c.tokenEnded
 	chunker := record.NewChunker(records, int(local.BodyBytes), fairlogv1.MaxChunkBytes)
 	for local.submit(ctx); ; {
 		select {
 		case result := <-local.completion:
-			return result
+			return replaceRefusal(result, cause)
+		case <-tokenEnded:
+			tokenEnded, cause = nil, c.server.checkToken(c)
+			local.cancel()
 		case <-local.grantWakeup:
+			if cause = cmp.Or(cause, c.server.checkToken(c)); cause != nil {
+				local.cancel()
+				continue
+			}
 			for grantedBytes := int(local.grantedBytes.Load()); chunker.GetNextSize(grantedBytes) > 0; {
 				chunk := bufferpool.Allocate(chunker.GetNextSize(grantedBytes))
 				chunker.FillChunk(chunk.Data)
@@ -216,6 +230,14 @@ func runAttempt(ctx context.Context, local *attempt, records [][]byte, memory *a
 			return nodeapi.AppendResult{Failure: newTimeoutUnknown()}
 		}
 	}
+}
+
+// replaceRefusal gives the refusal of a canceled attempt the cause of the cancellation. cause may be nil.
+func replaceRefusal(result nodeapi.AppendResult, cause *fairlogv1.Failure) nodeapi.AppendResult {
+	if cause != nil && result.Failure.GetOutcome() == fairlogv1.Outcome_NOT_STORED && result.Failure.Reason != fairlogv1.Reason_KEY_CONFLICT {
+		result.Failure = cause
+	}
+	return result
 }
 
 // mergeFailures returns the failure of a call that was tried here and then forwarded. After an

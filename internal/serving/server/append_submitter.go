@@ -64,6 +64,7 @@ type submission struct {
 	now             time.Duration
 	isSynced        bool               // A metadata update started after the current append arrived.
 	syncFailure     *fairlogv1.Failure // Of that update.
+	tokenFailure    *fairlogv1.Failure // Refuses every append.
 }
 
 func newAppendSubmitter(ctx context.Context, stream *appendStream) *appendSubmitter {
@@ -76,17 +77,19 @@ func newAppendSubmitter(ctx context.Context, stream *appendStream) *appendSubmit
 func (s *appendSubmitter) submitAppends(appends []encodedAppend, message *pinnedMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	tokenFailure := s.server.checkToken(s.stream.caller)
-	batch := submission{message: message, metadataVersion: s.server.metadata.GetVersion(), now: gate.ReadClock()}
+	batch := s.startSubmission(message)
 	s.evictIdleTenants(batch.now)
 	for index := range appends {
-		if tokenFailure != nil {
-			s.refuseAppend(&appends[index], tokenFailure)
-		} else {
-			s.addAppend(&batch, &appends[index])
-		}
+		s.addAppend(&batch, &appends[index])
 	}
 	s.finishSubmission(&batch)
+}
+
+func (s *appendSubmitter) startSubmission(message *pinnedMessage) submission {
+	return submission{
+		message: message, metadataVersion: s.server.metadata.GetVersion(), now: gate.ReadClock(),
+		tokenFailure: s.server.checkToken(s.stream.caller),
+	}
 }
 
 func (s *appendSubmitter) finishSubmission(batch *submission) {
@@ -110,6 +113,8 @@ func (s *appendSubmitter) addAppend(batch *submission, encoded *encodedAppend) {
 	// An append also waits behind its tenant's parked appends, to keep their order.
 	followsParked := len(s.parked) > 0 && s.parkedNames[string(encoded.tenantName)]
 	switch isMissing := isTenantMissing(failure); {
+	case batch.tokenFailure != nil:
+		failure = batch.tokenFailure
 	case !batch.isSynced && (isMissing || followsParked):
 		failure = s.parkAppend(encoded)
 	case isMissing && batch.syncFailure != nil:
@@ -165,6 +170,11 @@ func (s *appendSubmitter) decodeAppend(data []byte, summary appendSummary, pendi
 	}
 	if failure := decodeAppend(data, summary, &s.request); failure != nil {
 		return failure
+	}
+	if s.stream.caller.NodeID != 0 {
+		if failure := s.server.checkRevocation(s.request.ForwardedTokenId); failure != nil {
+			return failure
+		}
 	}
 	pending.Key, pending.AfterKey = pending.keyBuffer[:0], pending.afterKeyBuffer[:0]
 	isBulk, failure := convertAppend(&s.request, &pending.Append.Append)
@@ -268,7 +278,8 @@ func (s *appendSubmitter) retryParked() {
 		parked := s.parked
 		s.parked = nil
 		clear(s.parkedNames)
-		batch := submission{metadataVersion: s.server.metadata.GetVersion(), now: gate.ReadClock(), syncFailure: syncFailure}
+		batch := s.startSubmission(nil)
+		batch.syncFailure = syncFailure
 		for index := range parked {
 			s.stream.caller.account.Release(gate.MessageBytes, len(parked[index].data)+parkedOverheadBytes)
 			batch.isSynced = index < syncedCount

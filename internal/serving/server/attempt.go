@@ -49,7 +49,7 @@ func (a *attempt) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult)
 // commit of a last-moment proposal still reaches the client.
 func (a *attempt) submit(ctx context.Context) {
 	if deadline, ok := ctx.Deadline(); ok {
-		timeout := max(time.Until(deadline)*9/10, time.Microsecond)
+		timeout := max(time.Until(deadline)/10*9, time.Microsecond)
 		if a.Timeout == 0 || timeout < a.Timeout {
 			a.Timeout = timeout
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync/atomic"
@@ -12,9 +13,16 @@ import (
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
+const (
+	// metadataWaitTimeout outlasts an election of the metadata group.
+	metadataWaitTimeout = 5 * time.Second
+	metadataRetryDelay  = 20 * time.Millisecond
+)
+
 // caller is the authenticated sender of one gRPC call or HTTP request.
 type caller struct {
 	*auth.Claims
+	server     *Server
 	connection *connection
 	// account pays for the call: the token's, or the tenant's once a token for all tenants has named one.
 	account *gate.Account
@@ -23,16 +31,25 @@ type caller struct {
 	mayForward bool
 	watchOnly  bool               // A node's Tail that only waits for records.
 	abort      context.CancelFunc // Cancels the call's context, and with it a blocked receive or send.
+
+	forwardedTokenID string // Of the client for which a node calls. Empty for other callers.
+	isReportCall     bool   // As in callHeader.
+	// tokenEnded is closed once checkCalls has found the token invalid, which was at tokenEndTime.
+	tokenEnded   chan struct{}
+	tokenEndTime time.Time
 }
+
+// getClientTokenID returns the ID of the token with which the request entered the cluster.
+func (c *caller) getClientTokenID() string { return cmp.Or(c.forwardedTokenID, c.TokenID) }
 
 type callerKey struct{}
 
 // getCaller returns the caller that admitCall put in ctx.
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
-// authenticateCall returns the caller that has a valid token in authorization.
-func (s *Server) authenticateCall(authorization string, source *connection) (*caller, *fairlogv1.Failure) {
-	scheme, token, _ := strings.Cut(authorization, " ")
+// authenticateCall returns the caller that has a valid token in header.
+func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failure) {
+	scheme, token, _ := strings.Cut(header.authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, `the request has no "Authorization: Bearer TOKEN" header`)
 	}
@@ -40,19 +57,41 @@ func (s *Server) authenticateCall(authorization string, source *connection) (*ca
 	if err != nil {
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%v", err)
 	}
-	c := &caller{Claims: claims, connection: source, account: s.gate.GetAccount(claims.TenantID), mayForward: claims.NodeID == 0}
+	c := &caller{
+		Claims: claims, server: s, connection: header.source, account: s.gate.GetAccount(claims.TenantID), mayForward: claims.NodeID == 0,
+		isReportCall: header.isReportCall, tokenEnded: make(chan struct{}),
+	}
+	if claims.NodeID != 0 {
+		c.forwardedTokenID = header.forwardedTokenID
+	}
 	return c, s.checkToken(c)
 }
 
-// checkToken refuses a token that has expired or was revoked.
+// checkToken refuses a token that has expired or was revoked. Call it again after each wait that precedes an effect.
 func (s *Server) checkToken(c *caller) *fairlogv1.Failure {
 	now := s.options.GetClusterTime()
 	s.expiringTokens.recordUse(c.Claims, now)
-	if !now.Before(c.ExpireTime) {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token expired at %s", c.ExpireTime.UTC().Format(time.RFC3339))
+	if c.NodeID == 0 {
+		return s.checkClaims(c.Claims, now)
 	}
-	if s.metadata.IsTokenRevoked(c.TokenID) {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token %s is revoked", c.TokenID)
+	// A removed node no longer receives the metadata, so its checks of tokens and holds prove nothing.
+	if !c.isReportCall && s.metadata.GetNode(c.NodeID).GetLifecycle() == metadatapb.Node_REMOVED {
+		return newUnavailable("node %d has been removed from the cluster: use another node", c.NodeID)
+	}
+	return cmp.Or(s.checkClaims(c.Claims, now), s.checkRevocation(c.forwardedTokenID))
+}
+
+func (s *Server) checkClaims(claims *auth.Claims, now time.Time) *fairlogv1.Failure {
+	if !now.Before(claims.ExpireTime) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token expired at %s", claims.ExpireTime.UTC().Format(time.RFC3339))
+	}
+	return s.checkRevocation(claims.TokenID)
+}
+
+// checkCallToken is checkToken for the call of ctx. It returns nil outside a call.
+func (s *Server) checkCallToken(ctx context.Context) *fairlogv1.Failure {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return s.checkToken(c)
 	}
 	return nil
 }
@@ -121,17 +160,47 @@ func (s *Server) authorizeTenant(ctx context.Context, scopes auth.Scopes, name s
 	if failure != nil {
 		return nil, failure
 	}
-	return tenant, s.chargeTenant(ctx, tenant.Id)
+	if failure = s.chargeTenant(ctx, tenant.Id); failure != nil {
+		return nil, failure
+	}
+	return tenant, s.checkToken(c)
 }
 
 func isTenantMissing(failure *fairlogv1.Failure) bool {
 	return failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND
 }
 
-// syncMetadata brings this node's metadata up to date. Its failure is always a refusal.
+// syncMetadata brings this node's metadata up to date, and checks the call's token against it.
+// Its failure is always a refusal.
 func (s *Server) syncMetadata(ctx context.Context) *fairlogv1.Failure {
-	if failure := s.runEngine(ctx, s.engine.SyncMetadata); failure != nil {
-		return newUnavailable("node %d could not update its metadata: %s", s.options.NodeID, failure.Message)
+	failure := s.runEngine(ctx, s.engine.SyncMetadata)
+	if failure != nil {
+		failure = newUnavailable("node %d could not update its metadata: %s", s.options.NodeID, failure.Message)
 	}
-	return nil
+	return cmp.Or(s.checkCallToken(ctx), failure)
+}
+
+// awaitCurrentMetadata repeats syncMetadata for up to metadataWaitTimeout.
+func (s *Server) awaitCurrentMetadata(ctx context.Context) *fairlogv1.Failure {
+	timeout := metadataWaitTimeout
+	if deadline, ok := ctx.Deadline(); ok { // The refusal must reach the client before its deadline.
+		timeout = min(timeout, time.Until(deadline)/10*9)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for failure := s.syncMetadata(ctx); ; {
+		if failure.GetReason() != fairlogv1.Reason_UNAVAILABLE {
+			return failure
+		}
+		select {
+		case <-time.After(metadataRetryDelay):
+		case <-s.stopping.Done():
+			return failure
+		case <-ctx.Done():
+			return failure
+		}
+		if next := s.syncMetadata(ctx); next == nil || ctx.Err() == nil { // A timeout would hide the cause.
+			failure = next
+		}
+	}
 }

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -24,7 +26,11 @@ func (s clusterService) GetStatus(ctx context.Context, _ *fairlogv1.GetStatusReq
 	if failure := requireMonitor(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
-	status := s.collectView(ctx).buildStatus()
+	view, failure := s.collectView(ctx)
+	if failure != nil {
+		return nil, newStatusError(failure)
+	}
+	status := view.buildStatus()
 	status.FormatVersion, status.PointCapacity = s.metadata.GetFormatVersion(), s.metadata.GetPointCapacity()
 	status.LatencyTargetMs = float64(s.metadata.GetLatencyTarget()) / float64(time.Millisecond)
 	s.addBalanceStatus(status)
@@ -58,26 +64,32 @@ func (s clusterService) UpdateCluster(ctx context.Context, request *fairlogv1.Up
 // connectRunningNode returns the service of another node, for a request that only that node can serve.
 func (s *Server) connectRunningNode(ctx context.Context, nodeID uint32) (fairlogv1.ClusterServiceClient, *fairlogv1.Failure) {
 	if s.metadata.GetNode(nodeID) == nil {
-		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID)
+		return nil, cmp.Or(s.checkHasMetadata(ctx), fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID))
 	}
 	// The report proves that the address belongs to that node, so the request is forwarded only once.
 	if report, _ := s.fetchReport(ctx, nodeID); report.GetNodeId() != nodeID {
-		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "node %d does not answer: start it first", nodeID)
+		silence := fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "node %d does not answer: start it first", nodeID)
+		return nil, cmp.Or(s.checkCallToken(ctx), silence)
 	}
 	connection, failure := s.peers.connectNode(ctx, nodeID)
 	return fairlogv1.NewClusterServiceClient(connection), failure
 }
 
-// inspectNode returns a current view of the cluster for an administrator's step on one node.
+// inspectNode returns a view of the cluster for an administrator's step on one node.
 func (s *Server) inspectNode(ctx context.Context, nodeID uint32) (*clusterView, *fairlogv1.Failure) {
 	if failure := requireAdmin(ctx); failure != nil {
 		return nil, failure
 	}
-	_ = s.syncMetadata(ctx) // If this fails, the view shows why.
+	syncFailure := s.syncMetadata(ctx)
 	if s.metadata.GetNode(nodeID) == nil {
-		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID)
+		return nil, cmp.Or(syncFailure, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID))
 	}
-	return s.collectView(ctx), nil
+	view, failure := s.collectView(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	view.syncFailure = syncFailure
+	return view, nil
 }
 
 func (s clusterService) CheckSafeToStop(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.CheckSafeToStopResponse, error) {
@@ -86,6 +98,9 @@ func (s clusterService) CheckSafeToStop(ctx context.Context, request *fairlogv1.
 		return nil, newStatusError(failure)
 	}
 	reasons := view.findQuorumRisks(request.NodeId)
+	if view.syncFailure != nil {
+		reasons = append(reasons, fmt.Sprintf("The groups of node %d may have changed: %s.", request.NodeId, view.syncFailure.Message))
+	}
 	return &fairlogv1.CheckSafeToStopResponse{Safe: len(reasons) == 0, Reasons: reasons}, nil
 }
 
@@ -118,7 +133,7 @@ func (s clusterService) RemoveNode(ctx context.Context, request *fairlogv1.NodeR
 func requireQuorums(view *clusterView, step string, nodeID uint32) *fairlogv1.Failure {
 	reasons := view.findQuorumRisks(nodeID)
 	if len(reasons) == 0 {
-		return nil
+		return view.syncFailure
 	}
 	return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "cannot %s node %d, because %d groups would have no quorum without it: %s",
 		step, nodeID, len(reasons), strings.Join(reasons[:min(len(reasons), maxQuotedReasonCount)], " "))
@@ -128,13 +143,9 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 	if failure := requireAdmin(ctx); failure != nil {
 		return answerEmpty(failure)
 	}
-	if s.metadata.GetGroup(request.GroupId) == nil {
-		if failure := s.syncMetadata(ctx); failure != nil {
-			return answerEmpty(failure)
-		}
-		if s.metadata.GetGroup(request.GroupId) == nil {
-			return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "group %d does not exist", request.GroupId))
-		}
+	// A transfer needs no metadata quorum, because it can be the way to restore one.
+	if syncFailure := s.syncMetadata(ctx); s.metadata.GetGroup(request.GroupId) == nil {
+		return answerEmpty(cmp.Or(syncFailure, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "group %d does not exist", request.GroupId)))
 	}
 	failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.TransferLeader(request.GroupId, request.NodeId, done) })
 	if failure.GetReason() == fairlogv1.Reason_NOT_LEADER && shouldForward(ctx, failure) {

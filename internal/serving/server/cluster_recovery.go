@@ -50,7 +50,11 @@ func (s *Server) forwardRecovery(ctx context.Context, request *fairlogv1.Recover
 }
 
 func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
-	plan, failure := s.collectView(ctx).newSurvey().PlanRecovery(s.options.NodeID)
+	view, failure := s.collectView(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	plan, failure := view.newSurvey().PlanRecovery(s.options.NodeID)
 	if failure != nil {
 		return nil, failure
 	}

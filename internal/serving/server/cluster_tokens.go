@@ -19,8 +19,11 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
 	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}
+	// The caller's token may be revoked, and the name may have passed to a new tenant.
+	if failure := s.awaitCurrentMetadata(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
 	if request.Tenant != "" {
-		_ = s.syncMetadata(ctx) // The name may have passed to a new tenant. A stale ID grants nothing.
 		tenant, failure := s.authorizeTenant(ctx, auth.ScopeAdmin, request.Tenant, 0)
 		if failure != nil {
 			return nil, newStatusError(failure)
@@ -41,6 +44,11 @@ func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.Revo
 	if failure := requireAdmin(ctx); failure != nil {
 		return answerEmpty(failure)
 	}
+	if getCaller(ctx).NodeID != 0 { // From spreadRevocation.
+		failure := s.syncMetadata(ctx)
+		s.awaitSavedRevocations(ctx)
+		return answerEmpty(failure)
+	}
 	if err := auth.ValidateTokenID(request.TokenId); err != nil {
 		return answerEmpty(newInvalidArgument("%v", err))
 	}
@@ -49,5 +57,9 @@ func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.Revo
 			"nothing was revoked: token_id %s is mistyped or from another cluster; "+
 				"if a node of format version 1 created the token, repeat with force", request.TokenId))
 	}
-	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}}))
+	failure := s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}})
+	if failure == nil {
+		s.spreadRevocation(ctx, request)
+	}
+	return answerEmpty(failure)
 }

@@ -32,6 +32,8 @@ type clusterView struct {
 	voters  map[replicaLocation]bool
 	// failures has the reason for each missing report.
 	failures map[uint32]*fairlogv1.Failure
+	// syncFailure is set by inspectNode if the metadata may be stale.
+	syncFailure *fairlogv1.Failure
 }
 
 type leaderReport struct {
@@ -41,8 +43,24 @@ type leaderReport struct {
 
 type replicaLocation struct{ groupID, nodeID uint32 }
 
-// collectView asks every node for its report.
-func (s *Server) collectView(ctx context.Context) *clusterView {
+// checkHasMetadata refuses a request at a node that has never received the metadata, with that node's own problems.
+func (s *Server) checkHasMetadata(ctx context.Context) *fairlogv1.Failure {
+	if len(s.metadata.GetNodes()) > 0 {
+		return nil
+	}
+	failure := newUnavailable("node %d has not received the cluster's metadata yet", s.options.NodeID)
+	report, _ := s.getReportWithLastRanking(ctx)
+	for _, problem := range report.GetProblems() {
+		failure.Message += ": " + problem.Message
+	}
+	return failure
+}
+
+// collectView asks every node for its report. It fails if one of them knows that the caller's token is revoked.
+func (s *Server) collectView(ctx context.Context) (*clusterView, *fairlogv1.Failure) {
+	if failure := s.checkHasMetadata(ctx); failure != nil {
+		return nil, failure
+	}
 	nodes := getMemberNodes(s.metadata)
 	var mutex sync.Mutex
 	reports, failures := map[uint32]*fairlogv1.NodeReport{}, map[uint32]*fairlogv1.Failure{}
@@ -60,9 +78,12 @@ func (s *Server) collectView(ctx context.Context) *clusterView {
 		})
 	}
 	_ = calls.Wait()
+	if ctx.Err() != nil { // The missing reports do not show that their nodes are down.
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the deadline passed before the nodes had reported")
+	}
 	view := newClusterView(nodes, s.metadata.GetGroups(), reports)
 	view.failures = failures
-	return view
+	return view, s.checkCallToken(ctx)
 }
 
 func (s *Server) fetchReport(ctx context.Context, nodeID uint32) (*fairlogv1.NodeReport, *fairlogv1.Failure) {
@@ -76,7 +97,9 @@ func (s *Server) fetchReport(ctx context.Context, nodeID uint32) (*fairlogv1.Nod
 		return nil, failure
 	}
 	report, err := fairlogv1.NewClusterServiceClient(connection).GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
-	return report, clientcore.GetFailure(err)
+	failure = clientcore.GetFailure(err)
+	s.recordRemoteRevocation(ctx, failure)
+	return report, failure
 }
 
 func newClusterView(nodes []*metadatapb.Node, groups []*metadatapb.Group, reports map[uint32]*fairlogv1.NodeReport) *clusterView {

@@ -24,6 +24,10 @@ func (s clusterService) ConfirmDisk(
 }
 
 func (s *Server) confirmOwnDisk(ctx context.Context, acceptsDataLoss bool) (*fairlogv1.ConfirmDiskResponse, error) {
+	// Without a metadata quorum, only another node can know that the token is revoked.
+	if _, failure := s.collectView(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
 	response := &fairlogv1.ConfirmDiskResponse{}
 	if failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) {
 		var failure *fairlogv1.Failure

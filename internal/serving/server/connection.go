@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
@@ -29,19 +32,29 @@ type connectionTable struct {
 	maxCount int
 
 	mutex            sync.Mutex
-	count            int
+	all              list.List // Of *connection.
 	pending, refused list.List // Of *connection, oldest first.
 }
 
 func (t *connectionTable) getCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.count
+	return t.all.Len()
+}
+
+func (t *connectionTable) listConnections() []*connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	connections := make([]*connection, 0, t.all.Len())
+	for element := t.all.Front(); element != nil; element = element.Next() {
+		connections = append(connections, element.Value.(*connection))
+	}
+	return connections
 }
 
 // addConnection returns nil if the table is full and has no connection to replace. It requires t.mutex.
 func (t *connectionTable) addConnection(socket net.Conn, oldestOfSource *list.Element) *connection {
-	if t.count >= t.maxCount {
+	if t.all.Len() >= t.maxCount {
 		oldest := cmp.Or(t.refused.Front(), oldestOfSource, t.pending.Front())
 		if oldest == nil {
 			return nil
@@ -50,9 +63,9 @@ func (t *connectionTable) addConnection(socket net.Conn, oldestOfSource *list.El
 		t.removeConnection(evicted)
 		_ = evicted.Conn.Close()
 	}
-	added := &connection{Conn: socket, table: t, closed: make(chan struct{})}
+	added := &connection{Conn: socket, table: t, closed: make(chan struct{}), calls: map[*caller]*gate.Account{}}
 	added.moveToList(&t.pending)
-	t.count++
+	added.tableElement = t.all.PushBack(added)
 	return added
 }
 
@@ -63,12 +76,10 @@ func (t *connectionTable) removeConnection(c *connection) {
 	}
 	c.isRemoved = true
 	close(c.closed)
-	t.count--
+	t.all.Remove(c.tableElement)
 	c.leaveSourceQueue()
 	c.moveToList(nil)
-	if c.owner != nil {
-		c.owner.Release(gate.Connections, 1)
-	}
+	c.releaseReservation()
 }
 
 // connection is a client's connection.
@@ -86,7 +97,11 @@ type connection struct {
 	// Protected by table.mutex.
 	list         *list.List // Nil once the connection cannot be replaced.
 	element      *list.Element
-	owner        *gate.Account // Holds the connection's reservation.
+	owner        *gate.Account             // Holds the connection's reservation.
+	ownerClaims  *auth.Claims              // The last token of owner.
+	payerClaims  *auth.Claims              // The last token.
+	calls        map[*caller]*gate.Account // With the account of each one's token.
+	tableElement *list.Element
 	isRemoved    bool
 	queue        *sourceQueue // Nil once the handshake has started.
 	queueElement *list.Element
@@ -132,23 +147,88 @@ func (c *connection) moveToList(target *list.List) {
 	}
 }
 
-// reserveFor counts the connection against account, unless it is counted already.
-func (c *connection) reserveFor(account *gate.Account) *fairlogv1.Failure {
+// addCall lists call until removeCall, even if it fails, and counts the connection against the call's account
+// unless it is counted already.
+func (c *connection) addCall(call *caller) *fairlogv1.Failure {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	if c.isRemoved {
 		return newUnavailable("the connection is closed")
 	}
-	if c.list == nil {
-		return nil
-	}
-	failure := account.TryAcquire(gate.Connections, 1)
-	if failure == nil {
+	c.calls[call], c.payerClaims = call.account, call.Claims
+	c.payer.CompareAndSwap(nil, call.account) // releaseEndedTokens can have cleared it since payForCall.
+	return c.reserveFor(call.account, call.Claims)
+}
+
+func (c *connection) removeCall(call *caller) {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	delete(c.calls, call)
+}
+
+func (c *connection) listCalls() []*caller {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.calls))
+}
+
+// reserveFor requires table.mutex.
+func (c *connection) reserveFor(account *gate.Account, claims *auth.Claims) *fairlogv1.Failure {
+	if c.list != nil {
+		if failure := account.TryAcquire(gate.Connections, 1); failure != nil {
+			return failure
+		}
 		c.owner = account
 		c.isKept.Store(true)
 		c.moveToList(nil)
 	}
-	return failure
+	if c.owner == account {
+		c.ownerClaims = claims
+	}
+	return nil
+}
+
+// releaseReservation requires table.mutex.
+func (c *connection) releaseReservation() {
+	if c.owner != nil {
+		c.owner.Release(gate.Connections, 1)
+		c.owner, c.ownerClaims = nil, nil
+	}
+}
+
+// releaseEndedTokens stops charging the connection to a tenant whose token is no longer valid. The connection passes to
+// a call with a valid token, or else is like one that never had a token. It stays open for a renewed one.
+func (c *connection) releaseEndedTokens(isValid func(*auth.Claims) bool) {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	hasEnded := func(claims *auth.Claims) bool { return claims != nil && !isValid(claims) }
+	if c.isRemoved || !hasEnded(c.ownerClaims) && !hasEnded(c.payerClaims) {
+		return
+	}
+	var account *gate.Account
+	var claims *auth.Claims
+	if c.owner != nil && isValid(c.ownerClaims) {
+		account, claims = c.owner, c.ownerClaims
+	}
+	for call, tokenAccount := range c.calls {
+		if account == nil && isValid(call.Claims) {
+			account, claims = tokenAccount, call.Claims
+		}
+	}
+	if account == nil && len(c.calls) > 0 { // sweepCall is ending them.
+		return
+	}
+	c.payerClaims = claims
+	c.unauthenticatedBytes.Store(0)
+	c.payer.Store(account)
+	if c.owner != nil && c.owner != account {
+		c.releaseReservation()
+		c.isKept.Store(false)
+		c.moveToList(&c.table.refused)
+	}
+	if account != nil {
+		_ = c.reserveFor(account, claims) // At the account's limit, the connection stays replaceable.
+	}
 }
 
 // markRefused makes a connection without a reservation the first to be replaced.

@@ -23,7 +23,7 @@ import (
 const remoteWatchTimeout = 2 * time.Second
 
 // peerClient calls other nodes with this node's credential. The calls have been
-// authorized here, and the receiver never forwards them again.
+// authorized here. The receiver checks the client's token for a revocation, and never forwards them again.
 type peerClient struct {
 	config   clientcore.Config
 	metadata *metadata.State
@@ -113,11 +113,17 @@ func forwardThrough[Request, Response any](
 	}
 	s.counters.forwardedRequests.Inc()
 	response, err := method(core, ctx, request)
-	if failure = clientcore.GetFailure(err); isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+	return response, s.convertRemoteFailure(ctx, clientcore.GetFailure(err))
+}
+
+// convertRemoteFailure learns from the failure of a forwarded request, and returns the one for the client.
+func (s *Server) convertRemoteFailure(ctx context.Context, failure *fairlogv1.Failure) *fairlogv1.Failure {
+	s.recordRemoteRevocation(ctx, failure)
+	if isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
 		// This node resolved the name from stale metadata, and another tenant may have it now.
-		failure = cmp.Or(s.syncMetadata(ctx), newUnavailable("node %d had stale metadata: %s", s.options.NodeID, failure.Message))
+		return cmp.Or(s.syncMetadata(ctx), newUnavailable("node %d had stale metadata: %s", s.options.NodeID, failure.Message))
 	}
-	return response, failure
+	return failure
 }
 
 // callLeader calls the hinted leader of a group and then its replicas, until one of them leads it.
@@ -136,6 +142,7 @@ func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, cal
 		connection, failure := s.peers.connectNode(ctx, nodeID)
 		if failure == nil {
 			failure = clientcore.GetFailure(call(connection))
+			s.recordRemoteRevocation(ctx, failure)
 		}
 		if !isMisrouted(failure) {
 			return failure

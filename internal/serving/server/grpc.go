@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,6 +37,12 @@ const (
 	// watchOnlyHeader makes a node's Tail end, without records, as soon as its tenant has some.
 	watchOnlyHeader = "fairlog-watch-only"
 )
+
+// reportMethods are the methods with callHeader.isReportCall.
+var reportMethods = []string{
+	fairlogv1.ClusterService_GetNodeReport_FullMethodName, fairlogv1.ClusterService_GetNodeUsage_FullMethodName,
+	fairlogv1.ClusterService_StoreUsageBlock_FullMethodName,
+}
 
 func (s *Server) newGRPCServer() *grpc.Server {
 	options := []grpc.ServerOption{
@@ -81,6 +88,9 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 		source:        remote.LocalAddr.(connectionAddress).connection,
 		isLogCall:     strings.Contains(call.FullMethodName, fairlogv1.LogService_ServiceDesc.ServiceName),
 		isMultiplexed: true,
+		isReportCall:  slices.Contains(reportMethods, call.FullMethodName),
+
+		forwardedTokenID: getHeader(forwardedTokenHeader),
 	})
 	if failure != nil {
 		return ctx, newStatusError(failure)

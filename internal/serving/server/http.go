@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -209,7 +210,8 @@ func adaptLogMethod[T any, Request messagePointer[T], Response proto.Message](me
 			return failure
 		}
 		message := Request(new(T))
-		if failure := decodeRequest(request, body, message); failure != nil {
+		c := getCaller(request.Context())
+		if failure := cmp.Or(decodeRequest(request, body, message), c.server.checkToken(c)); failure != nil {
 			return failure
 		}
 		ctx, cancel := withDefaultTimeout(request.Context(), defaultTimeout)

@@ -113,6 +113,8 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, t
 		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
 			sizeBytes, failure = s.readFromLeader(ctx, request, result)
 		}
+		// The page can have records that were appended after the token had ended.
+		failure = cmp.Or(s.checkCallToken(ctx), failure)
 		if failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED {
 			s.recordPage(ctx, request.TenantId, pageBounds{nextOffset: failure.StartOffset})
 		}

@@ -53,7 +53,7 @@ func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 	return func(implementation any, stream grpc.ServerStream) error {
 		c := getCaller(stream.Context())
 		wrapped := &requestStream{
-			ServerStream: stream, account: c.account, isClientStream: method.ClientStreams, unsent: new(unsentMessages),
+			ServerStream: stream, caller: c, account: c.account, isClientStream: method.ClientStreams, unsent: new(unsentMessages),
 		}
 		err := method.Handler(implementation, wrapped)
 		wrapped.finishCall(c)
@@ -65,6 +65,7 @@ func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 // The handlers of appends use a messageReader themselves.
 type requestStream struct {
 	grpc.ServerStream
+	caller         *caller
 	account        *gate.Account
 	isClientStream bool
 	hasWindow      bool // Of gate.UnreadBytes, for the requests that arrive while the handler sends.
@@ -128,6 +129,9 @@ func (s *requestStream) RecvMsg(request any) error {
 	}
 	if err != nil {
 		return err
+	}
+	if failure := s.caller.server.checkToken(s.caller); failure != nil {
+		return newStatusError(failure)
 	}
 	fieldCount, ok := countFields(data)
 	s.account.ChargeWork(time.Duration(fieldCount) * gate.AppendWork)

@@ -87,6 +87,9 @@ type Server struct {
 
 	expiringTokens expiringTokens
 	usageQueries   usageQueryTable
+	// reportedRevocations has the IDs of the tokens that another node has refused as revoked.
+	reportedRevocations sync.Map
+	sweepMutex          sync.Mutex
 
 	readiness struct {
 		sync.Mutex
@@ -133,6 +136,7 @@ func New(options Options) (*Server, error) {
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.grpcServer = s.newGRPCServer()
 	s.httpServer = s.newHTTPServer()
+	go s.runSweeps()
 	return s, nil
 }
 
@@ -184,7 +188,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 }
 
 // callEngine runs start on the event loop, in the turn of the caller's account, and waits
-// until it calls done. If ctx ends first, the outcome is UNKNOWN, because the engine continues.
+// until it calls done, unless the caller's token has ended by then. If ctx ends first, the outcome is UNKNOWN, because the engine continues.
 func callEngine[T any](ctx context.Context, s *Server, start func(done func(T, *fairlogv1.Failure))) (T, *fairlogv1.Failure) {
 	var zero T
 	if ctx.Err() != nil {
@@ -197,6 +201,10 @@ func callEngine[T any](ctx context.Context, s *Server, start func(done func(T, *
 	answers := make(chan answer, 1)
 	s.getAccount(ctx).Post(func() {
 		if ctx.Err() != nil {
+			return
+		}
+		if failure := s.checkCallToken(ctx); failure != nil {
+			answers <- answer{zero, failure}
 			return
 		}
 		start(func(value T, failure *fairlogv1.Failure) { answers <- answer{value, failure} })

@@ -271,6 +271,9 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 
 // handleFailure retries a temporary failure, and otherwise ends the tenant's part of the stream.
 func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Failure) error {
+	if failure := t.server.checkToken(t.caller); failure != nil {
+		return newStatusError(failure)
+	}
 	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT
 	if isBusy || isMisrouted(failure) && t.caller.mayForward {
 		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay), func() { t.markReady(position) })

@@ -90,7 +90,7 @@ func (s *Server) runUpload(call grpc.ServerStream, messages *messageReader, uplo
 	go func() { received <- s.receiveChunks(getCaller(ctx), messages, upload) }()
 
 	var cause *fairlogv1.Failure // Why the upload was canceled.
-	for stopping := s.stopping.Done(); ; {
+	for stopping, tokenEnded := s.stopping.Done(), getCaller(ctx).tokenEnded; ; {
 		select {
 		case <-upload.grantWakeup:
 			if err := call.SendMsg(&fairlogv1.UploadResponse{GrantedBytes: upload.grantedBytes.Load()}); err != nil {
@@ -105,11 +105,11 @@ func (s *Server) runUpload(call grpc.ServerStream, messages *messageReader, uplo
 		case <-stopping:
 			stopping, cause = nil, s.checkStream(getCaller(ctx))
 			upload.cancel()
+		case <-tokenEnded:
+			tokenEnded, cause = nil, s.checkToken(getCaller(ctx))
+			upload.cancel()
 		case result := <-upload.completion:
-			if cause != nil && result.Failure.GetOutcome() == fairlogv1.Outcome_NOT_STORED && result.Failure.Reason != fairlogv1.Reason_KEY_CONFLICT {
-				result.Failure = cause
-			}
-			return result, nil
+			return replaceRefusal(result, cause), nil
 		case <-ctx.Done():
 			upload.cancel()
 			return nodeapi.AppendResult{}, newStatusError(newTimeoutUnknown())

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+const (
+	// forwardedTokenHeader has the ID of the client's token in each call that a node makes for that client.
+	forwardedTokenHeader = "fairlog-token-id"
+	// revocationSaveTimeout limits how long RevokeToken waits for one node.
+	revocationSaveTimeout      = 2 * time.Second
+	revocationSavePollInterval = 5 * time.Millisecond
+)
+
+func describeRevocation(tokenID string) string { return fmt.Sprintf("token %s is revoked", tokenID) }
+
+// checkRevocation returns UNAUTHENTICATED only for a revocation that survives a restart, and until then UNAVAILABLE.
+func (s *Server) checkRevocation(tokenID string) *fairlogv1.Failure {
+	if !s.metadata.IsTokenRevoked(tokenID) {
+		if _, isReported := s.reportedRevocations.Load(tokenID); !isReported {
+			return nil
+		}
+	} else if s.options.HasUnsavedRevocation() {
+		return newUnavailable("%s, and node %d is saving its revocations", describeRevocation(tokenID), s.options.NodeID)
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%s", describeRevocation(tokenID))
+}
+
+// recordRemoteRevocation remembers the token of the call of ctx if failure, which another node returned, reports its revocation.
+func (s *Server) recordRemoteRevocation(ctx context.Context, failure *fairlogv1.Failure) {
+	c, ok := ctx.Value(callerKey{}).(*caller)
+	if ok && failure != nil && strings.HasPrefix(failure.Message, describeRevocation(c.getClientTokenID())) {
+		s.reportedRevocations.Store(c.getClientTokenID(), struct{}{})
+	}
+}
+
+// awaitSavedRevocations waits until this node has saved the revocations of its metadata, or ctx ends.
+func (s *Server) awaitSavedRevocations(ctx context.Context) {
+	for s.options.HasUnsavedRevocation() && ctx.Err() == nil {
+		time.Sleep(revocationSavePollInterval)
+	}
+}
+
+// spreadRevocation waits until each node that answers in time has saved a committed revocation.
+// The others fetch it once they reach a peer.
+func (s *Server) spreadRevocation(ctx context.Context, request *fairlogv1.RevokeTokenRequest) {
+	// The calls do not name the caller's token, which may be the revoked one.
+	spreadContext, cancel := context.WithTimeout(context.Background(), revocationSaveTimeout)
+	defer cancel()
+	if deadline, ok := ctx.Deadline(); ok {
+		defer time.AfterFunc(time.Until(deadline)/2, cancel).Stop()
+	}
+	var calls sync.WaitGroup
+	for _, node := range s.listRegisteredNodes() {
+		// Below format version 3, a node may propose the command again.
+		if node.Id != s.options.NodeID && s.metadata.HasFormatVersion(metadata.FormatVersion3) {
+			calls.Go(func() {
+				if connection, failure := s.peers.connectNode(spreadContext, node.Id); failure == nil {
+					_, _ = fairlogv1.NewClusterServiceClient(connection).RevokeToken(spreadContext, request)
+				}
+			})
+		}
+	}
+	s.awaitSavedRevocations(spreadContext)
+	calls.Wait()
+}

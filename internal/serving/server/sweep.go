@@ -1,0 +1,59 @@
+package server
+
+import (
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+const (
+	// A call is aborted callAbortDelay after its token has ended. If gRPC still holds it connectionCloseDelay after
+	// that, because the client does not read, its connection is closed.
+	callAbortDelay       = defaultTimeout
+	connectionCloseDelay = time.Second
+)
+
+// runSweeps calls sweepConnections until the server has stopped.
+func (s *Server) runSweeps() {
+	ticker := time.NewTicker(tokenCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.sweepConnections(time.Now())
+		case <-s.stopped.Done():
+			return
+		}
+	}
+}
+
+// sweepConnections takes back the calls and the connections that are held with a token that is no longer valid.
+func (s *Server) sweepConnections(now time.Time) {
+	s.sweepMutex.Lock()
+	defer s.sweepMutex.Unlock()
+	clusterTime := s.options.GetClusterTime()
+	isValid := func(claims *auth.Claims) bool { return s.checkClaims(claims, clusterTime) == nil }
+	for _, swept := range s.connections.listConnections() {
+		for _, c := range swept.listCalls() {
+			s.sweepCall(c, now)
+		}
+		swept.releaseEndedTokens(isValid)
+	}
+}
+
+func (s *Server) sweepCall(c *caller, now time.Time) {
+	if s.checkToken(c) == nil {
+		return
+	}
+	if c.tokenEndTime.IsZero() {
+		c.tokenEndTime = now
+		close(c.tokenEnded)
+	}
+	age := now.Sub(c.tokenEndTime)
+	if age >= callAbortDelay {
+		c.abort()
+	}
+	if age >= callAbortDelay+connectionCloseDelay && c.NodeID == 0 {
+		_ = c.connection.Close()
+	}
+}
