@@ -2,17 +2,21 @@ package main
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
-func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
+// startRestoreOfOneTenant returns a cluster with an unfinished restore, and a function that makes one RestoreLog call.
+func startRestoreOfOneTenant(t *testing.T) (*processCluster, func(...*fairlogv1.RestoreLogRequest) error) {
 	type request = fairlogv1.RestoreLogRequest
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
 	service, err := c.GetClusterService(1)
@@ -22,7 +26,7 @@ func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 	c.requireNoError(err)
 	tenant, err := service.RestoreTenant(c.newContext(), &fairlogv1.RestoreTenantRequest{Tenant: entry, NextId: 100})
 	c.requireNoError(err)
-	sendRequests := func(requests ...*request) error {
+	return c, func(requests ...*request) error {
 		stream, err := service.RestoreLog(c.newContext())
 		c.requireNoError(err)
 		for _, next := range slices.Insert(requests, 0, &request{TenantId: tenant.TenantId}) {
@@ -33,21 +37,42 @@ func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 		_, err = stream.Recv()
 		return err
 	}
-	encodeAppend := func(recordCount uint32) []byte {
-		records := [][]byte{[]byte("payment")}
-		digest, bodyBytes := record.DigestRecords(records)
-		stored := record.Append{CommitTime: 1, Digest: digest, RecordCount: recordCount, BodyBytes: uint32(bodyBytes),
-			Key: []byte("k")}
-		return record.EncodeBody(stored.EncodeEnvelope(nil), records)
+}
+
+// encodeRestoredAppend returns an append of one record that claims recordCount. A later offset has a later byte position.
+func encodeRestoredAppend(offset uint64, recordCount uint32) []byte {
+	records := [][]byte{[]byte("payment")}
+	digest, bodyBytes := record.DigestRecords(records)
+	stored := record.Append{
+		CommitTime: 1, Digest: digest, FirstOffset: offset, FirstByte: min(offset, 100) * 1000, RecordCount: recordCount,
+		BodyBytes: uint32(bodyBytes), Key: fmt.Append(nil, "key-", offset),
 	}
-	valid, log := encodeAppend(1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).Encode(nil)
+	return record.EncodeBody(stored.EncodeEnvelope(nil), records)
+}
+
+func TestRestoreLogAcceptsGapsBetweenAppends(t *testing.T) {
+	c, sendRequests := startRestoreOfOneTenant(t)
+	log := groupstate.Log{Start: logstore.Boundary{Offset: 9, Byte: 9000}, EndOffset: 10, LastTime: 1}
+	appends := slices.Concat(encodeRestoredAppend(0, 1), encodeRestoredAppend(5, 1), encodeRestoredAppend(9, 1))
+	c.requireNoError(sendRequests(&fairlogv1.RestoreLogRequest{Appends: appends}, &fairlogv1.RestoreLogRequest{Log: log.Encode(nil)}))
+	c.checkStdout("read payments", "payment\n")
+}
+
+func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
+	type request = fairlogv1.RestoreLogRequest
+	c, sendRequests := startRestoreOfOneTenant(t)
+	valid, log := encodeRestoredAppend(0, 1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).Encode(nil)
 	for description, requests := range map[string][]*request{
-		"wrong record count":  {{Appends: encodeAppend(2)}},
+		"wrong record count":  {{Appends: encodeRestoredAppend(0, 2)}},
 		"repeated offset":     {{Appends: bytes.Repeat(valid, 2)}},
 		"no envelope":         {{Appends: make([]byte, 100_000)}},
 		"truncated append":    {{Appends: valid[:len(valid)-1]}, {Log: log}},
 		"malformed key page":  {{KeyPage: []byte("page")}},
 		"commands after ages": {{Log: log, Ages: []byte{0, 0, 99}}},
+		"offset that overflows": {{Log: (&groupstate.Log{
+			Start: logstore.Boundary{Offset: math.MaxUint64, Byte: 100}, EndOffset: math.MaxUint64,
+		}).Encode(nil)}},
+		"append offset that overflows": {{Appends: encodeRestoredAppend(math.MaxUint64, 1)}, {Log: log}},
 	} {
 		c.checkReason(description, sendRequests(requests...), fairlogv1.Reason_INVALID_ARGUMENT)
 	}

@@ -132,8 +132,10 @@ func (x *ArchiveReport) GetIntervalSeconds() float64 {
 type RestoreTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded entry of the tenant, with the origin that it gets.
-	Tenant        []byte `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	NextId        uint64 `protobuf:"varint,2,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	Tenant []byte `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	NextId uint64 `protobuf:"varint,2,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	// Instead of a tenant: an encoded batch of the catalog's revoked tokens and deleted names. The response is then empty.
+	ClusterState  []byte `protobuf:"bytes,3,opt,name=cluster_state,json=clusterState,proto3" json:"cluster_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *RestoreTenantRequest) GetNextId() uint64 {
 		return x.NextId
 	}
 	return 0
+}
+
+func (x *RestoreTenantRequest) GetClusterState() []byte {
+	if x != nil {
+		return x.ClusterState
+	}
+	return nil
 }
 
 // RestoreLogRequest has tenant_id in the first message, and one other field in each later one.
@@ -526,10 +535,11 @@ const file_api_fairlog_v1_archive_proto_rawDesc = "" +
 	"\x0euploaded_bytes\x18\x05 \x01(\x04R\ruploadedBytes\x122\n" +
 	"\x15uploaded_object_count\x18\x06 \x01(\x04R\x13uploadedObjectCount\x12)\n" +
 	"\x10downloaded_bytes\x18\a \x01(\x04R\x0fdownloadedBytes\x12)\n" +
-	"\x10interval_seconds\x18\b \x01(\x01R\x0fintervalSeconds\"G\n" +
+	"\x10interval_seconds\x18\b \x01(\x01R\x0fintervalSeconds\"l\n" +
 	"\x14RestoreTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"\x8b\x01\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12#\n" +
+	"\rcluster_state\x18\x03 \x01(\fR\fclusterState\"\x8b\x01\n" +
 	"\x11RestoreLogRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
 	"\aappends\x18\x02 \x01(\fR\aappends\x12\x19\n" +

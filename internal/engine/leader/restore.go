@@ -44,7 +44,10 @@ func (s *Set) RestoreLog(step nodeapi.RestoreStep, done func(nodeapi.RestoreResu
 	answer := func(failure *fairlogv1.Failure) {
 		if !isAnswered {
 			isAnswered, t.isRestoring = true, false
-			done(nodeapi.RestoreResult{EndOffset: t.endOffset, IsFilled: target.IsActivated()}, cmp.Or(t.closed, failure))
+			log := t.getApplied()
+			done(nodeapi.RestoreResult{
+				StartOffset: log.Start.Offset, EndOffset: t.endOffset, LastTime: log.LastTime, IsFilled: target.IsActivated(),
+			}, cmp.Or(t.closed, failure))
 		}
 	}
 	// An Import does not report the end of its Term.

@@ -1,31 +1,38 @@
 package metadata
 
 import (
-	"cmp"
 	"slices"
-	"time"
-
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
-const (
-	// hashSecretBytes is the size of Origin.HashSecret.
-	hashSecretBytes = 16
-	// maxRestoredNextID leaves room for the counter in the upper bits of a replica ID.
-	maxRestoredNextID = 1 << (63 - nodeIDBits)
-)
+// hashSecretBytes is the size of Origin.HashSecret.
+const hashSecretBytes = 16
 
 // archiveState is the part of State that archiving, restores and erasure use. Its messages are immutable.
 type archiveState struct {
-	archiveID      string
-	idReservation  *metadatapb.IDReservation
-	erasures       *metadatapb.Erasures
-	archiveNodeIDs []uint32 // Copied on write.
+	archiveID            string
+	idReservation        *metadatapb.IDReservation
+	erasures             *metadatapb.Erasures
+	archiveNodeIDs       []uint32              // Copied on write.
+	skippedIDs           []*metadatapb.IDRange // Copied on write.
+	isArchiveProvisional bool
+}
+
+func decodeArchiveState(cluster *metadatapb.Cluster) archiveState {
+	return archiveState{
+		archiveID: cluster.ArchiveId, idReservation: cluster.IdReservation, erasures: cluster.Erasures,
+		archiveNodeIDs: cluster.ArchiveNodeIds, skippedIDs: cluster.SkippedIds, isArchiveProvisional: cluster.ArchiveProvisional,
+	}
+}
+
+// IsArchiveProvisional reports whether the cluster's archive can still be replaced. It must then have no part of a log.
+func (s *State) IsArchiveProvisional() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.isArchiveProvisional
 }
 
 // GetArchiveID returns the ID of the cluster's archive, or "".
@@ -55,20 +62,18 @@ func NewKeyHasher(tenant *metadatapb.Tenant) *keyindex.TenantHasher {
 		TenantID: origin.HashTenantId}
 }
 
-// applyArchiveCommand applies the operations of this file and of erasure.go.
-func (s *State) applyArchiveCommand(command *metadatapb.Command) *fairlogv1.Failure {
+// applyArchiveCommand applies the operations of this file, of restore.go and of erasure.go.
+func (s *State) applyArchiveCommand(command *metadatapb.Command, version uint64) *fairlogv1.Failure {
 	if failure := s.CheckFormatVersion(FormatVersion2, "an archive or a restore"); failure != nil {
 		return failure
 	}
 	switch operation := command.Operation.(type) {
 	case *metadatapb.Command_StartArchive:
-		request := operation.StartArchive
-		s.archiveID = cmp.Or(s.archiveID, request.ArchiveId)
-		if s.archiveID == request.ArchiveId && !slices.Contains(s.archiveNodeIDs, request.NodeId) {
-			s.archiveNodeIDs = append(slices.Clip(s.archiveNodeIDs), request.NodeId)
-		}
+		s.startArchive(operation.StartArchive)
 	case *metadatapb.Command_StartRestore:
-		return s.startRestore(operation.StartRestore)
+		return s.startRestore(operation.StartRestore, s.getIDSkip(command))
+	case *metadatapb.Command_RestoreClusterState:
+		return s.restoreClusterState(operation.RestoreClusterState, version)
 	case *metadatapb.Command_FinishRestore:
 		return s.finishRestore(operation.FinishRestore)
 	case *metadatapb.Command_ConfirmErasure:
@@ -77,88 +82,25 @@ func (s *State) applyArchiveCommand(command *metadatapb.Command) *fairlogv1.Fail
 	return nil
 }
 
-// describeSettings returns the request that creates a tenant with the settings of tenant.
-func describeSettings(tenant *metadatapb.Tenant) *fairlogv1.CreateTenantRequest {
-	return &fairlogv1.CreateTenantRequest{
-		Name: tenant.GetName(), Weight: tenant.GetWeight(), ReservedRate: tenant.GetReservedRate(), LimitRate: tenant.GetLimitRate(),
-		StorageQuota: tenant.GetStorageQuota(), RetentionBytes: tenant.GetRetentionBytes(),
-		RetentionAge: durationpb.New(time.Duration(tenant.GetRetentionAgeNs())),
-		KeyRetention: durationpb.New(time.Duration(tenant.GetKeyRetentionNs())),
-		MaxKeyAge:    durationpb.New(time.Duration(tenant.GetMaxKeyAgeNs())),
+func (s *State) startArchive(request *metadatapb.StartArchive) {
+	if s.archiveID == "" || s.isArchiveProvisional && s.archiveID == request.ReplacedArchiveId {
+		s.archiveID, s.archiveNodeIDs, s.isArchiveProvisional = request.ArchiveId, nil, s.HasFormatVersion(FormatVersion3)
 	}
+	if s.archiveID == request.ArchiveId && !slices.Contains(s.archiveNodeIDs, request.NodeId) {
+		s.archiveNodeIDs = append(slices.Clip(s.archiveNodeIDs), request.NodeId)
+	}
+	s.isArchiveProvisional = s.isArchiveProvisional && !s.hasMajorityReachedArchive()
 }
 
-func validateStartRestore(request *metadatapb.StartRestore) *fairlogv1.Failure {
-	origin := request.GetTenant().GetOrigin()
-	return cmp.Or(
-		validateCreateTenants([]*fairlogv1.CreateTenantRequest{describeSettings(request.GetTenant())}),
-		validateName("archive_id", origin.GetArchiveId()),
-		validateRange("length of hash_secret", len(origin.GetHashSecret()), hashSecretBytes, hashSecretBytes),
-		validateRange("next_id", request.GetNextId(), GetLogEpoch(request.GetTenant())+1, maxRestoredNextID),
-		validateRange("tenant_id", origin.GetTenantId(), 1, request.GetNextId()-1))
-}
-
-// startRestore accepts a repeated request without any change.
-func (s *State) startRestore(request *metadatapb.StartRestore) *fairlogv1.Failure {
-	archived, origin := request.Tenant, proto.CloneOf(request.Tenant.Origin)
-	existing := s.tenantsByName[archived.Name].GetOrigin()
-	if existing.GetArchiveId() == origin.ArchiveId && existing.GetTenantId() == origin.TenantId {
-		return nil
-	}
-	firstID := s.nextID
-	s.nextID = max(s.nextID, request.NextId) // No later tenant ID or epoch equals one in a reader's saved position.
-	reservation := cmp.Or(s.idReservation,
-		&metadatapb.IDReservation{ArchiveId: origin.ArchiveId, FirstId: firstID, EndId: s.nextID})
-	if failure := s.createTenants([]*fairlogv1.CreateTenantRequest{describeSettings(archived)}); failure != nil {
-		s.nextID = firstID
-		return failure
-	}
-	s.idReservation = reservation
-	created := s.tenantsByName[archived.Name]
-	restored := proto.CloneOf(created)
-	origin.Restoring, origin.LimitRate = true, created.LimitRate
-	restored.Origin, restored.LimitRate, restored.Epochs, restored.Hold = origin, 0, archived.Epochs, archived.Hold
-	if s.canKeepID(origin) {
-		restored.Id = origin.TenantId
-	}
-	s.replaceTenant(created, restored)
-	return nil
-}
-
-// canKeepID reports whether no tenant of this cluster has ever had the ID of an archived tenant.
-func (s *State) canKeepID(origin *metadatapb.Origin) bool {
-	id, reservation := origin.TenantId, s.idReservation
-	if reservation.ArchiveId != origin.ArchiveId || s.tenantsByID[id] != nil || slices.Contains(reservation.DeletedIds, id) {
-		return false
-	}
-	namesReplica := func(group *metadatapb.Group) bool {
-		return slices.ContainsFunc(group.InitialReplicas, func(replicaID uint64) bool { return replicaID>>nodeIDBits == id })
-	}
-	return id >= reservation.FirstId && id < reservation.EndId || slices.ContainsFunc(s.groups, namesReplica)
-}
-
-// retireKeptID keeps a second restore of the deleted tenant from getting its ID again.
-func (s *State) retireKeptID(tenant *metadatapb.Tenant) {
-	if reservation := s.idReservation; tenant.GetOrigin().GetTenantId() == tenant.Id {
-		s.idReservation = &metadatapb.IDReservation{
-			ArchiveId: reservation.ArchiveId, FirstId: reservation.FirstId, EndId: reservation.EndId,
-			DeletedIds: append(slices.Clip(reservation.DeletedIds), tenant.Id),
+func (s *State) hasMajorityReachedArchive() bool {
+	registeredCount, reachedCount := 0, 0
+	for _, node := range s.nodes {
+		if !IsRegistered(node) {
+			continue
+		}
+		if registeredCount++; slices.Contains(s.archiveNodeIDs, node.Id) {
+			reachedCount++
 		}
 	}
-}
-
-func (s *State) finishRestore(request *metadatapb.FinishRestore) *fairlogv1.Failure {
-	tenant := s.tenantsByID[request.TenantId]
-	if tenant == nil {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant_id %d does not exist", request.TenantId)
-	}
-	if IsRestoring(tenant) {
-		updated := proto.CloneOf(tenant)
-		updated.LimitRate = cmp.Or(tenant.LimitRate, tenant.Origin.LimitRate)
-		updated.Origin.Restoring, updated.Origin.LimitRate, updated.Origin.LogEpoch = false, 0, s.allocateID()
-		updated.Epochs = append(updated.Epochs,
-			&metadatapb.LogEpoch{Id: updated.Origin.LogEpoch, StartOffset: request.EndOffset, LogId: updated.LogId})
-		s.replaceTenant(tenant, updated)
-	}
-	return nil
+	return 2*reachedCount > registeredCount
 }

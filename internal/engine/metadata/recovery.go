@@ -70,6 +70,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	if request.Groups[0].Id == GroupID {
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
+		s.skipLostFirstIDs()
 		s.requireLogVerification()
 	}
 	for _, lost := range request.LostNodes {

@@ -54,6 +54,41 @@ func (s *State) raiseDeletedEndOffset(name string, endOffset uint64) {
 	}
 }
 
+// addDeletedNames adds the entries of another cluster. Overlapping ranges of hashes become one.
+func (s *State) addDeletedNames(added []*metadatapb.DeletedName) {
+	names := slices.Concat(s.deletedNames, added)
+	slices.SortStableFunc(names, func(a, b *metadatapb.DeletedName) int { return cmp.Compare(a.NameHash, b.NameHash) })
+	var merged []*metadatapb.DeletedName
+	for _, next := range names {
+		if last := len(merged) - 1; last >= 0 && next.NameHash <= getLastHash(merged[last]) {
+			merged[last] = mergeNames(merged[last], next)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	for len(merged) > maxDeletedNameCount {
+		merged = mergeClosestNames(merged)
+	}
+	s.deletedNames = merged
+}
+
+// ListDeletedNames returns the deleted names of cluster, with those whose end offset is not yet known.
+func ListDeletedNames(cluster *metadatapb.Cluster) []*metadatapb.DeletedName {
+	names := slices.Clip(cluster.DeletedNames)
+	for _, tombstone := range cluster.Tombstones {
+		names = append(names, &metadatapb.DeletedName{NameHash: xxhash.Sum64String(tombstone.Name), EndOffset: unknownEndOffset})
+	}
+	return names
+}
+
+// mergeNames returns an entry that covers both. The range of lower must not start above that of upper.
+func mergeNames(lower, upper *metadatapb.DeletedName) *metadatapb.DeletedName {
+	return &metadatapb.DeletedName{
+		NameHash: lower.NameHash, HashSpan: max(getLastHash(lower), getLastHash(upper)) - lower.NameHash,
+		EndOffset: max(lower.EndOffset, upper.EndOffset),
+	}
+}
+
 // mergeClosestNames replaces the two neighbors with the smallest gap between their hashes by one entry.
 func mergeClosestNames(names []*metadatapb.DeletedName) []*metadatapb.DeletedName {
 	getGap := func(index int) uint64 { return names[index+1].NameHash - getLastHash(names[index]) }
@@ -63,10 +98,7 @@ func mergeClosestNames(names []*metadatapb.DeletedName) []*metadatapb.DeletedNam
 			closestIndex = index
 		}
 	}
-	lower, upper := names[closestIndex], names[closestIndex+1]
-	return slices.Replace(names, closestIndex, closestIndex+2, &metadatapb.DeletedName{
-		NameHash: lower.NameHash, HashSpan: getLastHash(upper) - lower.NameHash, EndOffset: max(lower.EndOffset, upper.EndOffset),
-	})
+	return slices.Replace(names, closestIndex, closestIndex+2, mergeNames(names[closestIndex], names[closestIndex+1]))
 }
 
 // invalidateDeletedEndOffsets records that a recovery of the group has dropped the logs of its tombstones.

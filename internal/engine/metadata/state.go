@@ -80,7 +80,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.movingTenants, s.shares = nil, shareTable{}
 	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
-	s.archiveState = archiveState{cluster.ArchiveId, cluster.IdReservation, cluster.Erasures, cluster.ArchiveNodeIds}
+	s.archiveState = decodeArchiveState(cluster)
 	s.deletedNames = cluster.DeletedNames
 	s.setGroups(cluster.Groups)
 	for _, tenant := range cluster.Tenants {
@@ -106,8 +106,8 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(), BalancingPaused: s.IsBalancingPaused(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
-		DeletedNames: slices.Clip(s.deletedNames),
-		Tenants:      make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
+		DeletedNames: slices.Clip(s.deletedNames), SkippedIds: s.skippedIDs, ArchiveProvisional: s.isArchiveProvisional,
+		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
 		cluster.Tenants = append(cluster.Tenants, tenant)
@@ -131,7 +131,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	}
 	switch operation := command.Operation.(type) {
 	case *metadatapb.Command_CreateTenants:
-		return s.createTenants(operation.CreateTenants.Tenants)
+		return s.createTenantsAfterSkip(operation.CreateTenants.Tenants, 0, s.getIDSkip(command))
 	case *metadatapb.Command_UpdateTenant:
 		return s.updateTenant(operation.UpdateTenant)
 	case *metadatapb.Command_DeleteTenant:
@@ -180,8 +180,8 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)
 	case *metadatapb.Command_StartArchive, *metadatapb.Command_StartRestore, *metadatapb.Command_FinishRestore,
-		*metadatapb.Command_ConfirmErasure:
-		return s.applyArchiveCommand(command)
+		*metadatapb.Command_ConfirmErasure, *metadatapb.Command_RestoreClusterState:
+		return s.applyArchiveCommand(command, version)
 	default:
 		panic("metadata: ValidateCommand accepted an operation that Apply does not handle")
 	}
@@ -217,7 +217,7 @@ func (s *State) SetTerm(term uint64) { s.term.Store(term) }
 // GetTopologyVersion returns a counter that grows when nodes or groups change. It is local to s.
 func (s *State) GetTopologyVersion() uint64 { return s.topologyVersion.Load() }
 
-// GetNextID returns the next value of the ID counter. Every lower tenant or log ID was allocated.
+// GetNextID returns the next value of the ID counter. Every lower log ID was allocated or skipped.
 func (s *State) GetNextID() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

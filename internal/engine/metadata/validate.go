@@ -97,6 +97,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateName("archive_id", operation.StartArchive.GetArchiveId())
 	case *metadatapb.Command_StartRestore:
 		return validateStartRestore(operation.StartRestore)
+	case *metadatapb.Command_RestoreClusterState:
+		return validateRestoreClusterState(operation.RestoreClusterState)
 	case *metadatapb.Command_FinishRestore:
 		return validateNonzero("tenant_id", operation.FinishRestore.GetTenantId())
 	case *metadatapb.Command_ConfirmErasure:

@@ -25,6 +25,7 @@ type RestoreStep struct {
 
 // RestoreResult is the committed state of a log after a step.
 type RestoreResult struct {
-	EndOffset uint64
-	IsFilled  bool // A step with Log has been committed.
+	StartOffset, EndOffset uint64
+	LastTime               int64 // The commit time of the last append or fence.
+	IsFilled               bool  // A step with Log has been committed.
 }

@@ -74,6 +74,10 @@ func (s *Server) describeCommand(command *metadatapb.Command) []auditEntry {
 		source := auditValues{"archive_id": restored.Origin.ArchiveId, "archived_tenant_id": restored.Origin.TenantId}
 		entries = append(entries, auditEntry{operation: "start_restore", tenant: restored.Name, newValues: source})
 	}
+	if state := command.GetRestoreClusterState(); state != nil {
+		values := auditValues{"revoked_token_ids": state.RevokedTokenIds, "deleted_name_count": len(state.DeletedNames)}
+		entries = append(entries, auditEntry{operation: "restore_cluster_state", newValues: values})
+	}
 	if entries != nil {
 		return entries
 	}

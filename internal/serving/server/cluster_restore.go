@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,6 +24,10 @@ const (
 	maxStoredAppendBytes = maxEnvelopeBytes + fairlogv1.MaxPayloadBytes + fairlogv1.MaxRecordCount*maxLengthPrefixBytes
 	// restoreBatchBytes is the size at which a batch waits for the running step.
 	restoreBatchBytes = 2 << 20
+	// maxClusterStateBytes exceeds the size of any valid RestoreClusterState.
+	maxClusterStateBytes = 128 * metadata.MaxRestoredEntryCount
+	// maxRestoredPosition bounds the offsets, byte positions and commit times of a restored log, so that none overflows later.
+	maxRestoredPosition = 1 << 62
 )
 
 func (s clusterService) ListDeletions(
@@ -46,6 +52,15 @@ func (s clusterService) RestoreTenant(ctx context.Context, request *fairlogv1.Re
 	if failure := requireAdmin(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
+	if failure := cmp.Or(s.syncMetadata(ctx), s.metadata.CheckFormatVersion(metadata.FormatVersion3, "a restore")); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	if len(request.ClusterState) > 0 {
+		if failure := s.restoreClusterState(ctx, request.ClusterState); failure != nil {
+			return nil, newStatusError(failure)
+		}
+		return new(fairlogv1.Tenant), nil
+	}
 	start := &metadatapb.StartRestore{Tenant: new(metadatapb.Tenant), NextId: request.NextId}
 	if len(request.Tenant) > maxJSONBytes || start.Tenant.UnmarshalVT(request.Tenant) != nil {
 		return nil, newStatusError(newInvalidArgument("tenant has %d bytes that are not an entry of a catalog",
@@ -53,6 +68,14 @@ func (s clusterService) RestoreTenant(ctx context.Context, request *fairlogv1.Re
 	}
 	return s.changeTenant(ctx, start.Tenant.Name,
 		&metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}})
+}
+
+func (s *Server) restoreClusterState(ctx context.Context, encoded []byte) *fairlogv1.Failure {
+	state := new(metadatapb.RestoreClusterState)
+	if len(encoded) > maxClusterStateBytes || state.UnmarshalVT(encoded) != nil {
+		return newInvalidArgument("cluster_state has %d bytes that are not a part of a catalog", len(encoded))
+	}
+	return s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RestoreClusterState{RestoreClusterState: state}})
 }
 
 // restoreStream is one RestoreLog call.
@@ -127,7 +150,7 @@ func (r *restoreStream) openLog(request *fairlogv1.RestoreLogRequest) *fairlogv1
 	case tenant.GetOrigin() == nil:
 		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant_id %d is not that of a restored tenant", r.tenantID)
 	case !metadata.IsRestoring(tenant):
-		r.result = nodeapi.RestoreResult{EndOffset: tenant.Epochs[len(tenant.Epochs)-1].StartOffset, IsFilled: true}
+		r.result = nodeapi.RestoreResult{EndOffset: metadata.GetRestoredLog(tenant).GetEndOffset(), IsFilled: true}
 		return nil
 	}
 	return r.runStep(nodeapi.RestoreStep{})
@@ -187,7 +210,19 @@ func (r *restoreStream) handleRequest(request *fairlogv1.RestoreLogRequest) *fai
 	if reader.Err() != nil || !groupstate.AreAgesValid(request.Ages) {
 		return newInvalidArgument("log or ages is malformed")
 	}
+	if failure := cmp.Or(checkRestoredPosition("the log's start", log.Start.Offset, log.Start.Byte, log.Start.PreviousCommitTime),
+		checkRestoredPosition("the log's end", log.EndOffset, log.EndByte, log.FirstTime, log.LastTime, log.KeyHorizon)); failure != nil {
+		return failure
+	}
 	return r.runStep(nodeapi.RestoreStep{Log: log, Ages: request.Ages})
+}
+
+func checkRestoredPosition(subject string, offset, bytePosition uint64, commitTimes ...int64) *fairlogv1.Failure {
+	if max(offset, bytePosition) > maxRestoredPosition || slices.Min(commitTimes) < 0 || slices.Max(commitTimes) > maxRestoredPosition {
+		return newInvalidArgument("%s has offset %d, byte position %d and the commit times %v, expected each from 0 to %d",
+			subject, offset, bytePosition, commitTimes, uint64(maxRestoredPosition))
+	}
+	return nil
 }
 
 // addAppends starts to store the appends that data completes. A later request can get their failure.
@@ -205,7 +240,7 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 		isWellFormed := err == nil && sizeBytes == stored.GetStoredSize() && stored.BodyBytes > 0 && stored.CommitTime > 0
 		isWithinLimits := sizeBytes <= maxStoredAppendBytes && envelopeBytes <= maxEnvelopeBytes &&
 			stored.RecordCount <= fairlogv1.MaxRecordCount
-		if !isWellFormed || !isWithinLimits || len(r.batch) > 0 && !isSuccessor(&stored, &r.batch[len(r.batch)-1]) {
+		if !isWellFormed || !isWithinLimits || len(r.batch) > 0 && !isLater(&stored, &r.batch[len(r.batch)-1]) {
 			return newInvalidArgument("the append with offset %d is malformed or not consecutive", stored.FirstOffset)
 		}
 		if neededBytes = max(neededBytes, sizeBytes); sizeBytes > len(data) {
@@ -215,7 +250,9 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 		if failure := newBodyVerifier(stored.RecordCount, stored.BodyBytes, stored.Digest).addChunk(stored.Body); failure != nil {
 			return failure
 		}
-		r.batch, r.batchBytes = append(r.batch, stored), r.batchBytes+sizeBytes
+		if failure := r.addAppend(&stored); failure != nil {
+			return failure
+		}
 	}
 	r.partialAppend = data
 	if failure := r.reserveMemory(neededBytes + 2*restoreBatchBytes); failure != nil {
@@ -231,9 +268,22 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 	return r.startBatch() // The reservation covers only one large append, so the next waits for its commit.
 }
 
-func isSuccessor(stored, previous *record.Append) bool {
-	return stored.FirstOffset == previous.GetEndOffset() &&
-		stored.FirstByte == previous.FirstByte+uint64(previous.GetStoredSize())
+// addAppend adds stored to the batch. The appends of a step are consecutive, so a gap of trimmed ones ends the batch.
+func (r *restoreStream) addAppend(stored *record.Append) *fairlogv1.Failure {
+	failure := checkRestoredPosition("an append", stored.FirstOffset, stored.FirstByte, stored.CommitTime)
+	if failure == nil && len(r.batch) > 0 && stored.FirstOffset > r.batch[len(r.batch)-1].GetEndOffset() {
+		failure = r.startBatch()
+	}
+	if failure == nil {
+		r.batch, r.batchBytes = append(r.batch, *stored), r.batchBytes+stored.GetStoredSize()
+	}
+	return failure
+}
+
+// isLater reports whether stored follows previous, directly or after trimmed appends.
+func isLater(stored, previous *record.Append) bool {
+	endOffset, endByte := previous.GetEndOffset(), previous.FirstByte+uint64(previous.GetStoredSize())
+	return stored.FirstOffset == endOffset && stored.FirstByte == endByte || stored.FirstOffset > endOffset && stored.FirstByte > endByte
 }
 
 func (r *restoreStream) finishRestore() *fairlogv1.Failure {
@@ -242,6 +292,8 @@ func (r *restoreStream) finishRestore() *fairlogv1.Failure {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
 	defer cancel()
-	finish := &metadatapb.FinishRestore{TenantId: r.tenantID, EndOffset: r.result.EndOffset}
+	finish := &metadatapb.FinishRestore{
+		TenantId: r.tenantID, StartOffset: r.result.StartOffset, EndOffset: r.result.EndOffset, LastTime: r.result.LastTime,
+	}
 	return r.server.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_FinishRestore{FinishRestore: finish}})
 }

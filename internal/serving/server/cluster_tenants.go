@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -38,7 +39,7 @@ func (s *Server) proposeCommand(ctx context.Context, command *metadatapb.Command
 	}
 	_ = s.syncMetadata(ctx) // If this fails, the audit log's old values may be stale.
 	entries := s.describeCommand(command)
-	command.Time = s.options.GetClusterTime().UnixNano()
+	command.Time, command.Entropy = s.options.GetClusterTime().UnixNano(), rand.Uint64()
 	failure := s.metadata.CheckCommandFields(command)
 	if failure == nil {
 		failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.ProposeMetadata(command, done) })

@@ -442,8 +442,12 @@ type Catalog struct {
 	// Unix nanoseconds.
 	Time int64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	// The secret of the key hashes of the tenants without an origin.
-	HashSecret    []byte               `protobuf:"bytes,4,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
-	Tenants       []*metadatapb.Tenant `protobuf:"bytes,5,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	HashSecret      []byte                    `protobuf:"bytes,4,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
+	Tenants         []*metadatapb.Tenant      `protobuf:"bytes,5,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	RevokedTokenIds []string                  `protobuf:"bytes,6,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
+	DeletedNames    []*metadatapb.DeletedName `protobuf:"bytes,7,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`
+	// The cluster uploads no logs to this archive yet, and may replace it by another.
+	Provisional   bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +517,27 @@ func (x *Catalog) GetTenants() []*metadatapb.Tenant {
 	return nil
 }
 
+func (x *Catalog) GetRevokedTokenIds() []string {
+	if x != nil {
+		return x.RevokedTokenIds
+	}
+	return nil
+}
+
+func (x *Catalog) GetDeletedNames() []*metadatapb.DeletedName {
+	if x != nil {
+		return x.DeletedNames
+	}
+	return nil
+}
+
+func (x *Catalog) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 var File_internal_engine_archive_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
@@ -554,14 +579,17 @@ const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
 	"\x03end\x18\x05 \x01(\v2\x19.fairlog.archive.BoundaryR\x03end\x12\x1b\n" +
-	"\tlast_time\x18\x06 \x01(\x03R\blastTime\"\xb6\x01\n" +
+	"\tlast_time\x18\x06 \x01(\x03R\blastTime\"\xc8\x02\n" +
 	"\aCatalog\x12)\n" +
 	"\x10metadata_version\x18\x01 \x01(\x04R\x0fmetadataVersion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vhash_secret\x18\x04 \x01(\fR\n" +
 	"hashSecret\x122\n" +
-	"\atenants\x18\x05 \x03(\v2\x18.fairlog.metadata.TenantR\atenantsBAZ?github.com/hollowmere/fairlog/internal/engine/archive/archivepbb\x06proto3"
+	"\atenants\x18\x05 \x03(\v2\x18.fairlog.metadata.TenantR\atenants\x12*\n" +
+	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12B\n" +
+	"\rdeleted_names\x18\a \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x12 \n" +
+	"\vprovisional\x18\b \x01(\bR\vprovisionalBAZ?github.com/hollowmere/fairlog/internal/engine/archive/archivepbb\x06proto3"
 
 var (
 	file_internal_engine_archive_archivepb_archive_proto_rawDescOnce sync.Once
@@ -577,29 +605,31 @@ func file_internal_engine_archive_archivepb_archive_proto_rawDescGZIP() []byte {
 
 var file_internal_engine_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_engine_archive_archivepb_archive_proto_goTypes = []any{
-	(*Manifest)(nil),          // 0: fairlog.archive.Manifest
-	(*Part)(nil),              // 1: fairlog.archive.Part
-	(*Block)(nil),             // 2: fairlog.archive.Block
-	(*Boundary)(nil),          // 3: fairlog.archive.Boundary
-	(*Link)(nil),              // 4: fairlog.archive.Link
-	(*Catalog)(nil),           // 5: fairlog.archive.Catalog
-	(*metadatapb.Tenant)(nil), // 6: fairlog.metadata.Tenant
+	(*Manifest)(nil),               // 0: fairlog.archive.Manifest
+	(*Part)(nil),                   // 1: fairlog.archive.Part
+	(*Block)(nil),                  // 2: fairlog.archive.Block
+	(*Boundary)(nil),               // 3: fairlog.archive.Boundary
+	(*Link)(nil),                   // 4: fairlog.archive.Link
+	(*Catalog)(nil),                // 5: fairlog.archive.Catalog
+	(*metadatapb.Tenant)(nil),      // 6: fairlog.metadata.Tenant
+	(*metadatapb.DeletedName)(nil), // 7: fairlog.metadata.DeletedName
 }
 var file_internal_engine_archive_archivepb_archive_proto_depIdxs = []int32{
-	1, // 0: fairlog.archive.Manifest.parts:type_name -> fairlog.archive.Part
-	4, // 1: fairlog.archive.Manifest.links:type_name -> fairlog.archive.Link
-	5, // 2: fairlog.archive.Manifest.catalog:type_name -> fairlog.archive.Catalog
-	2, // 3: fairlog.archive.Part.append_blocks:type_name -> fairlog.archive.Block
-	2, // 4: fairlog.archive.Part.key_blocks:type_name -> fairlog.archive.Block
-	3, // 5: fairlog.archive.Block.start:type_name -> fairlog.archive.Boundary
-	3, // 6: fairlog.archive.Block.end:type_name -> fairlog.archive.Boundary
-	3, // 7: fairlog.archive.Link.end:type_name -> fairlog.archive.Boundary
-	6, // 8: fairlog.archive.Catalog.tenants:type_name -> fairlog.metadata.Tenant
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: fairlog.archive.Manifest.parts:type_name -> fairlog.archive.Part
+	4,  // 1: fairlog.archive.Manifest.links:type_name -> fairlog.archive.Link
+	5,  // 2: fairlog.archive.Manifest.catalog:type_name -> fairlog.archive.Catalog
+	2,  // 3: fairlog.archive.Part.append_blocks:type_name -> fairlog.archive.Block
+	2,  // 4: fairlog.archive.Part.key_blocks:type_name -> fairlog.archive.Block
+	3,  // 5: fairlog.archive.Block.start:type_name -> fairlog.archive.Boundary
+	3,  // 6: fairlog.archive.Block.end:type_name -> fairlog.archive.Boundary
+	3,  // 7: fairlog.archive.Link.end:type_name -> fairlog.archive.Boundary
+	6,  // 8: fairlog.archive.Catalog.tenants:type_name -> fairlog.metadata.Tenant
+	7,  // 9: fairlog.archive.Catalog.deleted_names:type_name -> fairlog.metadata.DeletedName
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_archive_archivepb_archive_proto_init() }

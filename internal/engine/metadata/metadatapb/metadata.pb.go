@@ -100,10 +100,14 @@ type Cluster struct {
 	IdReservation *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
 	Erasures      *Erasures      `protobuf:"bytes,42,opt,name=erasures,proto3" json:"erasures,omitempty"`
 	// The nodes that have found the archive in their bucket.
-	ArchiveNodeIds  []uint32 `protobuf:"varint,43,rep,packed,name=archive_node_ids,json=archiveNodeIds,proto3" json:"archive_node_ids,omitempty"`
-	BalancingPaused bool     `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ArchiveNodeIds []uint32 `protobuf:"varint,43,rep,packed,name=archive_node_ids,json=archiveNodeIds,proto3" json:"archive_node_ids,omitempty"`
+	// The values that the ID counter has skipped for the first tenant and for restores, in ascending order.
+	SkippedIds []*IDRange `protobuf:"bytes,44,rep,name=skipped_ids,json=skippedIds,proto3" json:"skipped_ids,omitempty"`
+	// Set until a majority of the nodes has found the archive. No log is uploaded meanwhile, and archive_id can change.
+	ArchiveProvisional bool `protobuf:"varint,45,opt,name=archive_provisional,json=archiveProvisional,proto3" json:"archive_provisional,omitempty"`
+	BalancingPaused    bool `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -253,6 +257,20 @@ func (x *Cluster) GetArchiveNodeIds() []uint32 {
 		return x.ArchiveNodeIds
 	}
 	return nil
+}
+
+func (x *Cluster) GetSkippedIds() []*IDRange {
+	if x != nil {
+		return x.SkippedIds
+	}
+	return nil
+}
+
+func (x *Cluster) GetArchiveProvisional() bool {
+	if x != nil {
+		return x.ArchiveProvisional
+	}
+	return false
 }
 
 func (x *Cluster) GetBalancingPaused() bool {
@@ -1060,12 +1078,15 @@ type Command struct {
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
 	//	*Command_ConfirmErasure
+	//	*Command_RestoreClusterState
 	//	*Command_CancelMove
 	//	*Command_StartMoves
 	//	*Command_UpdateMove
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The proposer's time in Unix nanoseconds, for delete_tenant and confirm_erasure. It is only reported.
-	Time          int64 `protobuf:"varint,100,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,100,opt,name=time,proto3" json:"time,omitempty"`
+	// A random number from the proposer, which determines how many IDs are skipped. Ignored below format version 3.
+	Entropy       uint64 `protobuf:"fixed64,101,opt,name=entropy,proto3" json:"entropy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1344,15 @@ func (x *Command) GetConfirmErasure() *ConfirmErasure {
 	return nil
 }
 
+func (x *Command) GetRestoreClusterState() *RestoreClusterState {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RestoreClusterState); ok {
+			return x.RestoreClusterState
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCancelMove() *v1.CancelMoveRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_CancelMove); ok {
@@ -1353,6 +1383,13 @@ func (x *Command) GetUpdateMove() *UpdateMove {
 func (x *Command) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Command) GetEntropy() uint64 {
+	if x != nil {
+		return x.Entropy
 	}
 	return 0
 }
@@ -1457,6 +1494,10 @@ type Command_ConfirmErasure struct {
 	ConfirmErasure *ConfirmErasure `protobuf:"bytes,43,opt,name=confirm_erasure,json=confirmErasure,proto3,oneof"`
 }
 
+type Command_RestoreClusterState struct {
+	RestoreClusterState *RestoreClusterState `protobuf:"bytes,44,opt,name=restore_cluster_state,json=restoreClusterState,proto3,oneof"`
+}
+
 type Command_CancelMove struct {
 	CancelMove *v1.CancelMoveRequest `protobuf:"bytes,110,opt,name=cancel_move,json=cancelMove,proto3,oneof"`
 }
@@ -1516,6 +1557,8 @@ func (*Command_StartRestore) isCommand_Operation() {}
 func (*Command_FinishRestore) isCommand_Operation() {}
 
 func (*Command_ConfirmErasure) isCommand_Operation() {}
+
+func (*Command_RestoreClusterState) isCommand_Operation() {}
 
 func (*Command_CancelMove) isCommand_Operation() {}
 
@@ -2204,11 +2247,13 @@ func (x *FinishRecovery) GetLostFenceTimes() []int64 {
 
 // StartArchive sets the cluster's archive_id, unless it has one, and records that node_id can reach that archive.
 type StartArchive struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ArchiveId     string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ArchiveId string                 `protobuf:"bytes,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	NodeId    uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// If this is the cluster's archive_id, and that is provisional, archive_id replaces it.
+	ReplacedArchiveId string `protobuf:"bytes,3,opt,name=replaced_archive_id,json=replacedArchiveId,proto3" json:"replaced_archive_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StartArchive) Reset() {
@@ -2255,6 +2300,13 @@ func (x *StartArchive) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *StartArchive) GetReplacedArchiveId() string {
+	if x != nil {
+		return x.ReplacedArchiveId
+	}
+	return ""
+}
+
 // Origin is what a restored tenant keeps from the cluster that archived it.
 type Origin struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2267,7 +2319,11 @@ type Origin struct {
 	Restoring bool   `protobuf:"varint,5,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	LimitRate uint64 `protobuf:"varint,6,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
 	// The epoch that FinishRestore started.
-	LogEpoch      uint64 `protobuf:"varint,7,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	LogEpoch uint64 `protobuf:"varint,7,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// From format version 3: the archived settings and epochs that the tenant was restored with.
+	Settings *Tenant `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	// In a StartRestore, the archived log. After FinishRestore, the restored one.
+	Log           *LogState `protobuf:"bytes,9,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,6 +2407,188 @@ func (x *Origin) GetLogEpoch() uint64 {
 	return 0
 }
 
+func (x *Origin) GetSettings() *Tenant {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Origin) GetLog() *LogState {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+// LogState identifies one state of a log's history.
+type LogState struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StartOffset uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset   uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The commit time of the last append or fence.
+	LastTime      int64 `protobuf:"varint,3,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogState) Reset() {
+	*x = LogState{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogState) ProtoMessage() {}
+
+func (x *LogState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogState.ProtoReflect.Descriptor instead.
+func (*LogState) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LogState) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *LogState) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *LogState) GetLastTime() int64 {
+	if x != nil {
+		return x.LastTime
+	}
+	return 0
+}
+
+// IDRange has the IDs from first_id to below end_id.
+type IDRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstId       uint64                 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	EndId         uint64                 `protobuf:"varint,2,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IDRange) Reset() {
+	*x = IDRange{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDRange) ProtoMessage() {}
+
+func (x *IDRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
+func (*IDRange) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *IDRange) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *IDRange) GetEndId() uint64 {
+	if x != nil {
+		return x.EndId
+	}
+	return 0
+}
+
+// RestoreClusterState adds a part of what an archived cluster knew beside its tenants.
+type RestoreClusterState struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RevokedTokenIds []string               `protobuf:"bytes,1,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
+	DeletedNames    []*DeletedName         `protobuf:"bytes,2,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RestoreClusterState) Reset() {
+	*x = RestoreClusterState{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreClusterState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreClusterState) ProtoMessage() {}
+
+func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
+func (*RestoreClusterState) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RestoreClusterState) GetRevokedTokenIds() []string {
+	if x != nil {
+		return x.RevokedTokenIds
+	}
+	return nil
+}
+
+func (x *RestoreClusterState) GetDeletedNames() []*DeletedName {
+	if x != nil {
+		return x.DeletedNames
+	}
+	return nil
+}
+
 // IDReservation keeps the IDs from first_id to below end_id for the tenants of the first archive that was restored.
 type IDReservation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2365,7 +2603,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2615,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2628,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -2434,7 +2672,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2684,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2697,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -2478,16 +2716,19 @@ func (x *StartRestore) GetNextId() uint64 {
 
 // FinishRestore lets a restored tenant serve, in a new epoch that starts at end_offset.
 type FinishRestore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TenantId  uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	EndOffset uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// As in LogState. Ignored below format version 3.
+	StartOffset   uint64 `protobuf:"varint,3,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	LastTime      int64  `protobuf:"varint,4,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2740,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2753,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -2525,6 +2766,20 @@ func (x *FinishRestore) GetTenantId() uint64 {
 func (x *FinishRestore) GetEndOffset() uint64 {
 	if x != nil {
 		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *FinishRestore) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *FinishRestore) GetLastTime() int64 {
+	if x != nil {
+		return x.LastTime
 	}
 	return 0
 }
@@ -2543,7 +2798,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2810,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2823,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -2604,7 +2859,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2871,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2884,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -2658,7 +2913,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2925,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2973,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2985,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +3029,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +3041,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +3096,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3108,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3156,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3168,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3220,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3232,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3245,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -3039,7 +3294,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xb0\x06\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x9d\a\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -3060,7 +3315,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"archive_id\x18( \x01(\tR\tarchiveId\x12F\n" +
 	"\x0eid_reservation\x18) \x01(\v2\x1f.fairlog.metadata.IDReservationR\ridReservation\x126\n" +
 	"\berasures\x18* \x01(\v2\x1a.fairlog.metadata.ErasuresR\berasures\x12(\n" +
-	"\x10archive_node_ids\x18+ \x03(\rR\x0earchiveNodeIds\x12)\n" +
+	"\x10archive_node_ids\x18+ \x03(\rR\x0earchiveNodeIds\x12:\n" +
+	"\vskipped_ids\x18, \x03(\v2\x19.fairlog.metadata.IDRangeR\n" +
+	"skippedIds\x12/\n" +
+	"\x13archive_provisional\x18- \x01(\bR\x12archiveProvisional\x12)\n" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\"\xfd\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3134,7 +3392,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
-	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\"\x88\x0f\n" +
+	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\"\xff\x0f\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -3167,14 +3425,16 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
-	"\x0fconfirm_erasure\x18+ \x01(\v2 .fairlog.metadata.ConfirmErasureH\x00R\x0econfirmErasure\x12@\n" +
+	"\x0fconfirm_erasure\x18+ \x01(\v2 .fairlog.metadata.ConfirmErasureH\x00R\x0econfirmErasure\x12[\n" +
+	"\x15restore_cluster_state\x18, \x01(\v2%.fairlog.metadata.RestoreClusterStateH\x00R\x13restoreClusterState\x12@\n" +
 	"\vcancel_move\x18n \x01(\v2\x1d.fairlog.v1.CancelMoveRequestH\x00R\n" +
 	"cancelMove\x12?\n" +
 	"\vstart_moves\x18o \x01(\v2\x1c.fairlog.metadata.StartMovesH\x00R\n" +
 	"startMoves\x12?\n" +
 	"\vupdate_move\x18p \x01(\v2\x1c.fairlog.metadata.UpdateMoveH\x00R\n" +
 	"updateMove\x12\x12\n" +
-	"\x04time\x18d \x01(\x03R\x04timeB\v\n" +
+	"\x04time\x18d \x01(\x03R\x04time\x12\x18\n" +
+	"\aentropy\x18e \x01(\x06R\aentropyB\v\n" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
@@ -3246,11 +3506,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
 	"endOffsets\x12(\n" +
-	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\"F\n" +
+	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\"v\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\xe5\x01\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12.\n" +
+	"\x13replaced_archive_id\x18\x03 \x01(\tR\x11replacedArchiveId\"\xc9\x02\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
@@ -3261,7 +3522,20 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\trestoring\x18\x05 \x01(\bR\trestoring\x12\x1d\n" +
 	"\n" +
 	"limit_rate\x18\x06 \x01(\x04R\tlimitRate\x12\x1b\n" +
-	"\tlog_epoch\x18\a \x01(\x04R\blogEpoch\"\x81\x01\n" +
+	"\tlog_epoch\x18\a \x01(\x04R\blogEpoch\x124\n" +
+	"\bsettings\x18\b \x01(\v2\x18.fairlog.metadata.TenantR\bsettings\x12,\n" +
+	"\x03log\x18\t \x01(\v2\x1a.fairlog.metadata.LogStateR\x03log\"i\n" +
+	"\bLogState\x12!\n" +
+	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1b\n" +
+	"\tlast_time\x18\x03 \x01(\x03R\blastTime\";\n" +
+	"\aIDRange\x12\x19\n" +
+	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12\x15\n" +
+	"\x06end_id\x18\x02 \x01(\x04R\x05endId\"\x85\x01\n" +
+	"\x13RestoreClusterState\x12*\n" +
+	"\x11revoked_token_ids\x18\x01 \x03(\tR\x0frevokedTokenIds\x12B\n" +
+	"\rdeleted_names\x18\x02 \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\"\x81\x01\n" +
 	"\rIDReservation\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x19\n" +
@@ -3271,11 +3545,13 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"deletedIds\"Y\n" +
 	"\fStartRestore\x120\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x18.fairlog.metadata.TenantR\x06tenant\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"K\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"\x8b\x01\n" +
 	"\rFinishRestore\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\"\x87\x03\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12!\n" +
+	"\fstart_offset\x18\x03 \x01(\x04R\vstartOffset\x12\x1b\n" +
+	"\tlast_time\x18\x04 \x01(\x03R\blastTime\"\x87\x03\n" +
 	"\bErasures\x12A\n" +
 	"\tcompleted\x18\x01 \x03(\v2#.fairlog.metadata.Erasures.DeletionR\tcompleted\x12=\n" +
 	"\apending\x18\x02 \x03(\v2#.fairlog.metadata.Erasures.DeletionR\apending\x12F\n" +
@@ -3306,7 +3582,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -3333,28 +3609,31 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*FinishRecovery)(nil),          // 22: fairlog.metadata.FinishRecovery
 	(*StartArchive)(nil),            // 23: fairlog.metadata.StartArchive
 	(*Origin)(nil),                  // 24: fairlog.metadata.Origin
-	(*IDReservation)(nil),           // 25: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 26: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 27: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 28: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 29: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 30: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 31: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 32: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 33: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 34: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 35: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 36: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 37: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 38: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 39: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 40: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 41: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 42: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 43: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 44: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 45: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 46: fairlog.v1.CancelMoveRequest
+	(*LogState)(nil),                // 25: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 26: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 27: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 28: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 29: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 30: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 31: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 32: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 33: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 34: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 35: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 36: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 37: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 38: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 39: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 40: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 41: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 42: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 43: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 44: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 45: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 46: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 47: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 48: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 49: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
@@ -3362,56 +3641,61 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	6,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	8,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	9,  // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	25, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	28, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	0,  // 7: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	4,  // 8: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	5,  // 9: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
-	10, // 10: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	24, // 11: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	7,  // 12: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	36, // 13: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	37, // 14: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	38, // 15: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	39, // 16: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	12, // 17: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	40, // 18: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	41, // 19: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	41, // 20: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	16, // 21: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	17, // 22: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	42, // 23: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	43, // 24: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	15, // 25: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	18, // 26: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	44, // 27: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	45, // 28: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	19, // 29: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	22, // 30: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	21, // 31: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	20, // 32: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	23, // 33: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	26, // 34: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	27, // 35: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	29, // 36: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	46, // 37: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	13, // 38: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	14, // 39: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	30, // 40: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	31, // 41: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	32, // 42: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	33, // 43: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	34, // 44: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	6,  // 45: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	35, // 46: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	35, // 47: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	29, // 48: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	5,  // 49: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	28, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	31, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	26, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	0,  // 8: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	4,  // 9: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	5,  // 10: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
+	10, // 11: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	24, // 12: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	7,  // 13: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	39, // 14: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	40, // 15: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	41, // 16: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	42, // 17: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	12, // 18: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	43, // 19: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	44, // 20: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	44, // 21: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	16, // 22: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	17, // 23: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	45, // 24: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	46, // 25: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	15, // 26: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	18, // 27: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	47, // 28: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	48, // 29: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	19, // 30: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	22, // 31: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	21, // 32: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	20, // 33: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	23, // 34: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	29, // 35: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	30, // 36: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	32, // 37: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	27, // 38: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	49, // 39: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	13, // 40: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	14, // 41: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	33, // 42: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	34, // 43: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	35, // 44: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	36, // 45: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	37, // 46: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	6,  // 47: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	25, // 48: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	9,  // 49: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	6,  // 50: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	38, // 51: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	38, // 52: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	32, // 53: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	5,  // 54: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -3444,6 +3728,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
 		(*Command_ConfirmErasure)(nil),
+		(*Command_RestoreClusterState)(nil),
 		(*Command_CancelMove)(nil),
 		(*Command_StartMoves)(nil),
 		(*Command_UpdateMove)(nil),
@@ -3459,7 +3744,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

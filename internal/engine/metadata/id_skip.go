@@ -1,0 +1,53 @@
+package metadata
+
+import (
+	"slices"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// Positions and tokens name a tenant ID and a log epoch, but no cluster. Every founding starts the ID counter at 1, and
+// a restore continues the counter of a cluster that may still run or be restored again. So the counter skips a random
+// number of values before the first tenant, and after each counter that a restore adopts.
+
+// maxIDSkip bounds a skip. maxRestoredNextID leaves room for 2,000 of them.
+const maxIDSkip = 1 << 36
+
+// getIDSkip returns the number of IDs that command skips if it has to.
+func (s *State) getIDSkip(command *metadatapb.Command) uint64 {
+	if command.Entropy == 0 || !s.HasFormatVersion(FormatVersion3) {
+		return 0
+	}
+	return skippedIDCount + command.Entropy%(maxIDSkip-skippedIDCount)
+}
+
+// createTenantsAfterSkip raises the ID counter to minNextID, and creates tenants. If that raises it, or it has never
+// skipped, it also skips idSkip values. A failure changes nothing.
+func (s *State) createTenantsAfterSkip(requests []*fairlogv1.CreateTenantRequest, minNextID, idSkip uint64) *fairlogv1.Failure {
+	skipped := &metadatapb.IDRange{FirstId: s.nextID, EndId: max(s.nextID, minNextID)}
+	isSkipping := idSkip != 0 && (len(s.skippedIDs) == 0 || minNextID > s.nextID)
+	if isSkipping {
+		skipped.EndId += idSkip
+	}
+	s.nextID = skipped.EndId
+	if failure := s.createTenants(requests); failure != nil {
+		s.nextID = skipped.FirstId
+		return failure
+	}
+	if isSkipping {
+		s.skippedIDs = append(slices.Clip(s.skippedIDs), skipped)
+	}
+	return nil
+}
+
+func (s *State) isIDSkipped(id uint64) bool {
+	return slices.ContainsFunc(s.skippedIDs, func(skipped *metadatapb.IDRange) bool { return id >= skipped.FirstId && id < skipped.EndId })
+}
+
+// skipLostFirstIDs follows the loss of the last metadata commands, which can have included the first skip.
+func (s *State) skipLostFirstIDs() {
+	if s.HasFormatVersion(FormatVersion3) && len(s.skippedIDs) == 0 {
+		s.nextID += maxIDSkip
+	}
+}
