@@ -24,7 +24,7 @@ type balancer struct {
 // isUnfitToLead reports whether this node lets the other voters campaign first.
 func (n *Node) isUnfitToLead() bool {
 	isSlow := n.balance.leaders.IsSlow(n.id) || n.store.Keys.IsWarmingUp()
-	return n.self.Status.Stopping || n.self.GetSpaceLevel() == storage.SpaceFull || isSlow
+	return n.self.Status.Stopping || n.self.GetSpaceLevel() == storage.SpaceFull || isSlow || n.hasDivergedMetadata()
 }
 
 func (n *Node) tickBalance(now time.Duration) {

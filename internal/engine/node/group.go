@@ -88,7 +88,7 @@ func (g *group) stepMessage(message *replica.Message) {
 
 // observeRole starts or ends the leadership to match the replica's role.
 func (g *group) observeRole() {
-	if l := g.leadership; l != nil && (!g.replica.IsLeader() || g.replica.GetTerm() != l.term) {
+	if l := g.leadership; l != nil && (!g.replica.IsLeader() || g.replica.GetTerm() != l.term || g.node.hasDivergedMetadata()) {
 		l.end()
 	}
 	if g.leadership == nil && g.replica.HasAppliedInheritedLog() && g.mayServe() {
@@ -100,7 +100,14 @@ func (g *group) observeRole() {
 // mayServe reports whether the node's metadata is new enough for the group's state.
 func (g *group) mayServe() bool {
 	lacksEpochs := g.id != metadata.GroupID && g.node.metadata.GetGroup(g.id).GetRecovery() != nil
-	return g.node.metadata.GetVersion() >= g.state.MetadataVersion && !lacksEpochs
+	return g.node.metadata.GetVersion() >= g.state.MetadataVersion && !lacksEpochs && !g.node.hasDivergedMetadata()
+}
+
+// hasDivergedMetadata reports whether the node's metadata is from a history that the metadata group has lost.
+// Its IDs and versions then mean something else to the other nodes.
+func (n *Node) hasDivergedMetadata() bool {
+	g := n.groupsByID[metadata.GroupID]
+	return g != nil && g.replica.GetDivergence() != nil
 }
 
 func (g *group) isBecomingLeader() bool {

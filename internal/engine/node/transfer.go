@@ -95,9 +95,10 @@ func (l *leadership) startTransfer(nodeID uint32, done func(*fairlogv1.Failure))
 
 // handOffBeforeFirstCommit replaces a leader whose disk stalled before its first commit, and that therefore
 // has no leadership to transfer. A follower that the quorum needs may be waiting for a snapshot from that disk.
+// A leader with diverged metadata has no leadership either.
 func (g *group) handOffBeforeFirstCommit() {
 	n, r := g.node, g.replica
-	if g.leadership != nil || !r.IsLeader() || !n.balance.leaders.IsSlow(n.id) {
+	if g.leadership != nil || !r.IsLeader() || !n.balance.leaders.IsSlow(n.id) && !n.hasDivergedMetadata() {
 		return
 	}
 	for _, follower := range r.GetFollowers() {

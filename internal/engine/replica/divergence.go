@@ -9,7 +9,7 @@ import (
 // that out, unless a majority has voted after it lost writes.
 type Divergence struct {
 	Index               uint64
-	OwnTerm, LeaderTerm uint64 // Of the two entries at Index.
+	OwnTerm, LeaderTerm uint64 // Of the two entries at Index. If the leader has forgotten its term, the next one.
 	LeaderID            uint64
 }
 
@@ -18,11 +18,7 @@ func (r *Replica) GetDivergence() *Divergence { return r.divergence }
 
 // contradictsCommitted reports whether the replica has committed an entry of another term at position.Index.
 func (r *Replica) contradictsCommitted(position Position) bool {
-	if position.Index > r.log.appliedIndex || position.Term == 0 {
-		return false
-	}
-	term := r.log.findTerm(position.Index)
-	return term != 0 && term != position.Term
+	return position.Index <= r.log.appliedIndex && r.log.contradicts(position)
 }
 
 // findContradiction returns an entry of the sender's log that message names, and that contradicts a committed one.
@@ -45,6 +41,10 @@ func (r *Replica) findContradiction(message *Message) (position Position, isFoun
 		if snapshot, err := DecodeSnapshot(message.Context); err == nil {
 			index := min(snapshot.Index, r.log.appliedIndex)
 			position = Position{Term: snapshot.terms.findTerm(index), Index: index}
+			if ownTerm := r.log.findTerm(index); position.Term == 0 && ownTerm != 0 {
+				position.Term = snapshot.terms.findNextTerm(index)
+				return position, snapshot.terms.contradicts(Position{Term: ownTerm, Index: index})
+			}
 		}
 	}
 	return position, r.contradictsCommitted(position)
@@ -67,9 +67,7 @@ func (r *Replica) VerifyHistory(message *Message) bool {
 // contradictsLog reports whether a follower's acknowledgment names an entry that this leader does not have.
 // Raft acknowledges a follower's commit index without any comparison.
 func (r *Replica) contradictsLog(acknowledgment *Message) bool {
-	term := r.log.findTerm(acknowledgment.Index)
-	areTermsKnown := term != 0 && acknowledgment.LogTerm != 0
-	return acknowledgment.Index > r.log.getLastIndex() || areTermsKnown && term != acknowledgment.LogTerm
+	return acknowledgment.Index > r.log.getLastIndex() || r.log.contradicts(Position{Term: acknowledgment.LogTerm, Index: acknowledgment.Index})
 }
 
 // describeCommit limits a heartbeat's commit index to what its receiver's current boot has acknowledged, and adds its term.

@@ -50,6 +50,15 @@ func (l *entryLog) resetToSnapshot(snapshot *Snapshot) {
 	l.configuration, l.terms = snapshot.Configuration, snapshot.terms
 }
 
+// contradicts reports whether the entry at position.Index, which is at most the last index, cannot have position.Term.
+// Term 0 stands for an unknown term.
+func (l *entryLog) contradicts(position Position) bool {
+	if term := l.findTerm(position.Index); term != 0 || position.Term == 0 {
+		return position.Term != 0 && position.Term != term
+	}
+	return l.terms.contradicts(position)
+}
+
 // findTerm returns the term of the entry at index, even a compacted one, or 0 if it is not known.
 func (l *entryLog) findTerm(index uint64) uint64 {
 	if index < l.baseIndex {

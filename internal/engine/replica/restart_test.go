@@ -184,3 +184,54 @@ func TestVotersDuringAJointConfiguration(t *testing.T) {
 		t.Errorf("voters = %v, expected %v", actual, expected)
 	}
 }
+
+func TestDivergenceIsDetectedAfterItsTermsAreForgotten(t *testing.T) {
+	for name, lostCount := range map[string]int{"diverged replica": 3, "lagging replica": 0} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startLedCluster(t)
+			minority, oldPosition := cluster.members[1], cluster.members[2].durablePosition
+			cluster.members[3].isolated = true
+			cluster.propose(1, slices.Repeat([]string{"lost"}, lostCount)...)
+			minority.isolated, cluster.members[3].isolated = true, false
+			cluster.members[2].rollBack(oldPosition)
+			cluster.members[2].replica.SkipTerms()
+			cluster.members[2].rollBack(uint64(len(cluster.members[2].walBytes)))
+			cluster.elect(3)
+			for index := range uint64(2 * maxHistoryTerms) {
+				leaderID := 3 - index%2
+				cluster.deliverMessage(&Message{Type: raftpb.MsgTimeoutNow, From: leaderID, To: 2 + index%2, Term: cluster.members[leaderID].replica.GetTerm()})
+				cluster.deliverAll()
+			}
+			leader := cluster.members[3].replica
+			leader.Compact(cluster.members[3].durablePosition)
+			minority.isolated = false
+			for range 4 {
+				cluster.tickReplica(3, probeTicks)
+				leader.OfferSnapshot(leader.CaptureSnapshot(nil))
+			}
+			if divergence := minority.replica.GetDivergence(); (divergence != nil) != (lostCount > 0) {
+				t.Fatalf("divergence = %+v after %d lost entries", divergence, lostCount)
+			}
+		})
+	}
+}
+
+func TestTermHistoryStaysBoundedAndAcceptsEveryTrueTerm(t *testing.T) {
+	var history termHistory
+	var positions []Position
+	for position := (Position{Term: 1, Index: 1}); len(positions) < 8*maxHistoryTerms; position.Index += 2 {
+		if position.Term++; len(positions)%100 >= 98 {
+			position.Term += skippedTermCount
+		}
+		history, positions = history.extendTo(position), append(positions, position)
+	}
+	history = decodeTermHistory(new(codec.NewReader(history.encode(nil))), positions[len(positions)-1])
+	if len(history) != maxHistoryTerms {
+		t.Fatalf("length = %d, expected %d", len(history), maxHistoryTerms)
+	}
+	for _, position := range positions {
+		if history.contradicts(position) || !history.contradicts(Position{Term: position.Term + skippedTermCount, Index: position.Index}) {
+			t.Fatalf("the history contradicts %+v, or accepts a term that is a jump above it", position)
+		}
+	}
+}

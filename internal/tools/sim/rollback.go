@@ -202,39 +202,39 @@ func (s *simulation) rollBackDuringMove(m *machine) bool {
 	return s.moveRandomTenant(m)
 }
 
-// rollBackWithEntriesInFlight restores m while stalled disks and slow links keep entries that it has acknowledged from
-// the other disks. While m asks for clearance, the other nodes lose links and are killed, each at a random time.
+// rollBackWithEntriesInFlight restores m while a leader's stalled disk and slow links keep the entries that m has
+// acknowledged from the other disks. While m asks for clearance, links to it fail and the leader is killed, at random times.
 func (s *simulation) rollBackWithEntriesInFlight(m *machine) bool {
-	b := m.keepBackup()
+	leader := s.findLeader(s.drawGroupID())
+	if leader == nil || leader == m {
+		return false
+	}
+	b, generation, window := m.keepBackup(), s.injector.generation, s.drawDuration(100*time.Millisecond, 600*time.Millisecond)
 	if b == nil {
 		return false
 	}
-	others, generation := slices.DeleteFunc(s.listMachines(), func(other *machine) bool { return other == m }), s.injector.generation
-	scheduleFault := func(maxDelay time.Duration, inject func()) {
-		s.after(s.drawDuration(0, maxDelay), func() {
+	scheduleStep := func(minDelay, maxDelay time.Duration, step func()) {
+		s.after(s.drawDuration(minDelay, maxDelay), func() {
 			if s.injector.generation == generation {
-				inject()
+				step()
 			}
 		})
 	}
-	for _, other := range others {
-		if s.drawChance(0.5) {
-			s.stallDisk(other)
-			s.delayLinks(other)
+	leader.disk.isStalled = true
+	for _, other := range s.listMachines() {
+		if other != m && other != leader {
+			slowLink := s.getLink(leader.id, other.id)
+			slowLink.extraDelay = window
+			scheduleStep(0, 2*window, func() { slowLink.extraDelay = 0 })
+			scheduleStep(0, 2*window, func() { s.cutLink(s.getLink(other.id, m.id)) })
 		}
 	}
-	scheduleFault(200*time.Millisecond, func() {
-		if !s.restoreBackup(m, b) {
-			return
+	scheduleStep(0, window/2, func() { s.restoreBackup(m, b) })
+	scheduleStep(0, 3*window, func() {
+		if s.drawChance(0.8) {
+			s.crashNode(leader, s.drawChance(0.2))
 		}
-		for _, other := range others {
-			if s.drawChance(0.5) {
-				scheduleFault(300*time.Millisecond, func() { s.cutLink(s.getLink(other.id, m.id)) })
-			}
-			if s.drawChance(0.8) {
-				scheduleFault(time.Second, func() { s.crashNode(other, s.drawChance(0.2)) })
-			}
-		}
+		leader.disk.isStalled = false
 	})
 	return true
 }
