@@ -150,13 +150,18 @@ func decodeTimeline(reader *codec.Reader, elapsed int64) (t Timeline) {
 	return t
 }
 
-// setElapsed advances the group's elapsed clock. Its first value is the cluster's time, against which
-// the commit times of format version 1 are taken to be right, unless they lie in the future.
+// AssumeCommitTimes gives a log of format version 1 its timeline. Its commit times are taken to be right, unless
+// they lie after clusterTime.
+func (l *Log) AssumeCommitTimes(clusterTime int64) {
+	endElapsed := min(l.LastTime, clusterTime)
+	l.Timeline.last = span{endTime: l.LastTime, endElapsed: endElapsed, minLag: endElapsed - l.LastTime}
+}
+
+// setElapsed advances the group's elapsed clock. Its first value is the cluster's time.
 func (s *State) setElapsed(elapsed int64) {
 	if s.Elapsed == 0 {
 		for _, log := range s.Logs {
-			endElapsed := min(log.LastTime, elapsed)
-			log.Timeline.last = span{endTime: log.LastTime, endElapsed: endElapsed, minLag: endElapsed - log.LastTime}
+			log.AssumeCommitTimes(elapsed)
 		}
 	}
 	s.Elapsed = max(s.Elapsed, elapsed)

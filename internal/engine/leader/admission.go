@@ -79,12 +79,9 @@ func (s *Set) admitItems() (hasSpentBudget bool) {
 	return true
 }
 
-// checkLimits refuses an append that the disks, or its tenant's quota, queue or limit_rate, cannot take.
+// checkLimits refuses an append that its tenant's queue or limit_rate cannot take.
 func (op *operation) checkLimits() *fairlogv1.Failure {
 	t := op.tenant
-	if failure := t.checkSpace(op); failure != nil {
-		return failure
-	}
 	var refusal admission.Refusal
 	if op.upload != nil {
 		refusal = t.share.AcceptUpload(t.set.loop.Now(), &op.upload.slot)

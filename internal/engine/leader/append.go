@@ -100,13 +100,13 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 	request := op.request
 	switch isStored := found && value.RecordCount > 0; {
 	case isStored && value.Digest == request.Digest && value.RecordCount == request.RecordCount:
-		op.endUnproposed(func() {
+		op.endIfLeading(func() {
 			op.reportResult(nodeapi.AppendResult{FirstOffset: value.FirstOffset, RecordCount: value.RecordCount, Duplicate: true})
 		})
 	case isStored:
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "the key is stored at offset %d with different records", value.FirstOffset)
 		failure.FirstOffset, failure.RecordCount = value.FirstOffset, value.RecordCount
-		op.refuse(failure)
+		op.refuseIfLeading(failure)
 	case request.Refusal != nil:
 		op.refuse(request.Refusal)
 	case op.tenant.isKeyExpired(request.FirstSentTime):
@@ -115,6 +115,9 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 	case found && request.FenceToken != uint64(value.CommitTime):
 		op.refuseConfirmed(refuseAsFenced())
 	default:
+		if op.refuseWithoutSpace() {
+			return
+		}
 		if failure := op.checkLimits(); failure != nil {
 			op.refuse(failure)
 			return
@@ -159,11 +162,25 @@ func (op *operation) checkConditions() bool {
 		op.refuseConfirmed(metadata.RefuseAmbiguousOffset(t.record, request.ExpectedOffset))
 		return false
 	}
-	if failure := t.checkSpace(op); failure != nil {
-		op.refuse(failure)
-		return false
+	return !op.refuseWithoutSpace()
+}
+
+// refuseWithoutSpace confirms the leadership first, because clients do not retry that refusal.
+func (op *operation) refuseWithoutSpace() bool {
+	failure := op.tenant.checkSpace(op)
+	if failure != nil {
+		op.refuseIfLeading(failure)
 	}
-	return true
+	return failure != nil
+}
+
+// makeEnvelope returns the envelope that the append would get at the end of its log, without a commit time.
+func (op *operation) makeEnvelope() record.Append {
+	request := op.request
+	return record.Append{
+		Digest: request.Digest, FirstOffset: op.tenant.endOffset, FirstByte: op.tenant.endByte,
+		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
+	}
 }
 
 // assignOffsets returns the envelope of the append at the end of its log.
@@ -171,10 +188,8 @@ func (op *operation) assignOffsets() record.Append {
 	t, request := op.tenant, op.request
 	t.ensureLog()
 	op.firstOffset = t.endOffset
-	envelope := record.Append{
-		CommitTime: t.assignCommitTime(), Digest: request.Digest, FirstOffset: op.firstOffset, FirstByte: t.endByte,
-		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
-	}
+	envelope := op.makeEnvelope()
+	envelope.CommitTime = t.assignCommitTime()
 	t.advanceEnd(&envelope)
 	if request.Pipeline != nil {
 		request.Pipeline.EndOffset = t.endOffset

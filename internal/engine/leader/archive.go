@@ -72,14 +72,18 @@ func (t *tenant) findBoundary(
 
 // readSince reads from the first append that was committed at request.SinceTime or later.
 func (t *tenant) readSince(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	t.findBoundary(logstore.BoundaryLimit{CommitTime: t.getApplied().Timeline.Cuts.FindCommitTime(request.SinceTime)},
+	searched := *t.getApplied()
+	t.findBoundary(logstore.BoundaryLimit{CommitTime: searched.Timeline.Cuts.FindCommitTime(request.SinceTime)},
 		func(found, _ logstore.Boundary, failure *fairlogv1.Failure) {
 			if failure != nil {
 				done(nodeapi.ReadResult{}, failure)
 				return
 			}
-			request.Offset = found.Offset
-			t.readApplied(request, done)
+			if request.Offset = min(found.Offset, searched.EndOffset); request.Offset == searched.EndOffset {
+				t.readLog(&searched, request, done) // An append that was applied during the search can precede SinceTime.
+			} else {
+				t.readApplied(request, done)
+			}
 		})
 }
 

@@ -78,7 +78,7 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 	response := t.describeKey(value, found, op.resolve.query.FirstSentTime)
 	answer := func() { op.reportResolution(response, nil) }
 	if response.State == fairlogv1.KeyResponse_STORED {
-		op.endUnproposed(answer)
+		op.endIfLeading(answer)
 		return
 	}
 	if response.State == fairlogv1.KeyResponse_EXPIRED {

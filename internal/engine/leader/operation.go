@@ -248,12 +248,22 @@ func (op *operation) refuse(failure *fairlogv1.Failure) {
 // endConfirmed is endUnproposed for an answer that rests on the leader's state, which may be
 // uncommitted or stale. It first waits for that state to be confirmed.
 func (op *operation) endConfirmed(answer func()) {
+	op.endAfterBarrier(op.tenant.term.ConfirmProposals, answer)
+}
+
+// endIfLeading is endConfirmed for an answer that rests on applied state alone, so it waits for no commit. Even a stored
+// key is not permanent: a successor may have deleted the tenant, or a recovery may have discarded the append.
+func (op *operation) endIfLeading(answer func()) {
+	op.endAfterBarrier(op.tenant.term.ConfirmReads, answer)
+}
+
+func (op *operation) endAfterBarrier(confirm func(done func(*fairlogv1.Failure)), answer func()) {
 	if op.refuseIfOverloaded() {
 		return
 	}
 	op.stage = stageConfirming
 	op.markIneffective() // Another attempt can store the key before this one is answered.
-	op.tenant.term.ConfirmProposals(func(failure *fairlogv1.Failure) {
+	confirm(func(failure *fairlogv1.Failure) {
 		if failure != nil {
 			op.refuse(failure)
 		} else {
@@ -265,6 +275,10 @@ func (op *operation) endConfirmed(answer func()) {
 
 func (op *operation) refuseConfirmed(failure *fairlogv1.Failure) {
 	op.endConfirmed(func() { op.reportFailure(failure) })
+}
+
+func (op *operation) refuseIfLeading(failure *fairlogv1.Failure) {
+	op.endIfLeading(func() { op.reportFailure(failure) })
 }
 
 func (op *operation) reportFailure(failure *fairlogv1.Failure) {

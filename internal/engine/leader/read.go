@@ -101,7 +101,12 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 }
 
 func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	s, log := t.set, t.getApplied()
+	t.readLog(t.getApplied(), request, done)
+}
+
+// readLog reads from log, which is the applied state or, for a read at its end offset, an earlier copy of it.
+func (t *tenant) readLog(log *groupstate.Log, request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+	s := t.set
 	result := nodeapi.ReadResult{
 		StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetLogEpoch(t.record),
 		TimeCuts: log.Timeline.Cuts,

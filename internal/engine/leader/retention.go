@@ -41,7 +41,9 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 		}
 		proposeTrim := func(failure *fairlogv1.Failure) {
 			term := t.term
-			if failure = cmp.Or(failure, term.CheckCommitting()); failure != nil || start.Offset <= t.getApplied().Start.Offset {
+			// A hold is confirmed only after CommitMetadata, so every trim either precedes that entry or sees the hold here.
+			failure = cmp.Or(failure, term.CheckCommitting(), metadata.CheckHold(t.set.metadata.GetTenant(t.record.Id)))
+			if failure != nil || start.Offset <= t.getApplied().Start.Offset {
 				done(failure)
 				return
 			}

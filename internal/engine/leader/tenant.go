@@ -162,9 +162,10 @@ func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
 			WithRetryAfter(t.set.addJitter(time.Second))
 	}
 	if quota := t.storageQuota; quota > 0 {
-		if storedBytes := t.endByte - t.getApplied().Start.Byte; storedBytes+uint64(op.request.BodyBytes) > quota {
+		envelope := op.makeEnvelope()
+		if storedBytes := t.endByte - t.getApplied().Start.Byte; storedBytes+uint64(envelope.GetStoredSize()) > quota {
 			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "tenant %q stores %d bytes, and %d more would exceed its storage_quota of %d",
-				t.record.Name, storedBytes, op.request.BodyBytes, quota)
+				t.record.Name, storedBytes, envelope.GetStoredSize(), quota)
 		}
 	}
 	return nil

@@ -133,8 +133,12 @@ func (t *tenant) findCommitTimeOfAge(ageNs int64) int64 {
 
 // EncodeAges returns the current ages of log's appends and fences, for Import.Activate in another group.
 func (term *Term) EncodeAges(log *groupstate.Log) []byte {
+	exported, elapsed := *log, term.getElapsed()
 	if log.Timeline.IsEmpty() {
+		exported.AssumeCommitTimes(elapsed)
+	}
+	if exported.Timeline.IsEmpty() {
 		return nil
 	}
-	return log.EncodeAges(nil, term.getElapsed())
+	return exported.EncodeAges(nil, elapsed)
 }

@@ -214,10 +214,15 @@ func (c *Cache) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv
 	request := &peerpb.Request{Method: peerpb.Request_CHANGE_METADATA, Data: codec.MustMarshal(command)}
 	deadline := c.loop.Now() + metadataChangeTimeout
 	c.callMetadataLeader(request, metadataChangeTimeout, func(failure *fairlogv1.Failure) {
-		if deletion := command.GetDeleteTenant(); deletion != nil && failure == nil {
-			c.waitForDeletion(deletion.Name, deadline, done)
-		} else {
+		switch {
+		case failure != nil:
 			done(failure)
+		case command.GetDeleteTenant() != nil:
+			c.waitForDeletion(command.GetDeleteTenant().Name, deadline, done)
+		case affectsRetention(command.GetUpdateTenant()) && c.state.HasFormatVersion(metadata.FormatVersion3):
+			c.waitForSettings(command.GetUpdateTenant().Name, deadline, done)
+		default:
+			done(nil)
 		}
 	})
 }

@@ -20,11 +20,11 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
 		n.copies.ServeFetch(callerID, request, respond)
 	default:
-		n.handleLeaderRequest(request, respond)
+		n.handleLeaderRequest(callerID, request, respond)
 	}
 }
 
-func (n *Node) handleLeaderRequest(request *peerpb.Request, respond peers.Responder) {
+func (n *Node) handleLeaderRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {
 	g := n.groupsByID[request.GroupId]
 	if g == nil || g.leadership == nil || g.leadership.transfer != nil {
 		respond(nil, n.RefuseAsNotLeader(request.GroupId))
@@ -35,6 +35,8 @@ func (n *Node) handleLeaderRequest(request *peerpb.Request, respond peers.Respon
 		n.metadataCache.ServeVersion(g.leadership, respond)
 	case peerpb.Request_CHANGE_METADATA:
 		n.metadataCache.ServeChange(g.leadership, request, respond)
+	case peerpb.Request_COMMIT_METADATA:
+		n.metadataCache.ServeCommit(g.leadership, callerID, request, respond)
 	case peerpb.Request_PREPARE_MOVE:
 		g.leadership.servePrepareMove(request, respond)
 	default:

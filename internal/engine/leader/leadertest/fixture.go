@@ -100,15 +100,27 @@ func (f *Fixture) ChangeMetadata(command *metadatapb.Command) {
 // Commit runs the loop, commits every proposal and confirms every read round, until none remains.
 func (f *Fixture) Commit() {
 	for f.Loop.RunUntilIdle(); len(f.unapplied) > 0 || f.confirmedRound < f.startedRound; f.Loop.RunUntilIdle() {
-		entries := f.unapplied
-		f.unapplied, f.confirmedRound = nil, f.startedRound
-		for _, entry := range entries {
-			f.appliedIndex++
-			entry.Buffer.Fill()
-			f.State.Apply(&f.indexes, f.appliedIndex, 1, entry.Data, entry.Decoded.(*groupstate.Scan), f.store.WAL.Append(entry.Data))
-			f.Term.HandleApplied(f.appliedIndex)
-		}
+		f.confirmedRound = f.startedRound
+		f.ApplyProposals()
 	}
+}
+
+// ApplyProposals commits the entries that have been proposed, without running the loop.
+func (f *Fixture) ApplyProposals() {
+	entries := f.unapplied
+	f.unapplied = nil
+	for _, entry := range entries {
+		f.appliedIndex++
+		entry.Buffer.Fill()
+		f.State.Apply(&f.indexes, f.appliedIndex, 1, entry.Data, entry.Decoded.(*groupstate.Scan), f.store.WAL.Append(entry.Data))
+		f.Term.HandleApplied(f.appliedIndex)
+	}
+}
+
+// ConfirmReadRounds releases the barriers of the rounds that have started, without running the loop.
+func (f *Fixture) ConfirmReadRounds() {
+	f.confirmedRound = f.startedRound
+	f.Set.RunRound(f.Loop.Now())
 }
 
 // ReadUncommitted returns the concatenated payloads of the entries that Commit would apply first.

@@ -45,6 +45,8 @@ const (
 	Request_PING Request_Method = 110
 	// Asks any node for its load, and for the tenants that could move if lists_tenants is set.
 	Request_GET_LOAD Request_Method = 111
+	// Asks the leader of group_id for an entry after which no leader acts on metadata older than version. Needs format version 3.
+	Request_COMMIT_METADATA Request_Method = 8
 )
 
 // Enum value maps for Request_Method.
@@ -60,6 +62,7 @@ var (
 		7:   "FETCH_CHUNKS",
 		110: "PING",
 		111: "GET_LOAD",
+		8:   "COMMIT_METADATA",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -72,6 +75,7 @@ var (
 		"FETCH_CHUNKS":         7,
 		"PING":                 110,
 		"GET_LOAD":             111,
+		"COMMIT_METADATA":      8,
 	}
 )
 
@@ -1317,7 +1321,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xfb\x04\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x90\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1337,7 +1341,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\ttenant_id\x18\f \x01(\x04R\btenantId\x12\x17\n" +
 	"\aboot_id\x18\r \x01(\x04R\x06bootId\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xc0\x01\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xd5\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1349,7 +1353,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"FETCH_KEYS\x10\x06\x12\x10\n" +
 	"\fFETCH_CHUNKS\x10\a\x12\b\n" +
 	"\x04PING\x10n\x12\f\n" +
-	"\bGET_LOAD\x10o\"\xbc\x03\n" +
+	"\bGET_LOAD\x10o\x12\x13\n" +
+	"\x0fCOMMIT_METADATA\x10\b\"\xbc\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
