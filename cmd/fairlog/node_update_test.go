@@ -27,5 +27,5 @@ func TestNodeAtNewAddressesIsNamedAndUpdated(t *testing.T) {
 	stopAppends()
 
 	c.checkCommand("cluster update --point-capacity 100MB --latency-target 35ms", "", 0, "")
-	c.waitForOutput("status", "format version 2, point capacity 100 MB/s, latency target 35 ms")
+	c.waitForOutput("status", "format version 3, point capacity 100 MB/s, latency target 35 ms")
 }

@@ -26,7 +26,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // getFormatVersion returns the version in which the file with magic is written. Each reads all earlier versions.
 func getFormatVersion(magic string) uint32 {
 	if magic == bootsMagic {
-		return 2 // An epoch can start inside a segment, which a reader of version 1 would take for damage.
+		// Every start writes this file, so its version keeps earlier programs from replaying commands that they do not know.
+		return 3
 	}
 	return 1
 }

@@ -71,9 +71,11 @@ type NodeReport struct {
 	// Unset if neither the node nor the cluster has an archive.
 	Archive *ArchiveReport `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Set by the leader of the metadata group.
-	BalancePlan   *BalancePlan `protobuf:"bytes,110,opt,name=balance_plan,json=balancePlan,proto3" json:"balance_plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BalancePlan *BalancePlan `protobuf:"bytes,110,opt,name=balance_plan,json=balancePlan,proto3" json:"balance_plan,omitempty"`
+	// Unset if max_format_version is below 3.
+	MetadataChecksum *MetadataChecksum `protobuf:"bytes,120,opt,name=metadata_checksum,json=metadataChecksum,proto3" json:"metadata_checksum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -316,6 +318,66 @@ func (x *NodeReport) GetBalancePlan() *BalancePlan {
 	return nil
 }
 
+func (x *NodeReport) GetMetadataChecksum() *MetadataChecksum {
+	if x != nil {
+		return x.MetadataChecksum
+	}
+	return nil
+}
+
+// MetadataChecksum identifies a node's copy of the metadata. Copies with equal versions must have equal values.
+type MetadataChecksum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Value         uint64                 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetadataChecksum) Reset() {
+	*x = MetadataChecksum{}
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataChecksum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataChecksum) ProtoMessage() {}
+
+func (x *MetadataChecksum) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataChecksum.ProtoReflect.Descriptor instead.
+func (*MetadataChecksum) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MetadataChecksum) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MetadataChecksum) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // BalancePlan is the last measurement of the nodes' loads, with the moves that would even them out.
 type BalancePlan struct {
 	state protoimpl.MessageState  `protogen:"open.v1"`
@@ -328,7 +390,7 @@ type BalancePlan struct {
 
 func (x *BalancePlan) Reset() {
 	*x = BalancePlan{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +402,7 @@ func (x *BalancePlan) String() string {
 func (*BalancePlan) ProtoMessage() {}
 
 func (x *BalancePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +415,7 @@ func (x *BalancePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalancePlan.ProtoReflect.Descriptor instead.
 func (*BalancePlan) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BalancePlan) GetNodes() []*BalancePlan_NodeLoad {
@@ -385,7 +447,7 @@ type TenantMove struct {
 
 func (x *TenantMove) Reset() {
 	*x = TenantMove{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +459,7 @@ func (x *TenantMove) String() string {
 func (*TenantMove) ProtoMessage() {}
 
 func (x *TenantMove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +472,7 @@ func (x *TenantMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantMove.ProtoReflect.Descriptor instead.
 func (*TenantMove) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TenantMove) GetTenant() string {
@@ -463,7 +525,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +537,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +550,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PoolReport) GetName() string {
@@ -532,7 +594,7 @@ type TenantCounts struct {
 
 func (x *TenantCounts) Reset() {
 	*x = TenantCounts{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +606,7 @@ func (x *TenantCounts) String() string {
 func (*TenantCounts) ProtoMessage() {}
 
 func (x *TenantCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +619,7 @@ func (x *TenantCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantCounts.ProtoReflect.Descriptor instead.
 func (*TenantCounts) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TenantCounts) GetTotal() uint32 {
@@ -603,7 +665,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +677,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +690,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -678,7 +740,7 @@ type ExpiringToken struct {
 
 func (x *ExpiringToken) Reset() {
 	*x = ExpiringToken{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +752,7 @@ func (x *ExpiringToken) String() string {
 func (*ExpiringToken) ProtoMessage() {}
 
 func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +765,7 @@ func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringToken.ProtoReflect.Descriptor instead.
 func (*ExpiringToken) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpiringToken) GetTokenId() string {
@@ -759,7 +821,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +833,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +846,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskReport) GetSlow() bool {
@@ -924,7 +986,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +998,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1011,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProcessReport) GetCpuSeconds() float64 {
@@ -1033,7 +1095,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1107,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1120,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaReport) GetGroupId() uint32 {
@@ -1159,7 +1221,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1233,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1246,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProgressReport) GetNodeId() uint32 {
@@ -1236,7 +1298,7 @@ type WindowReport struct {
 
 func (x *WindowReport) Reset() {
 	*x = WindowReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1310,7 @@ func (x *WindowReport) String() string {
 func (*WindowReport) ProtoMessage() {}
 
 func (x *WindowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1323,7 @@ func (x *WindowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowReport.ProtoReflect.Descriptor instead.
 func (*WindowReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WindowReport) GetNodeId() uint32 {
@@ -1338,7 +1400,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1412,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1425,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -1488,7 +1550,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1562,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1575,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1580,7 +1642,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1654,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1667,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1658,7 +1720,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1732,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1745,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 type GetStatusResponse struct {
@@ -1710,7 +1772,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1784,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1797,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
@@ -1828,7 +1890,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1902,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1915,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Problem) GetKind() string {
@@ -1885,7 +1947,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1959,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1972,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 // NodeLoad is a sum over the node's replicas.
@@ -1929,7 +1991,7 @@ type BalancePlan_NodeLoad struct {
 
 func (x *BalancePlan_NodeLoad) Reset() {
 	*x = BalancePlan_NodeLoad{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2003,7 @@ func (x *BalancePlan_NodeLoad) String() string {
 func (*BalancePlan_NodeLoad) ProtoMessage() {}
 
 func (x *BalancePlan_NodeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[20]
+	mi := &file_api_fairlog_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2016,7 @@ func (x *BalancePlan_NodeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalancePlan_NodeLoad.ProtoReflect.Descriptor instead.
 func (*BalancePlan_NodeLoad) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *BalancePlan_NodeLoad) GetNodeId() uint32 {
@@ -1990,7 +2052,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf1\v\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -2025,10 +2087,14 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fexpiring_tokens\x18$ \x03(\v2\x19.fairlog.v1.ExpiringTokenR\x0eexpiringTokens\x12,\n" +
 	"\x12clock_skew_seconds\x182 \x01(\x01R\x10clockSkewSeconds\x123\n" +
 	"\aarchive\x18( \x01(\v2\x19.fairlog.v1.ArchiveReportR\aarchive\x12:\n" +
-	"\fbalance_plan\x18n \x01(\v2\x17.fairlog.v1.BalancePlanR\vbalancePlan\x1a@\n" +
+	"\fbalance_plan\x18n \x01(\v2\x17.fairlog.v1.BalancePlanR\vbalancePlan\x12I\n" +
+	"\x11metadata_checksum\x18x \x01(\v2\x1c.fairlog.v1.MetadataChecksumR\x10metadataChecksum\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xed\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"B\n" +
+	"\x10MetadataChecksum\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value\"\xed\x01\n" +
 	"\vBalancePlan\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .fairlog.v1.BalancePlan.NodeLoadR\x05nodes\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.fairlog.v1.TenantMoveR\x05moves\x1ax\n" +
@@ -2205,66 +2271,68 @@ func file_api_fairlog_v1_status_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_status_proto_rawDescData
 }
 
-var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_fairlog_v1_status_proto_goTypes = []any{
 	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
-	(*BalancePlan)(nil),           // 1: fairlog.v1.BalancePlan
-	(*TenantMove)(nil),            // 2: fairlog.v1.TenantMove
-	(*PoolReport)(nil),            // 3: fairlog.v1.PoolReport
-	(*TenantCounts)(nil),          // 4: fairlog.v1.TenantCounts
-	(*LatencyHistogram)(nil),      // 5: fairlog.v1.LatencyHistogram
-	(*ExpiringToken)(nil),         // 6: fairlog.v1.ExpiringToken
-	(*DiskReport)(nil),            // 7: fairlog.v1.DiskReport
-	(*ProcessReport)(nil),         // 8: fairlog.v1.ProcessReport
-	(*ReplicaReport)(nil),         // 9: fairlog.v1.ReplicaReport
-	(*ProgressReport)(nil),        // 10: fairlog.v1.ProgressReport
-	(*WindowReport)(nil),          // 11: fairlog.v1.WindowReport
-	(*TenantUsage)(nil),           // 12: fairlog.v1.TenantUsage
-	(*NodeStatus)(nil),            // 13: fairlog.v1.NodeStatus
-	(*GroupStatus)(nil),           // 14: fairlog.v1.GroupStatus
-	(*GetStatusRequest)(nil),      // 15: fairlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 16: fairlog.v1.GetStatusResponse
-	(*Problem)(nil),               // 17: fairlog.v1.Problem
-	(*GetNodeReportRequest)(nil),  // 18: fairlog.v1.GetNodeReportRequest
-	nil,                           // 19: fairlog.v1.NodeReport.RefusalCountsEntry
-	(*BalancePlan_NodeLoad)(nil),  // 20: fairlog.v1.BalancePlan.NodeLoad
-	nil,                           // 21: fairlog.v1.TenantUsage.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*ArchiveReport)(nil),         // 23: fairlog.v1.ArchiveReport
+	(*MetadataChecksum)(nil),      // 1: fairlog.v1.MetadataChecksum
+	(*BalancePlan)(nil),           // 2: fairlog.v1.BalancePlan
+	(*TenantMove)(nil),            // 3: fairlog.v1.TenantMove
+	(*PoolReport)(nil),            // 4: fairlog.v1.PoolReport
+	(*TenantCounts)(nil),          // 5: fairlog.v1.TenantCounts
+	(*LatencyHistogram)(nil),      // 6: fairlog.v1.LatencyHistogram
+	(*ExpiringToken)(nil),         // 7: fairlog.v1.ExpiringToken
+	(*DiskReport)(nil),            // 8: fairlog.v1.DiskReport
+	(*ProcessReport)(nil),         // 9: fairlog.v1.ProcessReport
+	(*ReplicaReport)(nil),         // 10: fairlog.v1.ReplicaReport
+	(*ProgressReport)(nil),        // 11: fairlog.v1.ProgressReport
+	(*WindowReport)(nil),          // 12: fairlog.v1.WindowReport
+	(*TenantUsage)(nil),           // 13: fairlog.v1.TenantUsage
+	(*NodeStatus)(nil),            // 14: fairlog.v1.NodeStatus
+	(*GroupStatus)(nil),           // 15: fairlog.v1.GroupStatus
+	(*GetStatusRequest)(nil),      // 16: fairlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 17: fairlog.v1.GetStatusResponse
+	(*Problem)(nil),               // 18: fairlog.v1.Problem
+	(*GetNodeReportRequest)(nil),  // 19: fairlog.v1.GetNodeReportRequest
+	nil,                           // 20: fairlog.v1.NodeReport.RefusalCountsEntry
+	(*BalancePlan_NodeLoad)(nil),  // 21: fairlog.v1.BalancePlan.NodeLoad
+	nil,                           // 22: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*ArchiveReport)(nil),         // 24: fairlog.v1.ArchiveReport
 }
 var file_api_fairlog_v1_status_proto_depIdxs = []int32{
-	7,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
-	9,  // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
-	11, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
-	12, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
-	19, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
-	8,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
-	3,  // 6: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
-	17, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
-	4,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
-	5,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	5,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	22, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	6,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	23, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
-	1,  // 14: fairlog.v1.NodeReport.balance_plan:type_name -> fairlog.v1.BalancePlan
-	20, // 15: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
-	2,  // 16: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
-	22, // 17: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	10, // 18: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	21, // 19: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 20: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	13, // 21: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	14, // 22: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	14, // 23: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	17, // 24: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	1,  // 25: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
-	2,  // 26: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
+	10, // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
+	12, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
+	13, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
+	20, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
+	9,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
+	4,  // 6: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
+	18, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
+	5,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
+	6,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	6,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	23, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	7,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
+	24, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
+	2,  // 14: fairlog.v1.NodeReport.balance_plan:type_name -> fairlog.v1.BalancePlan
+	1,  // 15: fairlog.v1.NodeReport.metadata_checksum:type_name -> fairlog.v1.MetadataChecksum
+	21, // 16: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
+	3,  // 17: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
+	23, // 18: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	11, // 19: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	22, // 20: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 21: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	14, // 22: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	15, // 23: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	15, // 24: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	18, // 25: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	2,  // 26: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
+	3,  // 27: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_status_proto_init() }
@@ -2279,7 +2347,7 @@ func file_api_fairlog_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_status_proto_rawDesc), len(file_api_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,16 +52,16 @@ func (g *Gate) GetLineage() []byte { return g.GetIntroduction()[1:] }
 
 // CheckPeer implements transport.Gate. It adds an admitted peer's lineage to this node's.
 func (g *Gate) CheckPeer(nodeID uint32, introduction []byte) error {
-	formatVersion, other := metadata.FormatVersion1, lineage{specKey: version1Spec}
+	other := lineage{specKey: version1Spec}
 	if introduction != nil {
 		reader := codec.NewReader(introduction)
-		if formatVersion, other = uint32(reader.ReadUvarint()), decodeLineage(&reader); reader.Err() != nil {
+		reader.ReadUvarint()
+		if other = decodeLineage(&reader); reader.Err() != nil {
 			return fmt.Errorf("decode the introduction of node %d: %w", nodeID, reader.Err())
 		}
 	}
-	if required := g.state.GetFormatVersion(); formatVersion < required {
-		return fmt.Errorf("node %d supports only format version %d, and the cluster has version %d: upgrade its program",
-			nodeID, formatVersion, required)
+	if err := g.CheckFormatVersion(nodeID, introduction); err != nil {
+		return err
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -72,6 +72,16 @@ func (g *Gate) CheckPeer(nodeID uint32, introduction []byte) error {
 	}
 	delete(g.foreignIDs, nodeID)
 	g.mergeLineage(other)
+	return nil
+}
+
+// CheckFormatVersion implements transport.Gate.
+func (g *Gate) CheckFormatVersion(nodeID uint32, introduction []byte) error {
+	reader := codec.NewReader(introduction)
+	if supported, required := max(uint32(reader.ReadUvarint()), metadata.FormatVersion1), g.state.GetFormatVersion(); supported < required {
+		return fmt.Errorf("node %d supports only format version %d, and the cluster has version %d: upgrade its program",
+			nodeID, supported, required)
+	}
 	return nil
 }
 

@@ -112,11 +112,14 @@ func (s *State) invalidateDeletedEndOffsets(groupID uint32) {
 
 // RefuseAmbiguousOffset returns the failure for an offset up to tenant's ambiguous_end_offset that has no log_epoch.
 func RefuseAmbiguousOffset(tenant *metadatapb.Tenant, offset uint64) *fairlogv1.Failure {
-	logEpoch := GetLogEpoch(tenant)
+	logEpoch, verb := GetLogEpoch(tenant), "was"
+	if tenant.AmbiguousEndOffset == unknownEndOffset {
+		verb = "may have been"
+	}
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_POSITION_DISCARDED,
-		"offset %d is ambiguous without a log_epoch: tenant %q was deleted and created again. If the offset was obtained "+
+		"offset %d is ambiguous without a log_epoch: tenant %q %s deleted and created again. If the offset was obtained "+
 			"after that, send tenant_id %d and log_epoch %d (--log-epoch); otherwise start again at offset 0",
-		offset, tenant.Name, tenant.Id, logEpoch)
+		offset, tenant.Name, verb, tenant.Id, logEpoch)
 	failure.LogEpoch = logEpoch
 	return failure
 }

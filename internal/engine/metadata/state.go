@@ -37,6 +37,7 @@ type State struct {
 	formatVersion     atomic.Uint32 // As in metadatapb.Cluster.
 	latencyTargetNs   atomic.Int64  // As in metadatapb.Cluster.
 	isBalancingPaused atomic.Bool
+	checksum          atomic.Pointer[Checksum] // Cache of ComputeChecksum.
 
 	mutex              sync.RWMutex
 	nextID             uint64
@@ -121,7 +122,9 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 }
 
 // Apply executes the command at Raft index version. A refused command changes only the version.
+// Apply may modify command.
 func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Failure {
+	s.clearUnsupportedFields(command)
 	failure := ValidateCommand(command)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -252,6 +252,8 @@ func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failur
 	layout := s.buildLayout()
 	if node.DiskId == 0 && node.Lifecycle == metadatapb.Node_ACTIVE {
 		layout.FillNode(node.Id)
+	} else if node.DiskId == LostDiskID && s.HasFormatVersion(FormatVersion3) {
+		layout.SpreadGroups()
 	}
 	s.setGroups(s.buildGroups(layout))
 	return nil
@@ -274,6 +276,18 @@ func (s *State) settleGroup(request *metadatapb.SettleGroup) *fairlogv1.Failure 
 		DesiredReplicas: group.DesiredReplicas, MemberReplicas: group.DesiredReplicas,
 	}
 	s.topologyVersion.Add(1)
+	return nil
+}
+
+// CheckGroupAddition refuses new groups while a recovery has given up the disk of an active node, since they could
+// get too few replicas or zones. It is no part of Apply, whose results must not change.
+func (s *State) CheckGroupAddition() *fairlogv1.Failure {
+	for _, node := range s.GetNodes() {
+		if node.DiskId == LostDiskID && node.Lifecycle == metadatapb.Node_ACTIVE {
+			return newPreconditionFailure("node %d has lost its disk, so new groups could get too few replicas: "+
+				"start it on an empty directory, or remove it", node.Id)
+		}
+	}
 	return nil
 }
 

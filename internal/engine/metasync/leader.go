@@ -47,6 +47,8 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 		failure = c.checkRegistration(l, registration.NodeId)
 	} else if failure == nil && command.GetAddNode() != nil {
 		failure = l.CheckNodeAddition()
+	} else if failure == nil && command.GetAddGroups() != nil {
+		failure = c.state.CheckGroupAddition()
 	}
 	if failure != nil {
 		respond(nil, failure)

@@ -163,6 +163,9 @@ func TestVersion1DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/versi
 
 func TestVersion2DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-2") }
 
+// The release 77f9a9b wrote this one. An earlier commit of format version 2 wrote the previous one.
+func TestReleasedVersion2DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-2-77f9a9b") }
+
 func TestNewDirectoryOpens(t *testing.T) {
 	directory := *fixtureOutput
 	if directory == "" {

@@ -9,28 +9,29 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 )
 
-// raiseFormatVersionIfSupported makes the metadata leader raise the cluster's format version once
-// every registered node is running a program that supports it.
+// raiseFormatVersionIfSupported makes the metadata leader raise the cluster's format version to
+// the highest one that the programs of all registered nodes support.
 func (n *Node) raiseFormatVersionIfSupported(now time.Duration) {
 	isLeader := n.GetLeader(metadata.GroupID) == n.id
 	if !isLeader || n.membership.isRaisingFormat || n.metadata.HasFormatVersion(metadata.MaxFormatVersion) {
 		return
 	}
 	request := &metadatapb.RaiseFormatVersion{FormatVersion: metadata.MaxFormatVersion}
-	isSupportedByAll := true
 	for _, record := range n.metadata.GetNodes() {
 		if !metadata.IsRegistered(record) {
 			continue
 		}
-		p := n.getPeer(record.Id)
-		isSupported := p.IsHeard(now, peers.ContactTimeout) && p.Status.MaxFormatVersion >= request.FormatVersion
-		if p != n.self && !isSupported {
-			isSupportedByAll = false
+		switch p := n.getPeer(record.Id); {
+		case p == n.self:
+		case p.IsHeard(now, peers.ContactTimeout):
+			request.FormatVersion = min(request.FormatVersion, p.Status.MaxFormatVersion)
+		default:
+			request.FormatVersion = 0
 			n.peers.SendStatus(p, true) // An idle node that shares no group with this one sends no status by itself.
 		}
 		request.NodeIds = append(request.NodeIds, record.Id)
 	}
-	if !isSupportedByAll {
+	if n.metadata.HasFormatVersion(request.FormatVersion) {
 		return
 	}
 	n.membership.isRaisingFormat = true

@@ -42,7 +42,7 @@ func (l *Layout) DrainNode(nodeID uint32) error {
 // therefore still do so after each has gained a node, and the added nodes form a cell.
 func (l *Layout) FillNode(nodeID uint32) {
 	zone := l.getZone(nodeID)
-	replicaCount := l.improveSpread(nodeID, zone)
+	replicaCount := l.improveSpread(nodeID, zone, false)
 	donors := l.listZoneHolders(zone, nodeID)
 	cells := l.listCells(zone)
 	for _, donor := range donors {
@@ -68,15 +68,25 @@ func (l *Layout) FillNode(nodeID uint32) {
 	}
 }
 
+// SpreadGroups completes the groups that lack a replica or a zone which an eligible node can provide.
+func (l *Layout) SpreadGroups() {
+	for _, isNewZoneRequired := range []bool{true, false} {
+		for _, h := range l.listHolders() {
+			l.improveSpread(h.ID, h.Zone, isNewZoneRequired)
+		}
+	}
+}
+
 func (l *Layout) listZoneHolders(zone string, exceptNodeID uint32) []*holder {
 	return slices.DeleteFunc(l.listHolders(), func(h *holder) bool { return h.Zone != zone || h.ID == exceptNodeID })
 }
 
 // improveSpread returns the number of data groups that nodeID joined.
-func (l *Layout) improveSpread(nodeID uint32, zone string) (joinedCount int) {
+func (l *Layout) improveSpread(nodeID uint32, zone string, isNewZoneRequired bool) (joinedCount int) {
 	for groupID := range l.Groups {
 		group := &l.Groups[groupID]
-		if !group.canReceive(nodeID) {
+		hasZone := func(memberID uint32) bool { return l.getZone(memberID) == zone }
+		if !group.canReceive(nodeID) || isNewZoneRequired && slices.ContainsFunc(group.Nodes, hasZone) {
 			continue
 		}
 		if len(group.Nodes) < ReplicaCount {

@@ -27,7 +27,7 @@ type testNode struct {
 	address string
 	onFrame func(nodeID uint32, frame []byte) // Replaces the recording of frames. Set on the loop.
 	// isForeign makes every other test node refuse this one.
-	isForeign atomic.Bool
+	isForeign, hasRaisedVersion atomic.Bool
 
 	mutex       sync.Mutex
 	frames      [][]byte
@@ -88,6 +88,13 @@ func (n *testNode) GetIntroduction() []byte { return strconv.AppendBool(nil, n.i
 func (n *testNode) CheckPeer(nodeID uint32, introduction []byte) error {
 	if string(introduction) == "true" {
 		return fmt.Errorf("node %d is foreign", nodeID)
+	}
+	return n.CheckFormatVersion(nodeID, introduction)
+}
+
+func (n *testNode) CheckFormatVersion(nodeID uint32, _ []byte) error {
+	if n.hasRaisedVersion.Load() {
+		return fmt.Errorf("node %d is outdated", nodeID)
 	}
 	return nil
 }

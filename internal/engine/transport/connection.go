@@ -18,7 +18,9 @@ type connection struct {
 	wasUsed atomic.Bool
 
 	processID uint64 // Of the peer; 0 if it has format version 1.
-	liveness  liveness
+	// introduction is the peer's first one; nil if it has format version 1.
+	introduction []byte
+	liveness     liveness
 	// sentIntroduction is protected by TCP.mutex once the connection has started.
 	sentIntroduction []byte
 

@@ -46,10 +46,7 @@ func (t *TCP) monitorConnection(c *connection) {
 	if t.getPeer(nodeID).needsProbe() {
 		t.startProbe(nodeID)
 	}
-	if c.processID == 0 {
-		if err := t.gate.CheckPeer(nodeID, nil); err != nil {
-			c.closeWithCause(err)
-		}
+	if t.closeIfOutdated(c) || c.processID == 0 {
 		return
 	}
 	if c.liveness.isReading.Load() && c.liveness.silentPeriods.Add(1) > maxSilentPeriods {

@@ -130,6 +130,18 @@ func TestSecondProcessWithNodeIDIsRefused(t *testing.T) {
 	}
 }
 
+func TestRaisedFormatVersionExcludesAConnectedPeer(t *testing.T) {
+	t.Parallel()
+	first, second := startPair(t)
+	sendUntilReceived(t, first, second, Control, "before")
+	second.hasRaisedVersion.Store(true)
+	first.sendText(second.id, Control, "after")
+	second.waitUntil(t, "the close", func() bool { return !second.GetPeerState(first.id).IsConnected })
+	if slices.ContainsFunc(second.waitForFrames(t, 0), func(frame []byte) bool { return string(frame) == "after" }) {
+		t.Fatal("a frame that followed the raise was delivered")
+	}
+}
+
 func TestGateRefusesChangedIntroduction(t *testing.T) {
 	t.Parallel()
 	first, second := startPair(t)

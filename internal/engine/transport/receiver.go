@@ -113,7 +113,7 @@ func (r *receiver) deliverFrames() {
 	r.delivering, r.frames, r.queuedBytes = r.frames, r.delivering[:0], 0
 	r.mutex.Unlock()
 	notifyChannel(r.delivered)
-	if r.transport.canDeliver(r.nodeID) {
+	if r.transport.canDeliver(r.nodeID) && !r.transport.closeIfOutdated(r.connection) {
 		for _, frame := range r.delivering {
 			r.transport.handler.HandleFrame(r.nodeID, frame)
 		}

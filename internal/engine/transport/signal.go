@@ -71,6 +71,15 @@ func (t *TCP) checkPeer(nodeID uint32, introduction []byte) error {
 	return nil
 }
 
+// closeIfOutdated closes c, and reports true, if its peer lacks the cluster's format version.
+func (t *TCP) closeIfOutdated(c *connection) bool {
+	err := t.gate.CheckFormatVersion(c.link.nodeID, c.introduction)
+	if err != nil {
+		c.closeWithCause(err)
+	}
+	return err != nil
+}
+
 func newBusyError(nodeID uint32) error {
 	return fmt.Errorf("another process with the ID of node %d is still connected", nodeID)
 }
@@ -106,7 +115,7 @@ func (c *connection) readGreeting() (introduction []byte, err error) {
 	if firstKind != signalProcessID || len(processID) != 8 || secondKind != signalIntroduction {
 		return nil, newProtocolError("the handshake has signals of kinds %d and %d, expected a process ID and an introduction", firstKind, secondKind)
 	}
-	c.processID = binary.LittleEndian.Uint64(processID)
+	c.processID, c.introduction = binary.LittleEndian.Uint64(processID), introduction
 	return introduction, nil
 }
 

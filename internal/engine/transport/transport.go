@@ -65,8 +65,11 @@ type Gate interface {
 	// GetIntroduction returns what peers pass to CheckPeer. It is not empty, and nobody modifies it.
 	GetIntroduction() []byte
 	// CheckPeer is called before a connection carries a frame, and again when the peer's introduction changes.
-	// For a peer of format version 1, introduction is nil and the call is repeated periodically.
+	// For a peer of format version 1, introduction is nil.
 	CheckPeer(nodeID uint32, introduction []byte) error
+	// CheckFormatVersion is the part of CheckPeer whose result can change for one introduction. It is called
+	// periodically, and on the loop before each delivery, so no frame follows the raise that excludes its sender.
+	CheckFormatVersion(nodeID uint32, introduction []byte) error
 }
 
 // Handler receives events on the event loop. It must tolerate lost, repeated and reordered frames.

@@ -36,7 +36,11 @@ func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlog
 	rankingContext, cancel := context.WithTimeout(ctx, rankingTimeout)
 	defer cancel()
 	_ = s.runEngine(rankingContext, func(done func(*fairlogv1.Failure)) { s.engine.RankTenants(func() { done(nil) }) })
-	return s.getReportWithLastRanking(ctx)
+	report, failure := s.getReportWithLastRanking(ctx)
+	if failure == nil {
+		report.MetadataChecksum = describeChecksum(s.metadata)
+	}
+	return report, failure
 }
 
 func (s *Server) getReportWithLastRanking(ctx context.Context) (*fairlogv1.NodeReport, *fairlogv1.Failure) {

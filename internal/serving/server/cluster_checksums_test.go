@@ -1,0 +1,33 @@
+package server
+
+import (
+	"strings"
+	"testing"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+func TestStatusNamesNodesWithDifferentMetadataAtOneVersion(t *testing.T) {
+	view := &clusterView{reports: map[uint32]*fairlogv1.NodeReport{}}
+	addNode := func(version uint64, hasHold bool) {
+		state, nodeID := metadata.NewState(), uint32(len(view.nodes)+1)
+		state.Restore(&metadatapb.Cluster{
+			Version: version, Term: uint64(nodeID), Groups: []*metadatapb.Group{{}, {Id: 1}},
+			Tenants: []*metadatapb.Tenant{{Id: 1, LogId: 2, Name: "a", GroupId: 1, Weight: 1, Hold: hasHold}},
+		})
+		view.nodes = append(view.nodes, &metadatapb.Node{Id: nodeID})
+		view.reports[nodeID] = &fairlogv1.NodeReport{MetadataChecksum: describeChecksum(state)}
+	}
+	addNode(5, true)
+	addNode(5, true)
+	addNode(4, false)
+	if actual := view.findMetadataProblems(); len(actual) > 0 {
+		t.Fatalf("problems = %v, expected none for a node that only lags", actual)
+	}
+	addNode(5, false)
+	if actual := view.findMetadataProblems(); len(actual) != 1 || !strings.Contains(actual[0].Message, "[[1 2] [4]]") {
+		t.Fatalf("problems = %v, expected one that separates node 4 from nodes 1 and 2", actual)
+	}
+}
