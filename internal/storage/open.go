@@ -156,9 +156,11 @@ func (s *Store) openWAL() (err error) {
 func (s *Store) openIndexes() (err error) {
 	logs, keys := s.options.Logs, s.options.Keys
 	logs.WAL, logs.Random, logs.Logger = s.WAL, s.options.Random, s.options.Logger
+	logs.OnNoSpace = s.releaseGeneralReserve
 	keys.IsSpaceReserved = s.isSpaceReserved
 	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
-	if s.Logs, err = logstore.Open(s.loop, s.pacer, s.directory.fs, s.directory.getPath(logsName), s.durable.logsManifest, logs); err != nil {
+	s.indexReads.FS = s.directory.fs
+	if s.Logs, err = logstore.Open(s.loop, s.pacer, &s.indexReads, s.directory.getPath(logsName), s.durable.logsManifest, logs); err != nil {
 		return err
 	}
 	for start, end := range s.WAL.IterateMissingRanges() {
@@ -166,7 +168,7 @@ func (s *Store) openIndexes() (err error) {
 			return fmt.Errorf("%w: the offset index refers to WAL positions between %d and %d, whose segments are missing", vfs.ErrCorrupt, start, end)
 		}
 	}
-	s.Keys, err = keyindex.Open(s.loop, s.pacer, s.directory.fs, s.directory.getPath(keysName), s.durable.keysManifest, keys)
+	s.Keys, err = keyindex.Open(s.loop, s.pacer, &s.indexReads, s.directory.getPath(keysName), s.durable.keysManifest, keys)
 	return err
 }
 

@@ -11,7 +11,7 @@ import (
 const (
 	restartReserve = iota // For Open, which records the boot.
 	trimReserve           // For the WAL flush and the checkpoint after a trim, which then free space.
-	generalReserve        // For any WAL flush or checkpoint.
+	generalReserve        // For any WAL flush or checkpoint, and a compaction that frees space.
 	reserveCount
 )
 
@@ -58,10 +58,16 @@ func (s *Store) loadReserves() error {
 	}
 	path, sizeBytes := s.directory.getPath(reserveNames[restartReserve]), s.getReserveTargets()[restartReserve]
 	for ; sizes[restartReserve] == 0 && sizeBytes > 0; sizeBytes = vfs.AlignDown(sizeBytes - sizeBytes/8) {
-		if err := vfs.AllocateFile(s.directory.fs, path, int64(sizeBytes)); err == nil {
+		err := vfs.AllocateFile(s.directory.fs, path, int64(sizeBytes))
+		if err == nil { // Without the sync, a power loss leaves the space to other programs. It can need space itself.
+			err = s.directory.fs.SyncDirectory(s.directory.path)
+		}
+		if err == nil {
 			sizes[restartReserve] = sizeBytes
-			return s.directory.fs.SyncDirectory(s.directory.path) // Otherwise a power loss leaves the space to other programs.
-		} else if !vfs.IsNoSpace(err) {
+		} else if vfs.IsNoSpace(err) {
+			err = s.directory.removeReserve(restartReserve)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -96,6 +102,13 @@ func (s *Store) releaseReserve() {
 		s.resizeReserve(generalReserve, 0)
 	case sizes[trimReserve] > 0 && s.Logs.CanFreeSpace():
 		s.resizeReserve(trimReserve, 0)
+	}
+}
+
+// releaseGeneralReserve frees space for a task of the offset index that returns more than it takes.
+func (s *Store) releaseGeneralReserve() {
+	if s.recordNoSpace(false); s.space.reserves.sizes[generalReserve] > 0 {
+		s.resizeReserve(generalReserve, 0)
 	}
 }
 

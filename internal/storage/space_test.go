@@ -154,6 +154,21 @@ func TestRestoredRestartReserveOutlastsAPowerLoss(t *testing.T) {
 	})
 }
 
+func TestStartSucceedsWhenTheRestartReserveWouldTakeTheLastBlock(t *testing.T) {
+	for freeBytes := int64(0); freeBytes <= 2*vfs.BlockBytes; freeBytes += 512 {
+		f := startFixture(t)
+		f.disk.SetCopyOnWrite(true)
+		f.loop.Advance(time.Second)
+		f.disk.Crash()
+		disktest.Check(f.directory.removeReserve(generalReserve))
+		disktest.Check(f.directory.removeReserve(trimReserve))
+		f.disk.SetCapacity(f.disk.GetUsedBytes() + freeBytes)
+		if err := f.openStore(-1); err != nil {
+			t.Errorf("start with %d free bytes: %v", freeBytes, err)
+		}
+	}
+}
+
 func TestEmptyRestartReserveIsAllocatedAtTheNextBoot(t *testing.T) {
 	f, path := startFixture(t), testDirectory+"/"+reserveNames[restartReserve]
 	f.loop.Advance(time.Second)

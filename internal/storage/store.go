@@ -89,6 +89,7 @@ type Store struct {
 	erasure     erasureState
 
 	scrubbedBytes uint64
+	indexReads    indexReadMonitor
 }
 
 // GetPacer returns the budget for background I/O on this disk.
@@ -145,6 +146,7 @@ func (s *Store) runTick() {
 	}
 	s.refreshSpace()
 	s.advanceErasure()
+	s.checkFailedRead()
 	s.startCheckpointIfDue()
 	s.loop.After(min(maxTickInterval, s.options.CheckpointInterval/4), s.runTick)
 }

@@ -15,13 +15,14 @@ func (n *Node) getRetention(logID uint64) (age time.Duration, sizeBytes uint64) 
 	return time.Duration(ageNs), sizeBytes
 }
 
-// publishRetention tells the log store which records are about to expire, so that it does not rewrite them.
+// publishRetention tells the log store which records are trimmed, and which are about to expire, so that it does not rewrite them.
 func (g *group) publishRetention() {
 	for _, logID := range g.state.ListLogIDs() {
 		if record := g.node.metadata.GetTenantByLog(logID); record != nil {
 			ageNs, sizeBytes := metadata.GetRetention(record)
 			g.node.store.Logs.SetRetention(logID, time.Duration(ageNs), sizeBytes)
 		}
+		g.node.store.Logs.SetStartBoundary(logID, g.state.Logs[logID].GetLocalStart())
 		if g.state.Logs[logID].Archive != nil {
 			g.node.store.Logs.SetEviction(logID, g.node.archiver.GetLocalAge())
 		}

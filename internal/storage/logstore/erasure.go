@@ -1,10 +1,8 @@
 package logstore
 
 import (
-	"cmp"
+	"errors"
 	"slices"
-
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
 )
 
 // UnknownLogID is the DroppedLog.ID that stands for the logs which were dropped under manifest version 1.
@@ -18,9 +16,7 @@ type DroppedLog struct {
 
 // erasure removes from the files all appends that were trimmed or dropped at its start.
 type erasure struct {
-	walPosition  uint64     // No table may refer to the WAL below it.
-	logs         []logState // At the start.
-	counters     counters
+	walPosition  uint64 // No table may refer to the WAL below it.
 	changeCount  uint64
 	isOverdue    bool
 	pendingFiles map[uint64]bool // Numbers of the data files that remain. Nil until the WAL has been left.
@@ -33,7 +29,7 @@ func (s *Store) ListDroppedLogs() []DroppedLog { return s.dropped }
 // The WAL's end must have passed walPosition.
 func (s *Store) StartErasure(walPosition uint64) {
 	s.closeRun()
-	s.erasure = &erasure{walPosition: walPosition, logs: s.snapshotLogs(), counters: s.counters, changeCount: s.changeCount}
+	s.erasure = &erasure{walPosition: walPosition, changeCount: s.changeCount}
 }
 
 // ForceErasure makes the erasure compact even appends that are about to expire, and even on a busy disk.
@@ -43,7 +39,7 @@ func (s *Store) ForceErasure() { s.erasure.isOverdue = true }
 func (s *Store) IsErased() bool {
 	isObsolete := func(id appendID) bool { return !s.isRetained(id) }
 	return s.erasure.pendingFiles != nil && !slices.ContainsFunc(s.tables.referenced, s.erasure.hasPendingFile) &&
-		!s.tables.isRemoving && !s.tables.hasFailedRemoval && !slices.ContainsFunc(s.repairs.patches, isObsolete)
+		!s.tables.isRemoving && s.tables.failedRemovalCount == 0 && !slices.ContainsFunc(s.repairs.patches, isObsolete)
 }
 
 // EndErasure ends the erasure, if there is one, and forgets the first erasedCount of ListDroppedLogs.
@@ -54,17 +50,6 @@ func (s *Store) EndErasure(erasedCount int) {
 
 func (e *erasure) hasPendingFile(t *table) bool {
 	return slices.ContainsFunc(t.dataFiles, func(file dataFile) bool { return e.pendingFiles[file.number] })
-}
-
-// findStartOffset returns the offset from which a log's appends must stay, or false if it was dropped.
-func (e *erasure) findStartOffset(incarnation uint64) (uint64, bool) {
-	index, found := slices.BinarySearchFunc(e.logs, incarnation, func(log logState, target uint64) int {
-		return cmp.Compare(log.incarnation, target)
-	})
-	if found {
-		return e.logs[index].startOffset, true
-	}
-	return 0, incarnation > e.counters.incarnation
 }
 
 // startZeroing starts the erasure's next maintenance task, and reports whether it has one now.
@@ -83,20 +68,19 @@ func (s *Store) startZeroing() bool {
 			e.pendingFiles[file.number] = true
 		}
 	}
-	index := slices.IndexFunc(s.tables.committed, func(t *table) bool { return e.hasPendingFile(t) && slices.Contains(s.tables.current, t) })
+	index := slices.IndexFunc(s.tables.committed, func(t *table) bool {
+		return e.hasPendingFile(t) && slices.Contains(s.tables.current, t) && !t.hasUnreadableGap && t.retryTime <= s.loop.Now()
+	})
 	if index < 0 {
 		return false
 	}
-	sources := s.acquireTables(s.tables.committed[index : index+1])
-	s.runSteps(pacer.Maintenance, newZeroing(s.directory, e, sources[0]), func(err error) {
-		if err == nil {
-			for _, file := range sources[0].dataFiles {
+	task := newZeroing(s.captureDurableView(), index)
+	s.runZeroing(task, func(err error) {
+		if task.source.hasUnreadableGap = errors.Is(err, errUnreadableGap); err == nil {
+			for _, file := range task.source.dataFiles {
 				delete(e.pendingFiles, file.number)
 			}
 		}
-		s.reportTaskError(err)
-		s.releaseTables(sources)
-		s.continueMaintenance(err)
 	})
 	return true
 }

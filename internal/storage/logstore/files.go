@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -31,6 +32,17 @@ const (
 	maxDataFileBytes  = 1<<dataOffsetBits - stepBytes
 	maxDataFileNumber = compactedFlag>>dataOffsetBits - 1
 )
+
+// errWriteFailed marks a failed write or fsync. Unless the disk is full, the store must stop.
+var errWriteFailed = errors.New("disk write failed")
+
+// wrapWriteError marks err, unless it is nil, as errWriteFailed of the operation that format describes.
+func wrapWriteError(err error, format string, arguments ...any) error {
+	if err == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // Those come from an open.
+		return err
+	}
+	return fmt.Errorf("%w: %s: %w", errWriteFailed, fmt.Sprintf(format, arguments...), err)
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -60,10 +72,7 @@ type storeDirectory struct {
 func (d storeDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
 
 func (d storeDirectory) syncNames() error {
-	if err := d.fs.SyncDirectory(d.path); err != nil {
-		return fmt.Errorf("fsync directory %q: %w", d.path, err)
-	}
-	return nil
+	return wrapWriteError(d.fs.SyncDirectory(d.path), "fsync directory %q", d.path)
 }
 
 // openListedFile opens a file that a manifest or table lists. Its absence is damage.
@@ -184,7 +193,7 @@ func (w *fileWriter) writeStep() error {
 	copiedBytes := copy(w.buffer[:size], w.pending)
 	clear(w.buffer[copiedBytes:size])
 	if _, err := w.file.WriteAt(w.buffer[:size], int64(w.writtenBytes)); err != nil {
-		return fmt.Errorf("write %q at offset %d: %w", path, w.writtenBytes, err)
+		return wrapWriteError(err, "write %q at offset %d", path, w.writtenBytes)
 	}
 	w.writtenBytes += uint64(size)
 	if w.pending = w.pending[copiedBytes:]; len(w.pending) < len(w.buffer) {
@@ -199,7 +208,7 @@ func (w *fileWriter) finishStep() (bool, error) {
 		return false, err
 	}
 	if err := w.file.Sync(); err != nil {
-		return false, fmt.Errorf("fsync %q: %w", w.directory.getPath(w.name), err)
+		return false, wrapWriteError(err, "fsync %q", w.directory.getPath(w.name))
 	}
 	return true, nil
 }

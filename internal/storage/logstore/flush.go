@@ -10,9 +10,10 @@ import (
 
 var errClosed = errors.New("offset index is closed")
 
-// NeedsFlush reports whether the entries that a Flush would release have reached their memory budget.
+// NeedsFlush reports whether the entries that a Flush would release have reached their memory budget,
+// or the disk is nearly full and a merge or compaction has replaced files.
 func (s *Store) NeedsFlush() bool {
-	return s.getUnflushedBytes()-s.flushingBytes >= s.options.MemtableBytes
+	return s.getUnflushedBytes()-s.flushingBytes >= s.options.MemtableBytes || s.maintenance.isSpaceLow && s.hasUncommittedOutput()
 }
 
 // IsFlushBehind reports whether the unflushed entries exceed twice their memory budget.
@@ -152,7 +153,7 @@ func (s *Store) installFlush(task *flushTask) {
 		s.replaceTables(&s.tables.uncertain, append(excludeTables(s.tables.uncertain, s.tables.flushed), s.tables.flushed...))
 	}
 	s.replaceTables(&s.tables.flushed, task.listed)
-	s.tables.hasFlushed = true
+	s.tables.hasFlushed, s.tables.flushedLogs = true, task.logs
 	s.replaceTables(&s.tables.current, task.applyChanges(s.tables.current, false))
 }
 
@@ -167,6 +168,10 @@ func (s *Store) CommitManifest() {
 	s.replaceTables(&s.tables.uncertain, nil)
 	s.removeObsoletePatches()
 	s.tables.hasFlushed, s.hasReleasedSegments, s.committedChangeCount = false, false, s.flushedChangeCount
+	s.tables.committedLogs, s.tables.flushedLogs = s.tables.flushedLogs, nil
+	if s.maintenance.isSpaceLow && s.maintenance.timerNumber != 0 {
+		s.planMaintenance()
+	}
 }
 
 func (s *Store) newTableWriter(sourceTables []*table, inputs []tableInput) *tableWriter {

@@ -138,6 +138,9 @@ func (i *Ingestion) Commit(isNeeded func() bool, done func(error)) {
 			s.discardFile(i.data)
 			s.discardFile(i.index.file)
 		}
+		if errors.Is(err, errWriteFailed) {
+			s.reportDamage(err)
+		}
 		done(err)
 	})
 }

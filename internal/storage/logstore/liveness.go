@@ -14,15 +14,17 @@ type tableSet struct {
 	committed  []*table // Listed by the durable manifest.
 	uncertain  []*table // Listed by earlier manifests that were not committed, and may be durable.
 	hasFlushed bool     // A Flush has succeeded since the last CommitManifest.
+	// The logs in the manifests of flushed and committed. They are immutable too.
+	flushedLogs, committedLogs []logState
 
 	referenced         []*table // Every table whose referenceCount is above 0.
 	dataFileReferences map[dataFile]int
 	dataFileBytes      uint64
 	liveRanges         []positionRange // The union of the walRanges of referenced, or nil if it is stale.
 
-	obsoleteFiles    []string
-	isRemoving       bool
-	hasFailedRemoval bool
+	obsoleteFiles      []string
+	isRemoving         bool
+	failedRemovalCount int // Of the files that wait for a retry.
 }
 
 // acquireTables adds a reference to each table, and returns tables.
@@ -106,7 +108,7 @@ func (s *Store) IsRangeLive(start, end uint64) bool {
 	return index < len(set.liveRanges) && set.liveRanges[index].start < end
 }
 
-// removeFile deletes a file in the background. If that fails, the next Open deletes it.
+// removeFile deletes a file in the background. If that fails, it tries again after the other files.
 func (s *Store) removeFile(name string) {
 	s.tables.obsoleteFiles = append(s.tables.obsoleteFiles, name)
 	s.startRemoval()
@@ -117,14 +119,19 @@ func (s *Store) startRemoval() {
 	if set.isRemoving || len(set.obsoleteFiles) == 0 || s.isClosed {
 		return
 	}
-	path := s.directory.getPath(set.obsoleteFiles[0])
+	name := set.obsoleteFiles[0]
 	set.obsoleteFiles, set.isRemoving = set.obsoleteFiles[1:], true
-	s.pacer.RemoveFile(s.directory.fs, path, func(err error) {
-		if err != nil {
-			set.hasFailedRemoval = true
-			s.options.Logger.Warn("cannot remove an obsolete file", "path", path, "error", err)
-		}
+	s.pacer.RemoveFile(s.directory.fs, s.directory.getPath(name), func(err error) {
 		set.isRemoving = false
+		if err != nil {
+			s.options.Logger.Warn("cannot remove an obsolete file; the removal will be retried", "path", s.directory.getPath(name), "error", err)
+			set.failedRemovalCount++
+			rules := s.makePolicy()
+			s.loop.After(rules.getSettleAge(), func() {
+				set.failedRemovalCount--
+				s.removeFile(name)
+			})
+		}
 		s.startRemoval()
 	})
 }
@@ -158,18 +165,19 @@ func (s *Store) removeUnlistedFiles() error {
 type liveOffsets struct {
 	logs    []logState // Sorted by incarnation.
 	offsets []uint64
+	known   []Boundary // The boundary at each offset, if it has that offset.
 }
 
 func newLiveOffsets(logs []logState) liveOffsets {
-	offsets := make([]uint64, len(logs))
+	offsets, known := make([]uint64, len(logs)), make([]Boundary, len(logs))
 	for index := range logs {
-		offsets[index] = logs[index].startOffset
+		offsets[index], known[index] = logs[index].startOffset, logs[index].knownStart
 	}
-	return liveOffsets{logs, offsets}
+	return liveOffsets{logs, offsets, known}
 }
 
-// visitTable calls visit for each section of t that has live appends from offset on.
-func (l liveOffsets) visitTable(t *table, visit func(log *logState, live *section, offset uint64)) {
+// visitTable calls visit for each section of t that has live appends, with their size. It returns their record count.
+func (l liveOffsets) visitTable(t *table, visit func(log *logState, live *section, liveBytes uint64)) (recordCount uint64) {
 	logIndex := 0
 	for sectionIndex := range t.sections {
 		current := &t.sections[sectionIndex]
@@ -177,10 +185,12 @@ func (l liveOffsets) visitTable(t *table, visit func(log *logState, live *sectio
 			logIndex++
 		}
 		if logIndex < len(l.logs) && l.logs[logIndex].incarnation == current.incarnation && current.end.Offset > l.offsets[logIndex] {
-			visit(&l.logs[logIndex], current, l.offsets[logIndex])
-			l.offsets[logIndex] = current.end.Offset
+			visit(&l.logs[logIndex], current, current.estimateBytesFrom(l.offsets[logIndex], l.known[logIndex]))
+			recordCount += current.end.Offset - max(current.start.Offset, l.offsets[logIndex])
+			l.offsets[logIndex], l.known[logIndex] = current.end.Offset, current.end
 		}
 	}
+	return recordCount
 }
 
 // findDeadTables returns the tables that have no live append.

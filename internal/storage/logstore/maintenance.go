@@ -20,6 +20,7 @@ type maintenanceState struct {
 	readPosition      uint64
 	timerNumber       uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
 	timerCount        uint64
+	outputChangeCount uint64 // Store.changeCount after the last merge or compaction.
 }
 
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
@@ -31,7 +32,12 @@ func (s *Store) makePolicy() policy {
 	return policy{
 		now: s.loop.UnixNano(), compactionAge: s.options.CompactionAge, segmentBytes: s.options.WAL.GetSegmentBytes(),
 		walEnd: s.options.WAL.GetEndPosition(), isDiskBusy: s.isDiskBusy(), isSpaceLow: s.maintenance.isSpaceLow,
+		loopTime: s.loop.Now(), isAwaitingFlush: s.maintenance.isSpaceLow && s.hasUncommittedOutput(),
 	}
+}
+
+func (s *Store) hasUncommittedOutput() bool {
+	return s.maintenance.outputChangeCount > s.committedChangeCount
 }
 
 // Start begins background merges and compaction. Call it after replay.
@@ -43,8 +49,8 @@ func (s *Store) Start() {
 	}
 }
 
-// SetSpaceLow tells compaction that the disk is nearly full. It then runs only where it frees more
-// than it writes, without waiting for data to age, and in small tasks.
+// SetSpaceLow tells compaction that the disk is nearly full. It then punches holes in dead ranges, and
+// runs only where it frees space, without waiting for data to age, and in small tasks with a checkpoint after each.
 func (s *Store) SetSpaceLow(isLow bool) { s.maintenance.isSpaceLow = isLow }
 
 // scheduleMaintenance looks for work again after a random delay, of 3 s on average by default.
@@ -100,12 +106,19 @@ func (s *Store) planMaintenance() {
 	}
 	logs := s.snapshotLogs()
 	s.acquireTables(tables)
+	durable := s.captureDurableView()
+	var punching *zeroing
 	var plan maintenancePlan
 	var inputs []tableInput
 	var unsortedBytes uint64
 	s.loop.Go(func() {
 		chooser := newPlanner(rules, tables, logs)
 		unsortedBytes = chooser.sumUnsortedBytes()
+		if rules.isSpaceLow {
+			if punching = chooser.chooseHolePunching(durable); punching != nil {
+				return
+			}
+		}
 		var found bool
 		if plan, found = chooser.choosePlan(); found {
 			inputs = makeInputs(plan, tables, logs)
@@ -114,6 +127,8 @@ func (s *Store) planMaintenance() {
 		s.maintenance.unsortedBytes = unsortedBytes
 		switch {
 		case s.isClosed:
+		case punching != nil:
+			s.startHolePunching(punching)
 		case len(inputs) == 0:
 			s.eraseOrWait()
 		case plan.isCompaction:
@@ -135,7 +150,7 @@ func (s *Store) startMerge(sources []*table, inputs []tableInput) {
 	writer := s.newTableWriter(sources, inputs)
 	s.runSteps(pacer.Maintenance, writer, func(err error) {
 		s.installOutput(sources, sources, writer.output, err, writer.file)
-		s.continueMaintenance(err)
+		s.finishRewrite(sources, err)
 	})
 }
 
@@ -144,7 +159,33 @@ func (s *Store) startCompaction(sources []*table, inputs []tableInput, plan main
 	if task.isOptional = plan.isOptional; plan.isForReaders {
 		priority = pacer.OverdueMerge
 	}
-	s.runCompaction(priority, task, s.continueMaintenance)
+	s.runCompaction(priority, task, func(err error) {
+		if vfs.IsNoSpace(err) && s.maintenance.isSpaceLow && s.options.OnNoSpace != nil {
+			s.options.OnNoSpace()
+		}
+		s.finishRewrite(sources, err)
+	})
+}
+
+// finishRewrite follows a merge or a compaction. One that keeps failing must not hold up an erasure.
+func (s *Store) finishRewrite(sources []*table, err error) {
+	if err == nil {
+		s.maintenance.outputChangeCount = s.changeCount
+	}
+	if s.postponeTables(sources, err); err == nil || s.isClosed || !s.startZeroing() {
+		s.continueMaintenance(err)
+	}
+}
+
+// postponeTables leaves the next tasks to other tables, if err can be specific to sources.
+func (s *Store) postponeTables(sources []*table, err error) {
+	if err == nil || vfs.IsNoSpace(err) {
+		return
+	}
+	rules := s.makePolicy()
+	for _, source := range sources {
+		source.retryTime = s.loop.Now() + rules.getSettleAge()
+	}
 }
 
 func (s *Store) continueMaintenance(lastError error) {
@@ -173,7 +214,7 @@ func (s *Store) installOutput(sources, replaced []*table, output *table, err err
 }
 
 func (s *Store) reportTaskError(err error) {
-	if errors.Is(err, errClosed) || errors.Is(err, vfs.ErrCorrupt) {
+	if errors.Is(err, errClosed) || isFatal(err) {
 		s.reportDamage(err)
 	} else if err != nil {
 		s.options.Logger.Warn("compaction failed and will be retried", "error", err)

@@ -39,7 +39,8 @@ func (d storeDirectory) readPatch(damage Damage) []byte {
 
 // writePatch durably stores the patch file of damage. It runs in a job.
 func (d storeDirectory) writePatch(damage Damage, stored []byte) error {
-	return vfs.WriteFileAtomically(d.fs, d.getPath(damage.getID().getPatchName()), append([]byte(patchFileHeader), stored...))
+	path := d.getPath(damage.getID().getPatchName())
+	return wrapWriteError(vfs.WriteFileAtomically(d.fs, path, append([]byte(patchFileHeader), stored...)), "store patch file %q", path)
 }
 
 // restoreAppend verifies stored, the bytes that the index holds for the append from start to end, and

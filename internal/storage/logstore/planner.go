@@ -21,6 +21,10 @@ const (
 	negligibleDivisor = 8
 	// sparseWALUtilization is the live share of its segments below which a table is compacted early.
 	sparseWALUtilization = 1.0 / 3
+	// lowSpaceUtilization replaces the other limits of utilization while the disk is nearly full.
+	lowSpaceUtilization = 7.0 / 8
+	// Then a table is also pruned if its dead appends have pruneGainFactor times the size of its index.
+	pruneGainFactor = 4
 	// batchSegmentCount segments of live data are compacted without waiting for more.
 	batchSegmentCount = 8
 )
@@ -28,6 +32,7 @@ const (
 // policy holds the inputs of maintenance decisions other than the tables and logs.
 type policy struct {
 	now             int64
+	loopTime        time.Duration
 	compactionAge   time.Duration
 	segmentBytes    uint64
 	walEnd          uint64
@@ -35,6 +40,8 @@ type policy struct {
 	retiredPosition uint64 // All appends must leave the WAL below it.
 	isDiskBusy      bool
 	isSpaceLow      bool
+	// isAwaitingFlush says that the disk is nearly full, and that the last task frees its space only after a checkpoint.
+	isAwaitingFlush bool
 }
 
 // getSettleAge returns the age below which a table is left to retention: 15 s by default.
@@ -90,7 +97,17 @@ type tableUsage struct {
 	indexedBytes, liveBytes, expiringBytes uint64
 	keptBytes                              uint64 // Its share of the WAL segments that it references.
 	isEvicting                             bool
+	liveRecordCount                        uint64
+	isPostponed                            bool // No task may include the table now.
 	isSparse                               bool // It keeps much more space than liveBytes.
+}
+
+// getDataBytes returns the size of the table's data files, less the most that their headers and padding can take.
+func (u *tableUsage) getDataBytes() (sum uint64) {
+	for _, file := range u.dataFiles {
+		sum += file.sizeBytes - min(file.sizeBytes, dataFileOverheadBytes)
+	}
+	return sum
 }
 
 // isWorthWaiting reports whether compaction should wait for retention to trim more of the table. It
@@ -124,12 +141,11 @@ func newPlanner(rules policy, tables []*table, logs []logState) *planner {
 	offsets := newLiveOffsets(logs)
 	for index, measured := range tables {
 		// The absolute value keeps a clock that has jumped back from suspending maintenance.
-		usage := tableUsage{table: measured, age: time.Duration(p.now - measured.flushTime).Abs()}
+		usage := tableUsage{table: measured, age: time.Duration(p.now - measured.flushTime).Abs(), isPostponed: p.loopTime < measured.retryTime}
 		for sectionIndex := range measured.sections {
-			usage.indexedBytes += measured.sections[sectionIndex].estimateBytesFrom(0)
+			usage.indexedBytes += measured.sections[sectionIndex].estimateBytesFrom(0, Boundary{})
 		}
-		offsets.visitTable(measured, func(log *logState, live *section, offset uint64) {
-			liveBytes := live.estimateBytesFrom(offset)
+		usage.liveRecordCount = offsets.visitTable(measured, func(log *logState, live *section, liveBytes uint64) {
 			usage.liveBytes += liveBytes
 			if p.isExpiring(log, live, p.getExpiryHorizon(measured)) {
 				usage.expiringBytes += liveBytes
@@ -159,15 +175,13 @@ func (p *planner) markSparseTables() {
 	for index := range p.usages {
 		usage := &p.usages[index]
 		if !usage.isInWAL() {
-			keptBytes := uint64(0)
-			for _, file := range usage.dataFiles {
-				keptBytes += file.sizeBytes - min(file.sizeBytes, dataFileOverheadBytes) + p.getFileCostBytes()
+			keptBytes, maxKeptBytes := usage.getDataBytes()+uint64(len(usage.dataFiles))*p.getFileCostBytes(), 2*usage.liveBytes
+			if p.isSpaceLow {
+				keptBytes, maxKeptBytes = keptBytes-min(keptBytes, usage.holeBytes), uint64(float64(usage.liveBytes)/lowSpaceUtilization)
+			} else if usage.isEvicting { // Logs leave at different times, and a copy of most would soon be dead.
+				maxKeptBytes = negligibleDivisor * usage.liveBytes
 			}
-			liveFactor := uint64(2)
-			if usage.isEvicting && !p.isSpaceLow { // Logs leave at different times, and a copy of most would soon be dead.
-				liveFactor = negligibleDivisor
-			}
-			usage.isSparse = keptBytes >= liveFactor*usage.liveBytes+2*p.getFileCostBytes()
+			usage.isSparse = keptBytes >= maxKeptBytes+2*p.getFileCostBytes()
 			continue
 		}
 		ownUtilization := float64(usage.liveBytes) / float64(usage.getWALBytes())
@@ -178,7 +192,7 @@ func (p *planner) markSparseTables() {
 		if utilization > 0 {
 			usage.keptBytes = uint64(float64(usage.liveBytes) / utilization)
 		}
-		usage.isSparse = utilization < sparseWALUtilization
+		usage.isSparse = utilization < sparseWALUtilization || p.isSpaceLow && utilization < lowSpaceUtilization
 	}
 }
 
@@ -189,7 +203,7 @@ func (p *planner) choosePlan() (maintenancePlan, bool) {
 		p.chooseForcedMerge, p.chooseCompactionForReaders, p.choosePrune, p.chooseMerge,
 		p.chooseRetiredCompaction, p.chooseSparseCompaction, p.chooseClusteringCompaction,
 	} {
-		if plan, found := choose(); found {
+		if plan, found := choose(); found && (!plan.isCompaction || !p.isAwaitingFlush) {
 			return plan, true
 		}
 	}
@@ -217,6 +231,9 @@ func (p *planner) sumUnsortedBytes() (sum uint64) {
 // isMemtable reports a table that belongs to sorts and flushes, and that no plan may include.
 func isMemtable(usage tableUsage) bool { return usage.memtable != nil }
 
+// isExcluded reports a table that no plan may include now.
+func isExcluded(usage tableUsage) bool { return isMemtable(usage) || usage.isPostponed }
+
 // chooseForcedMerge enforces maxTableCount with the cheapest merge.
 func (p *planner) chooseForcedMerge() (maintenancePlan, bool) {
 	if len(p.usages) <= maxTableCount {
@@ -226,7 +243,7 @@ func (p *planner) chooseForcedMerge() (maintenancePlan, bool) {
 	for first := range len(p.usages) - mergeFanIn + 1 {
 		end := first + mergeFanIn
 		isCheaper := best.end == 0 || p.sumLiveBytes(first, end) < p.sumLiveBytes(best.first, best.end)
-		if isCheaper && !slices.ContainsFunc(p.usages[first:end], isMemtable) {
+		if isCheaper && !slices.ContainsFunc(p.usages[first:end], isExcluded) {
 			best = maintenancePlan{first: first, end: end}
 		}
 	}
@@ -240,8 +257,9 @@ func (p *planner) choosePrune() (maintenancePlan, bool) {
 		usage := &p.usages[index]
 		deadBytes := usage.indexedBytes - usage.liveBytes
 		canRelease := usage.isInWAL() && deadBytes >= p.segmentBytes || len(usage.dataFiles) > 1
-		isSettled := !isMemtable(*usage) && (usage.age >= p.getMergeAge() || p.isSpaceLow)
-		if canRelease && isSettled && usage.liveBytes > 0 && deadBytes > usage.indexedBytes/negligibleDivisor {
+		isSettled := !isExcluded(*usage) && (usage.age >= p.getMergeAge() || p.isSpaceLow)
+		isUrgent := p.isSpaceLow && deadBytes >= usage.holeBytes+max(p.segmentBytes, pruneGainFactor*usage.getFileBytes())
+		if canRelease && isSettled && usage.liveBytes > 0 && (deadBytes > usage.indexedBytes/negligibleDivisor || isUrgent) {
 			return maintenancePlan{first: index, end: index + 1}, true
 		}
 	}
@@ -258,7 +276,7 @@ func (p *planner) chooseMerge() (maintenancePlan, bool) {
 		for index := first; index < min(len(p.usages), first+maxInputCount); index++ {
 			usage := &p.usages[index]
 			sumBytes, largestBytes = sumBytes+usage.liveBytes, max(largestBytes, usage.liveBytes)
-			isUnsettled := isMemtable(*usage) || usage.isInWAL() && usage.age < p.getMergeAge()
+			isUnsettled := isMemtable(*usage) || usage.retryTime != 0 || usage.isInWAL() && usage.age < p.getMergeAge()
 			if sumBytes > limitBytes || isUnsettled || usage.isInWAL() != p.usages[first].isInWAL() {
 				break
 			}
@@ -286,16 +304,17 @@ func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
 func (p *planner) chooseCompactionForReaders() (maintenancePlan, bool) {
 	index := slices.IndexFunc(p.usages, func(usage tableUsage) bool {
 		isAhead := usage.isInWAL() && usage.walRanges[len(usage.walRanges)-1].end > p.readPosition
-		return isAhead && !isMemtable(usage) && usage.liveBytes > 0 && !p.isWorthWaiting(&usage)
+		return isAhead && !isExcluded(usage) && usage.liveBytes > 0 && !p.isWorthWaiting(&usage)
 	})
 	found := p.readPosition != 0 && !p.isSpaceLow && index >= 0
 	return maintenancePlan{first: index, end: index + 1, isCompaction: true, isForReaders: true}, found
 }
 
-// chooseRetiredCompaction frees the WAL segments that an overdue erasure waits for.
+// chooseRetiredCompaction frees the WAL segments that an overdue erasure waits for, and the data files that it cannot overwrite.
 func (p *planner) chooseRetiredCompaction() (maintenancePlan, bool) {
 	index := slices.IndexFunc(p.usages, func(usage tableUsage) bool {
-		return usage.isInWAL() && usage.walRanges[0].start < p.retiredPosition && !isMemtable(usage) && usage.liveBytes > 0
+		isRetired := usage.hasUnreadableGap || usage.isInWAL() && usage.walRanges[0].start < p.retiredPosition
+		return isRetired && !isExcluded(usage) && usage.liveBytes > 0
 	})
 	return maintenancePlan{first: index, end: index + 1, isCompaction: true}, index >= 0
 }
@@ -311,13 +330,14 @@ func (p *planner) chooseClusteringCompaction() (maintenancePlan, bool) {
 }
 
 // chooseCompaction returns the first run of eligible tables. A small run waits until twice minAge,
-// so that later tables can share its data file.
+// so that later tables can share its data file. A table on which a task has failed is a run of its own.
 func (p *planner) chooseCompaction(minAge time.Duration, isEligible func(*tableUsage) bool) (maintenancePlan, bool) {
 	for first := 0; first < len(p.usages); first++ {
 		end := first
 		for ; end < min(len(p.usages), first+maxInputCount); end++ {
 			usage := &p.usages[end]
-			if isMemtable(*usage) || usage.liveBytes > 0 && (usage.age < minAge || p.isWorthWaiting(usage) || !isEligible(usage)) {
+			isSeparate := end > first && (usage.retryTime != 0 || p.usages[first].retryTime != 0)
+			if isExcluded(*usage) || isSeparate || usage.liveBytes > 0 && (usage.age < minAge || p.isWorthWaiting(usage) || !isEligible(usage)) {
 				break
 			}
 		}

@@ -41,6 +41,7 @@ type readRequest struct {
 	tables         []*table
 	snapshot       logState      // Of log when the read became active.
 	view           wal.CacheView // While the read is planned.
+	changeCount    uint64        // Of the store when the read became active.
 	operationLimit int           // The plan ends once it has this many disk operations.
 	pinnedPosition uint64        // The first unflushed position when the read became active.
 	scan           scanView      // Likewise.

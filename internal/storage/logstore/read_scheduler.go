@@ -131,7 +131,7 @@ func (r *readScheduler) activateReads() {
 		request.flow.activeCount++
 		request.tables, request.pinnedPosition = s.acquireTables(s.tables.current), s.memtable.positions.start
 		request.operationLimit = min(max(share, minReadOperationCount), maxReadOperationCount)
-		request.snapshot = request.log.logState
+		request.snapshot, request.changeCount = request.log.logState, s.changeCount
 		s.snapshotRanges(request.ranges)
 		request.chargeFlow(pacer.Cost{OperationCount: 1})
 		r.planRead(request)

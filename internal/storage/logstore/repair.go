@@ -44,10 +44,11 @@ type repairState struct {
 	damages       map[appendID]Damage
 	patches       []appendID
 	repairedCount uint64
+	isRechecking  bool // An unreadable append that exceeds the limit will be read again.
 }
 
 // recordDamages queues damages for TakeDamage. A read error can be temporary and affect several nodes,
-// so damages from a read with hasUnreadable take at most half of maxDamagedAppendCount, and are never fatal.
+// so damages from a read with hasUnreadable take at most half of maxDamagedAppendCount, and are fatal only if they last.
 func (s *Store) recordDamages(damages []Damage, hasUnreadable bool) {
 	state := &s.repairs
 	for _, damage := range damages {
@@ -57,6 +58,7 @@ func (s *Store) recordDamages(damages []Damage, hasUnreadable bool) {
 		}
 		count := len(state.damages) + len(state.patches)
 		if hasUnreadable && count >= maxDamagedAppendCount/2 {
+			s.recheckUnreadable(damage)
 			return
 		}
 		if count >= maxDamagedAppendCount {
@@ -112,6 +114,7 @@ func (s *Store) Repair(damage Damage, stored []byte, done func(error)) {
 				state.repairedCount++
 			}
 		}
+		s.reportDamage(err)
 		done(err)
 	})
 }

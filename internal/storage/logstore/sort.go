@@ -166,7 +166,7 @@ func (s *Store) selectSortInputs(sources []*table) (inputs []tableInput, isParti
 			next := &nextSections[index]
 			for ; *next < len(source.sections) && source.sections[*next].incarnation <= log.incarnation; *next++ {
 				if found := &source.sections[*next]; found.incarnation == log.incarnation {
-					last, logBytes = found, logBytes+found.estimateBytesFrom(log.startOffset)
+					last, logBytes = found, logBytes+found.estimateBytesFrom(log.startOffset, log.knownStart)
 				}
 			}
 		}

@@ -29,9 +29,11 @@ type Options struct {
 	WAL    *wal.WAL   // Required.
 	Random *rand.Rand // Required.
 	Logger *slog.Logger
-	// OnFatal receives damage that is found after Open, as an error that wraps vfs.ErrCorrupt. Damage
-	// to the bytes of an append goes to TakeDamage instead.
+	// OnFatal receives a failed write or fsync, and damage that is found after Open, as an error that wraps
+	// vfs.ErrCorrupt. Damage to the bytes of an append goes to TakeDamage instead.
 	OnFatal func(error)
+	// OnNoSpace, if it is set, is called when a task that would free space gets ENOSPC.
+	OnNoSpace func()
 	// CacheBytes is the memory of the WAL's cache, the memtables, the index cache, reads and compaction.
 	// Default 256 MiB.
 	CacheBytes int
@@ -45,6 +47,8 @@ type Options struct {
 // logState is a log's bounds, retention and recent entries. A copy of it is a snapshot.
 type logState struct {
 	logBounds
+	// knownStart is the boundary at startOffset, if it has that offset.
+	knownStart Boundary
 	// lastSlot is the number of the last append's first slot in memtable, the open one. It is 0 if there is none.
 	lastSlot       uint32
 	memtable       *memtable
@@ -168,6 +172,7 @@ func (s *Store) loadManifest(manifest []byte) error {
 	}
 	s.replaceTables(&s.tables.current, tables)
 	s.replaceTables(&s.tables.committed, tables)
+	s.tables.committedLogs = s.snapshotLogs()
 	return nil
 }
 
@@ -229,6 +234,14 @@ func (s *Store) Trim(logID, offset uint64) {
 	s.recordFreeingChange()
 }
 
+// SetStartBoundary tells the store the byte of the log's start offset, so that it counts the live bytes exactly.
+// It ignores a boundary at another offset, and is not persistent.
+func (s *Store) SetStartBoundary(logID uint64, start Boundary) {
+	if log := s.logsByID.Get(logID); log != nil && log.startOffset == start.Offset {
+		log.knownStart = start
+	}
+}
+
 // Drop forgets the log and its retention. It adds the log to ListDroppedLogs. The same ID can be filled again.
 func (s *Store) Drop(logID uint64) {
 	s.dropped = append(s.dropped, DroppedLog{logID, s.loop.UnixNano()})
@@ -266,9 +279,14 @@ func (s *Store) SetEviction(logID uint64, age time.Duration) {
 	}
 }
 
-// reportDamage passes err to OnFatal if it reports damage.
+// isFatal reports whether err is damage or a failure of the disk.
+func isFatal(err error) bool {
+	return errors.Is(err, vfs.ErrCorrupt) || errors.Is(err, errWriteFailed) && !vfs.IsNoSpace(err)
+}
+
+// reportDamage passes err to OnFatal if it is fatal.
 func (s *Store) reportDamage(err error) {
-	if errors.Is(err, vfs.ErrCorrupt) && s.options.OnFatal != nil && !s.isClosed {
+	if isFatal(err) && s.options.OnFatal != nil && !s.isClosed {
 		s.options.OnFatal(err)
 	}
 }
@@ -300,6 +318,9 @@ func (s *Store) GetStats() Stats {
 		CompactionWrittenBytes: s.maintenance.writtenBytes,
 		DamagedAppendCount:     uint64(len(s.repairs.damages)),
 		RepairedAppendCount:    s.repairs.repairedCount,
+	}
+	for _, current := range s.tables.current {
+		stats.CompactedBytes -= current.holeBytes
 	}
 	for _, referenced := range s.tables.referenced {
 		if referenced.memtable != nil {

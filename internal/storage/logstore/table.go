@@ -3,8 +3,11 @@ package logstore
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -53,13 +56,15 @@ type section struct {
 }
 
 // estimateBytesFrom returns the stored size of the appends from offset on. It interpolates if
-// offset is inside the section.
-func (s *section) estimateBytesFrom(offset uint64) uint64 {
+// offset is inside the section, unless known is the boundary at offset.
+func (s *section) estimateBytesFrom(offset uint64, known Boundary) uint64 {
 	switch sizeBytes := s.end.Byte - s.start.Byte; {
 	case offset >= s.end.Offset:
 		return 0
 	case offset <= s.start.Offset:
 		return sizeBytes
+	case offset == known.Offset && s.start.Byte < known.Byte && known.Byte < s.end.Byte:
+		return s.end.Byte - known.Byte
 	default:
 		return max(1, uint64(float64(sizeBytes)*float64(s.end.Offset-offset)/float64(s.end.Offset-s.start.Offset)))
 	}
@@ -97,7 +102,7 @@ func (h tableHandle) getFileBytes() uint64 {
 }
 
 // table is an index file and its decoded directory, or a sealed memtable. Only the loop may use
-// referenceCount and isInRun; the other fields are immutable.
+// referenceCount and isInRun. The fields before them are immutable.
 type table struct {
 	tableHandle
 	memtable  *memtable       // If it is not nil, the table has no file, and no manifest lists it.
@@ -108,6 +113,17 @@ type table struct {
 
 	referenceCount int
 	isInRun        bool // The memtable waits for its sort, or is being sorted.
+	taskHistory
+}
+
+// taskHistory is what earlier maintenance tasks have learned about a table. It changes only at the end of such a
+// task, so the job that plans the next one may read it.
+type taskHistory struct {
+	retryTime time.Duration // If it is not 0, a task has failed on the table, and none may start earlier.
+	// hasUnreadableGap says that an erasure cannot overwrite the dead appends, so that only a compaction removes them.
+	hasUnreadableGap bool
+	// The last hole punching began with examinedDeadBytes, and left holeBytes of the data files unallocated.
+	examinedDeadBytes, holeBytes uint64
 }
 
 func getNewestFlushTime(tables []*table) int64 {
@@ -204,7 +220,7 @@ func loadTable(directory storeDirectory, handle tableHandle) (*table, error) {
 }
 
 // verifyDataFiles checks that the data files of tables exist, and the size and header of the newest
-// verifiedFileCount. Reads and the scrub find the truncation of an older one.
+// verifiedFileCount. Reads and the scrub find the truncation of an older one, and repair an unreadable block.
 func (d storeDirectory) verifyDataFiles(tables []*table) error {
 	const verifiedFileCount = 256
 	names, err := d.fs.List(d.path)
@@ -218,7 +234,7 @@ func (d storeDirectory) verifyDataFiles(tables []*table) error {
 	for index, file := range files {
 		name := getDataFileName(file.number)
 		if _, exists := slices.BinarySearch(names, name); !exists || index >= len(files)-verifiedFileCount {
-			if err := verifyFile(d, name, dataFileHeader, file.sizeBytes); err != nil {
+			if err := verifyFile(d, name, dataFileHeader, file.sizeBytes); err != nil && !errors.Is(err, syscall.EIO) {
 				return err
 			}
 		}

@@ -2,14 +2,20 @@ package logstore
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
-// maxUnreadableCount bounds the blocks of one batch that count as bad sectors. More is a failure of the disk.
-const maxUnreadableCount = 4
+// maxUnreadableCount bounds the blocks of one batch that count as bad sectors without further evidence. More are a
+// failure of the disk, unless the start of one of probedFileCount files is readable.
+const (
+	maxUnreadableCount = 4
+	probedFileCount    = 8
+)
 
 // readAroundBadSectors is readFragments, but fills the blocks that fail with EIO twice with zeros, and
 // reports whether there were any. Their appends then fail verification and are repaired. It runs in a job.
@@ -32,7 +38,7 @@ func readAroundBadSectors(walReader *wal.Reader, files *fileCache, fragments []f
 		parts = parts[count:]
 		if err := readFragments(walReader, files, block, buffer); err == nil {
 			continue
-		} else if unreadableCount++; !errors.Is(err, syscall.EIO) || unreadableCount > maxUnreadableCount {
+		} else if unreadableCount++; !errors.Is(err, syscall.EIO) || unreadableCount == maxUnreadableCount+1 && !files.directory.isReadable() {
 			return false, err
 		}
 		for _, part := range block {
@@ -40,6 +46,34 @@ func readAroundBadSectors(walReader *wal.Reader, files *fileCache, fragments []f
 		}
 	}
 	return unreadableCount > 0, nil
+}
+
+// isReadable reports whether the disk can read the first block of one of the newest files. It runs in a job.
+func (d storeDirectory) isReadable() bool {
+	names, _ := d.fs.List(d.path)
+	return slices.ContainsFunc(names[max(len(names)-probedFileCount, 0):], func(name string) bool {
+		return vfs.ProbeRange(d.fs, d.getPath(name), 0, 1) == nil
+	})
+}
+
+// recheckUnreadable reads an append that is too many for a repair again after a minute. If it is still
+// on a bad sector, the directory is damaged beyond repair.
+func (s *Store) recheckUnreadable(damage Damage) {
+	if s.repairs.isRechecking {
+		return
+	}
+	s.repairs.isRechecking = true
+	rules := s.makePolicy()
+	s.loop.After(rules.getMergeAge(), func() {
+		request := &readRequest{log: s.logsByID.Get(damage.LogID), offset: damage.Start.Offset, endOffset: damage.End.Offset, isScrub: true}
+		request.done = func(_ []byte, err error) {
+			_, isQueued := s.repairs.damages[damage.getID()]
+			if s.repairs.isRechecking = false; errors.Is(err, ErrDamaged) && request.hasUnreadable && !isQueued {
+				s.reportDamage(fmt.Errorf("%w: more than %d stored appends are unreadable or damaged: %w", vfs.ErrCorrupt, maxDamagedAppendCount/2, err))
+			}
+		}
+		s.reads.startRead(request)
+	})
 }
 
 // appendBlockParts appends the parts of whole that each lie in one block.

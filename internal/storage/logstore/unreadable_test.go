@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -111,14 +112,89 @@ func TestReadErrorsOfTheWholeDiskAreNotDamage(t *testing.T) {
 	h := newColdHarness(t, 1)
 	h.failWALReads(1)
 	h.verifyLogs()
-	h.failWALReads(1 << 30)
+	h.fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	// The index is cached, so the read fails at its appends.
 	if _, err := h.readLog(0, 0, maxReadBytes); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("error = %v, expected EIO", err)
 	}
 	h.repairDamages(0)
 }
 
-func TestUnreadableBlocksNeverQuarantine(t *testing.T) {
+func TestLongUnreadableRangeIsRepaired(t *testing.T) {
+	h := newColdHarness(t, 1)
+	h.failWALReads(1 << 30)
+	if _, err := h.readLog(0, 0, maxReadBytes); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("error = %v, expected ErrDamaged", err)
+	}
+	h.requireNoError(h.scrubSteps(8))
+	h.repairDamages(60)
+	h.verifyLogs()
+}
+
+func TestUnreadableAppendsBeyondTheRepairLimitQuarantineOnlyIfTheyLast(t *testing.T) {
+	for _, isLasting := range []bool{false, true} {
+		h := newColdHarness(t, 1)
+		h.store.repairs.patches = make([]appendID, maxDamagedAppendCount/2)
+		h.makeAppendUnreadable("wal", 0, 0)
+		if _, _ = h.readLog(0, 0, 1); !isLasting {
+			clear(h.unreadable.offsets)
+		}
+		if h.loop.Advance(2 * time.Minute); errors.Is(h.fatalError, vfs.ErrCorrupt) != isLasting {
+			t.Errorf("isLasting = %t: fatalError = %v", isLasting, h.fatalError)
+		}
+	}
+}
+
+func TestErasureOutlastsAnUnreadableDeadRangeAndAFailedRemoval(t *testing.T) {
+	h := newHarness(t, 1, testSegmentBytes, 10, 0)
+	h.addRounds(100)
+	h.runIdle(time.Minute)
+	h.makeAppendUnreadable(indexDirectory, 1, 6)
+	erased := h.logs[1].appends
+	h.dropLog(1)
+	hasFailed := false
+	h.fs.SetHook(func(operation vfs.Operation, path string) error {
+		if operation != vfs.OperationRemove || !strings.HasPrefix(path, indexDirectory) || hasFailed {
+			return nil
+		}
+		hasFailed = true
+		return syscall.EIO
+	})
+	h.store.StartErasure(0)
+	if h.runIdle(2 * time.Minute); !h.store.IsErased() || !hasFailed {
+		t.Fatalf("IsErased = %t and hasFailed = %t, expected both", h.store.IsErased(), hasFailed)
+	}
+	for _, path := range h.fs.ListFiles(indexDirectory) {
+		content, err := vfs.ReadFile(h.fs, path)
+		if h.requireNoError(err); slices.ContainsFunc(erased, func(a modelAppend) bool { return bytes.Contains(content, a.stored) }) {
+			t.Errorf("%s still has an append of the dropped log", path)
+		}
+	}
+	h.verifyLogs()
+}
+
+func TestFailedWriteOrFsyncOfASortIsFatal(t *testing.T) {
+	for failing, suffix := range map[vfs.Operation]string{vfs.OperationWrite: ".data", vfs.OperationSync: ".data", vfs.OperationSyncDirectory: indexDirectory} {
+		h := newHarness(t, 1, testSegmentBytes, 1, 0)
+		h.fs.SetHook(func(operation vfs.Operation, path string) error {
+			if operation == failing && strings.HasSuffix(path, suffix) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		h.addAppend(0, 1, 1000, 1)
+		if h.loop.Advance(time.Minute); !errors.Is(h.fatalError, syscall.EIO) || errors.Is(h.fatalError, vfs.ErrCorrupt) {
+			t.Errorf("fatalError after a failed %s = %v, expected EIO and no quarantine", failing, h.fatalError)
+		}
+	}
+}
+
+func TestUnreadableBlockDoesNotQuarantineAtOnce(t *testing.T) {
 	h := newColdHarness(t, 1)
 	h.store.repairs.patches = make([]appendID, maxDamagedAppendCount)
 	h.makeAppendUnreadable("wal", 0, 0)

@@ -1,21 +1,46 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
+const olderReadPollInterval = 20 * time.Millisecond
+
+var errUnreadableGap = errors.New("a dead range is unreadable, so its table will be compacted")
+
+// durableView is the content of the durable manifest. An append that is dead in it stays dead after a restart.
+type durableView struct {
+	directory   storeDirectory
+	tables      []*table
+	logs        []logState
+	changeCount uint64
+}
+
+func (s *Store) captureDurableView() durableView {
+	return durableView{s.directory, s.tables.committed, s.tables.committedLogs, s.committedChangeCount}
+}
+
 // zeroing overwrites the bytes of a table's data files that hold no live append. A block that it shares
 // with a live append is written with that append's own bytes, so a torn write cannot damage it.
 type zeroing struct {
-	erasure *erasure
-	source  *table
-	files   fileCache
+	view   durableView
+	index  int // Of source in view.
+	source *table
+	files  fileCache
+	// isPunching frees the whole blocks of those bytes instead, which needs no space. holeBytes counts them.
+	isPunching bool
+	holeBytes  uint64
+	deadBytes  uint64 // The estimate for which the table was chosen.
 
-	sections    []section // Those not yet visited.
+	hasInputs   bool
+	inputs      []tableInput // Those not yet visited.
 	entries     cursor
 	isInSection bool
 	live        []positionRange
@@ -24,13 +49,44 @@ type zeroing struct {
 	gaps      []positionRange // Those not yet overwritten, ascending.
 }
 
-func newZeroing(directory storeDirectory, e *erasure, source *table) *zeroing {
-	return &zeroing{erasure: e, source: source, files: fileCache{directory: directory}, sections: source.sections}
+func newZeroing(view durableView, index int) *zeroing {
+	return &zeroing{view: view, index: index, source: view.tables[index], files: fileCache{directory: view.directory}}
+}
+
+// runZeroing runs task as the maintenance task, and calls recordResult before it plans the next one. It first
+// waits for the reads that may still use entries which a compaction has replaced in the task's view.
+func (s *Store) runZeroing(task *zeroing, recordResult func(error)) {
+	sources, priority := s.acquireTables([]*table{task.source}), pacer.Maintenance
+	if task.isPunching {
+		priority = pacer.Removal
+	}
+	isOlder := func(request *readRequest) bool { return request.changeCount < task.view.changeCount }
+	var startSteps func()
+	startSteps = func() {
+		if s.isClosed {
+			return
+		}
+		if slices.ContainsFunc(s.reads.active, isOlder) || slices.ContainsFunc(s.copies.active, isOlder) {
+			s.loop.After(olderReadPollInterval, startSteps)
+			return
+		}
+		s.runSteps(priority, task, func(err error) {
+			recordResult(err)
+			s.reportTaskError(err)
+			s.postponeTables(sources, err)
+			s.releaseTables(sources)
+			s.continueMaintenance(err)
+		})
+	}
+	startSteps()
 }
 
 func (z *zeroing) prepareStep(*Store) pacer.Cost {
 	if len(z.gaps) == 0 {
 		return pacer.Cost{Bytes: stepBytes, OperationCount: stepBytes / pageBytes}
+	}
+	if z.isPunching {
+		return pacer.Cost{Bytes: int(min(z.gaps[0].end-z.gaps[0].start, punchStepBytes) / punchCostDivisor), OperationCount: 1}
 	}
 	return pacer.Cost{Bytes: 2 * int(min(z.gaps[0].end-z.gaps[0].start, stepBytes)), OperationCount: 3}
 }
@@ -39,6 +95,8 @@ func (z *zeroing) runStep() (bool, error) {
 	switch {
 	case !z.isPlanned:
 		return false, z.collectLiveRanges()
+	case len(z.gaps) > 0 && z.isPunching:
+		return false, z.punchNext()
 	case len(z.gaps) > 0:
 		return false, z.overwriteNext()
 	default:
@@ -51,17 +109,18 @@ func (z *zeroing) closeFiles() { z.files.closeFiles() }
 // collectLiveRanges visits about stepBytes of the index, and plans the gaps after its end.
 func (z *zeroing) collectLiveRanges() (err error) {
 	const typicalEntryBytes = 8
+	if !z.hasInputs {
+		z.hasInputs, z.inputs = true, makeInputs(maintenancePlan{first: z.index, end: z.index + 1}, z.view.tables, z.view.logs)
+	}
 	for count := 0; count < stepBytes/typicalEntryBytes && err == nil; count++ {
 		switch {
 		case z.isInSection:
 			z.addLivePieces()
 			z.isInSection, err = z.entries.advance()
-		case len(z.sections) > 0:
-			z.entries = cursor{files: &z.files, incarnation: z.sections[0].incarnation, tables: []*table{z.source}}
-			z.sections = z.sections[1:]
-			if offset, isLive := z.erasure.findStartOffset(z.entries.incarnation); isLive {
-				z.isInSection, err = z.entries.seekOffset(offset)
-			}
+		case len(z.inputs) > 0:
+			z.entries = cursor{files: &z.files, incarnation: z.inputs[0].incarnation, tables: []*table{z.source}}
+			z.isInSection, err = z.entries.seekOffset(z.inputs[0].startOffset)
+			z.inputs = z.inputs[1:]
 		default:
 			z.planGaps()
 			return nil
@@ -87,7 +146,11 @@ func (z *zeroing) planGaps() {
 	}
 	live := mergeRanges(z.live)
 	for index := 1; index < len(live); index++ {
-		if gap := (positionRange{live[index-1].end, live[index].start}); isInOneFile(gap.start, gap.end) {
+		gap := positionRange{live[index-1].end, live[index].start}
+		if z.isPunching {
+			gap = positionRange{vfs.AlignUp(gap.start), vfs.AlignDown(gap.end)}
+		}
+		if gap.start < gap.end && isInOneFile(gap.start, gap.end) {
 			z.gaps = append(z.gaps, gap)
 		}
 	}
@@ -98,32 +161,54 @@ func isInOneFile(position, otherPosition uint64) bool {
 	return position>>dataOffsetBits == otherPosition>>dataOffsetBits
 }
 
-// overwriteNext reads the start of the first gap, and writes it back as zeros unless an earlier erasure has.
+// overwriteNext reads the start of the first gap, and writes back as zeros the blocks that are not zero yet.
+// It thus fills no hole.
 func (z *zeroing) overwriteNext() error {
-	gap := &z.gaps[0]
+	gap := z.gaps[0]
 	start := vfs.AlignDown(gap.start)
 	end := min(gap.end, start+stepBytes)
 	span := spanBuffers.Get().(*[stepBytes]byte)
 	defer spanBuffers.Put(span)
-	blocks, dead := span[:vfs.AlignUp(end)-start], span[gap.start-start:end-start]
-	if err := z.files.readData(start, blocks); err != nil {
+	if err := z.files.readData(start, span[:vfs.AlignUp(end)-start]); errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", errUnreadableGap, err)
+	} else if err != nil {
 		return err
 	}
-	if gap.start = end; end == gap.end {
+	var changed []positionRange
+	for block := start; block < end; block += vfs.BlockBytes {
+		if dead := span[max(block, gap.start)-start : min(block+vfs.BlockBytes, end)-start]; slices.Max(dead) != 0 {
+			clear(dead)
+			changed = append(changed, positionRange{block - start, block - start + vfs.BlockBytes})
+		}
+	}
+	return z.changeFirstGap(end, func(file vfs.File) error {
+		_, fileOffset := splitDataPosition(start)
+		for _, blocks := range mergeRanges(changed) {
+			if _, err := file.WriteAt(span[blocks.start:blocks.end], int64(fileOffset+blocks.start)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// changeFirstGap calls change with the file of the first gap, and removes the part below end from that gap.
+func (z *zeroing) changeFirstGap(end uint64, change func(vfs.File) error) error {
+	start := z.gaps[0].start
+	if z.gaps[0].start = end; end == z.gaps[0].end {
 		z.gaps = z.gaps[1:]
 	}
 	number, fileOffset := splitDataPosition(start)
 	file, err := z.files.openFile(cachedFile{number: number, isData: true})
-	if err == nil && slices.Max(dead) != 0 {
-		clear(dead)
-		_, err = file.WriteAt(blocks, int64(fileOffset))
+	if err != nil {
+		return err
 	}
 	// Zeros that were read can be the unsynced write of an earlier process, so every file is synced.
-	if isLast := len(z.gaps) == 0 || !isInOneFile(start, z.gaps[0].start); err == nil && isLast {
+	if err = change(file); err == nil && (len(z.gaps) == 0 || !isInOneFile(start, z.gaps[0].start)) {
 		err = file.Sync()
 	}
-	if err != nil {
-		return fmt.Errorf("erase data file %d at offset %d: %w", number, fileOffset, err)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return err
 	}
-	return nil
+	return wrapWriteError(err, "clear data file %d at offset %d", number, fileOffset)
 }

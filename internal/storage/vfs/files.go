@@ -83,6 +83,19 @@ func GetFileSize(fs FS, path string) (int64, error) {
 	return sizeBytes, errors.Join(err, file.Close())
 }
 
+// ProbeRange reads the blocks of path that hold sizeBytes from offset on, past the page cache. The end of the file is no error.
+func ProbeRange(fs FS, path string, offset int64, sizeBytes int) error {
+	file, err := fs.Open(path, Direct)
+	if err != nil {
+		return err
+	}
+	start := AlignDown(offset)
+	if _, err = file.ReadAt(AllocateAligned(AlignUp(int(offset-start)+sizeBytes)), start); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(err, file.Close())
+}
+
 // ReadFile returns the content of path.
 func ReadFile(fs FS, path string) (data []byte, err error) {
 	file, err := fs.Open(path, 0)

@@ -43,7 +43,7 @@ type Memory struct {
 	hook          Hook
 	generation    uint64 // Handles and locks of earlier generations are invalid.
 	capacityBytes int64
-	usedBytes     int64 // Sum of the sizes of the linked files.
+	usedBytes     int64 // Sum of the sizes of the linked files, without their holes.
 	isCopyOnWrite bool
 }
 
@@ -151,7 +151,7 @@ func (m *Memory) changeLink(change linkChange) {
 	}
 	if removed != nil {
 		removed.walkTree(func(node *inode) {
-			m.usedBytes -= node.sizeBytes
+			m.usedBytes -= node.getAllocatedBytes()
 			node.isRemoved = true
 		})
 	}

@@ -55,7 +55,7 @@ func (m *Memory) Crash() {
 			node.resizeFile(node.durableSizeBytes + m.random.Int64N(2)*m.random.Int64N(node.sizeBytes-node.durableSizeBytes))
 		}
 		node.durablePages, node.durableSizeBytes = nil, node.sizeBytes
-		m.usedBytes += node.sizeBytes
+		m.usedBytes += node.getAllocatedBytes()
 	})
 }
 
@@ -122,6 +122,9 @@ func (m *Memory) ListFiles(directory string) []string {
 func (m *Memory) FlipBit(path string, offset int64, bit int) error {
 	return m.damageFile(path, offset, func(node *inode) {
 		index := int(offset / BlockBytes)
+		if node.pages[index] == holePage {
+			m.usedBytes += BlockBytes
+		}
 		node.pages[index] = node.copyPage(index)
 		node.pages[index][offset%BlockBytes] ^= 1 << bit
 	})
@@ -130,8 +133,9 @@ func (m *Memory) FlipBit(path string, offset int64, bit int) error {
 // Truncate shortens a file to sizeBytes, and makes its content durable.
 func (m *Memory) Truncate(path string, sizeBytes int64) error {
 	return m.damageFile(path, sizeBytes, func(node *inode) {
-		m.usedBytes -= node.sizeBytes - sizeBytes
+		m.usedBytes -= node.getAllocatedBytes()
 		node.resizeFile(sizeBytes)
+		m.usedBytes += node.getAllocatedBytes()
 	})
 }
 

@@ -13,6 +13,9 @@ import (
 // reads as zeros.
 type page [BlockBytes]byte
 
+// holePage stands for a block of a file that takes no space.
+var holePage = new(page)
+
 // inode is a file or, if entries is not nil, a directory of a Memory.
 type inode struct {
 	durableLink link
@@ -31,6 +34,30 @@ func (n *inode) walkTree(visit func(*inode)) {
 	for _, name := range slices.Sorted(maps.Keys(n.entries)) {
 		n.entries[name].walkTree(visit)
 	}
+}
+
+func (n *inode) getAllocatedBytes() int64 {
+	return n.sizeBytes - countHoleBytes(n.pages)
+}
+
+func countHoleBytes(pages []*page) (holeBytes int64) {
+	for _, current := range pages {
+		if current == holePage {
+			holeBytes += BlockBytes
+		}
+	}
+	return holeBytes
+}
+
+// replacePage makes an unsynced change.
+func (n *inode) replacePage(index int, replacement *page) {
+	if n.durablePages == nil {
+		n.durablePages = map[int]*page{}
+	}
+	if _, isDirty := n.durablePages[index]; !isDirty {
+		n.durablePages[index] = n.pages[index]
+	}
+	n.pages[index] = replacement
 }
 
 func (n *inode) copyPage(index int) *page {
@@ -76,19 +103,27 @@ func (f *memoryFile) runOperation(operation Operation, data []byte, offset int64
 	})
 }
 
-func (f *memoryFile) growFile(sizeBytes int64) error {
-	addedBytes := sizeBytes - f.node.sizeBytes
-	if addedBytes <= 0 {
+// chargeSpace accounts for a change of the file's allocation by addedBytes.
+func (f *memoryFile) chargeSpace(addedBytes int64) error {
+	if f.node.isRemoved {
 		return nil
 	}
-	if !f.node.isRemoved {
-		if f.memory.usedBytes+addedBytes > f.memory.capacityBytes {
-			return syscall.ENOSPC
-		}
-		f.memory.usedBytes += addedBytes
+	if addedBytes > 0 && f.memory.usedBytes+addedBytes > f.memory.capacityBytes {
+		return syscall.ENOSPC
 	}
-	f.node.resizeFile(sizeBytes)
+	f.memory.usedBytes += addedBytes
 	return nil
+}
+
+func (f *memoryFile) growFile(sizeBytes int64) error {
+	if sizeBytes <= f.node.sizeBytes {
+		return nil
+	}
+	err := f.chargeSpace(sizeBytes - f.node.sizeBytes)
+	if err == nil {
+		f.node.resizeFile(sizeBytes)
+	}
+	return err
 }
 
 func (f *memoryFile) ReadAt(data []byte, offset int64) (count int, err error) {
@@ -119,15 +154,12 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 			return err
 		}
 		node := f.node
-		if node.durablePages == nil {
-			node.durablePages = map[int]*page{}
-		}
 		for count < len(data) {
 			index := int(offset / BlockBytes)
-			if _, isDirty := node.durablePages[index]; !isDirty {
-				node.durablePages[index] = node.pages[index]
+			if err := f.chargeSpace(countHoleBytes(node.pages[index : index+1])); err != nil {
+				return err
 			}
-			node.pages[index] = node.copyPage(index)
+			node.replacePage(index, node.copyPage(index))
 			copiedBytes := copy(node.pages[index][offset%BlockBytes:], data[count:])
 			count, offset = count+copiedBytes, offset+int64(copiedBytes)
 		}
@@ -139,8 +171,12 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 func (f *memoryFile) Sync() error {
 	return f.runOperation(OperationSync, nil, 0, func() error {
 		if len(f.node.durablePages) > 0 && f.memory.lacksSpaceToCopy(BlockBytes) {
+			allocatedBytes := f.node.getAllocatedBytes()
 			for index, durable := range f.node.durablePages {
 				f.node.pages[index] = durable
+			}
+			if !f.node.isRemoved {
+				f.memory.usedBytes += f.node.getAllocatedBytes() - allocatedBytes
 			}
 			f.node.durablePages, f.hasFailedSync = nil, true
 		}
@@ -154,6 +190,20 @@ func (f *memoryFile) Sync() error {
 
 func (f *memoryFile) Allocate(sizeBytes int64) error {
 	return f.runOperation(OperationAllocate, nil, 0, func() error { return f.growFile(sizeBytes) })
+}
+
+func (f *memoryFile) PunchHole(offset, sizeBytes int64) error {
+	return f.runOperation(OperationRemove, nil, offset, func() error {
+		if (offset|sizeBytes)%BlockBytes != 0 || offset+sizeBytes > f.node.sizeBytes {
+			return syscall.EINVAL
+		}
+		first, end := int(offset/BlockBytes), int((offset+sizeBytes)/BlockBytes)
+		freedBytes := sizeBytes - countHoleBytes(f.node.pages[first:end])
+		for index := first; index < end; index++ {
+			f.node.replacePage(index, holePage)
+		}
+		return f.chargeSpace(-freedBytes)
+	})
 }
 
 func (f *memoryFile) Truncate(sizeBytes int64) error {

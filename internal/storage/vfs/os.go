@@ -89,7 +89,7 @@ func (osFS) Lock(path string) (io.Closer, error) {
 func (osFS) GetSpace(path string) (freeBytes, totalBytes uint64, err error) {
 	var stat unix.Statfs_t
 	err = unix.Statfs(path, &stat)
-	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), wrapPathError("statfs", path, err)
+	return stat.Bavail * getFragmentBytes(&stat), stat.Blocks * getFragmentBytes(&stat), wrapPathError("statfs", path, err)
 }
 
 type osFile struct{ *os.File }

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,10 @@ func (f osFile) Allocate(sizeBytes int64) error {
 	}
 	return f.Truncate(sizeBytes)
 }
+
+func (osFile) PunchHole(_, _ int64) error { return errors.ErrUnsupported }
+
+func getFragmentBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Bsize) }
 
 func sleepThread(duration time.Duration) { time.Sleep(duration) }
 

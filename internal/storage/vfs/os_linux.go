@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -24,6 +25,15 @@ func (f osFile) Allocate(sizeBytes int64) error {
 	}
 	return err
 }
+
+func (f osFile) PunchHole(offset, sizeBytes int64) error {
+	return f.callWithDescriptor("punch hole", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, sizeBytes)
+	})
+}
+
+// getFragmentBytes returns the unit of the block counts in stat.
+func getFragmentBytes(stat *unix.Statfs_t) uint64 { return uint64(cmp.Or(stat.Frsize, stat.Bsize)) }
 
 // disableCopyOnWrite makes btrfs overwrite an empty file's future blocks in place, so that its allocation
 // holds for every pass of a recycled WAL segment. Other filesystems reject the attribute, which is ignored.

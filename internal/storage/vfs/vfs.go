@@ -55,6 +55,9 @@ type File interface {
 	Sync() error
 	// Allocate reserves space and extends the file to sizeBytes.
 	Allocate(sizeBytes int64) error
+	// PunchHole frees the blocks of a range, which then reads as zeros. offset and sizeBytes must be multiples
+	// of BlockBytes. The error wraps errors.ErrUnsupported if the filesystem has no holes.
+	PunchHole(offset, sizeBytes int64) error
 	// Truncate shrinks a removed file to sizeBytes, which frees its blocks.
 	Truncate(sizeBytes int64) error
 	GetSize() (int64, error)

@@ -1,0 +1,44 @@
+package logstore
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLowSpaceFreesDeadRangesWithoutCopying(t *testing.T) {
+	h := newHarness(t, 1, 1<<20, 10, time.Millisecond)
+	h.writeSteadily(100, 10_000)
+	h.runIdle(3 * time.Minute) // The WAL removes its spare segments.
+	usedBytes, writtenBytes, trimmedBytes := h.fs.GetUsedBytes(), h.store.GetStats().CompactionWrittenBytes, int64(h.logs[3].end.Byte)
+	h.store.SetSpaceLow(true)
+	h.trimLog(3, h.logs[3].end.Offset)
+	if h.loop.Advance(time.Minute); h.fs.GetUsedBytes() != usedBytes {
+		t.Fatalf("used bytes before the trim is durable = %d, expected %d", h.fs.GetUsedBytes(), usedBytes)
+	}
+	h.runCheckpoint()
+	h.loop.Advance(time.Second)
+	if actual := usedBytes - h.fs.GetUsedBytes(); actual < trimmedBytes*9/10 || h.store.GetStats().CompactionWrittenBytes != writtenBytes {
+		t.Fatalf("freed bytes = %d with %+v, expected about %d and no compaction", actual, h.store.GetStats(), trimmedBytes)
+	}
+	usedBytes = h.fs.GetUsedBytes()
+	h.store.StartErasure(0)
+	if h.runIdle(time.Minute); !h.store.IsErased() || h.fs.GetUsedBytes() > usedBytes {
+		t.Errorf("IsErased = %t with %d used bytes, expected an erasure that keeps to %d", h.store.IsErased(), h.fs.GetUsedBytes(), usedBytes)
+	}
+	h.crashAndRestart()
+	h.verifyLogs()
+}
+
+func TestTrimOfLargeRecordsBeforeManySmallOnesFreesTheirFiles(t *testing.T) {
+	h := newHarness(t, 1, testSegmentBytes, 1, 0)
+	h.writeSteadily(100, 20_000)
+	start := h.logs[0].end
+	h.addAppend(0, 10_000, 1, 1)
+	h.runIdle(5 * time.Minute)
+	h.trimLog(0, start.Offset)
+	h.store.SetStartBoundary(0, start)
+	if h.runIdle(2 * time.Minute); h.store.GetStats().CompactedBytes > testSegmentBytes {
+		t.Errorf("CompactedBytes = %d, expected at most %d", h.store.GetStats().CompactedBytes, testSegmentBytes)
+	}
+	h.verifyLogs()
+}

@@ -1,0 +1,51 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/disktest"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// writeSecondLog adds an append of recordBytes to the log after the fixture's own, and advances next.
+func (f *fixture) writeSecondLog(next *record.Append, recordBytes int) {
+	records := [][]byte{bytes.Repeat([]byte{1}, recordBytes)}
+	digest, bodyBytes := record.DigestRecords(records)
+	next.Digest, next.RecordCount, next.BodyBytes, next.Headers = digest, 1, uint32(bodyBytes), []byte{0}
+	next.CommitTime, next.Key = int64(next.FirstOffset+1), encodeOffset(next.FirstOffset)
+	payload := record.EncodeBody(next.EncodeEnvelope(nil), records)
+	disktest.Check(f.applyAppend(payload, f.WAL.Append(payload)))
+	next.FirstOffset, next.FirstByte = next.FirstOffset+1, next.FirstByte+uint64(len(payload))
+}
+
+func TestTrimOfAMinorityOfTheBytesEndsAFullDisk(t *testing.T) {
+	// Without retention the appends are in data files. With it they stay in the WAL.
+	for _, retentionAge := range []time.Duration{0, time.Nanosecond} {
+		t.Run(fmt.Sprint("retentionAge=", retentionAge), func(t *testing.T) {
+			runOnBothFilesystems(t, 3, func(t *testing.T, f *fixture) {
+				f.Logs.SetRetention(testLogID, retentionAge, 0)
+				f.Logs.SetRetention(testLogID+1, retentionAge, 0)
+				var next record.Append
+				for range 1500 {
+					f.writeSecondLog(&next, 1000)
+					f.writeAppends(1)
+				}
+				f.loop.Advance(5 * time.Second)
+				f.disk.SetCapacity(f.disk.GetUsedBytes() + testSegmentBytes)
+				f.loop.Advance(time.Second) // The WAL removes its spare segments.
+				f.takeFreeSpace()
+				f.Logs.SetRetention(testLogID, 0, 0)
+				f.Logs.Trim(testLogID+1, next.FirstOffset)
+				f.loop.Advance(20 * time.Second)
+				if space := f.GetSpace(); space.Level != SpaceAvailable || f.fatalErr != nil {
+					t.Fatalf("after a trim of %d bytes: space = %+v, fatal error = %v", next.FirstByte, space, f.fatalErr)
+				}
+				f.disk.SetCapacity(1 << 30) // A simulated crash can restore removed files beyond the capacity.
+				f.requireAllAppendsDurable()
+			})
+		})
+	}
+}
