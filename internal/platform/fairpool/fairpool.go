@@ -89,13 +89,31 @@ func (h *Holder) TryAcquire(amount int) bool {
 	return h.queue.Load() == nil && h.reserve(h.Pool.limitAmount(amount))
 }
 
-// reserve never exceeds the capacity. Concurrent calls of one holder can each take it just above its limit.
-func (h *Holder) reserve(amount int64) bool {
+// TryGrow turns one reservation of amount, which may be 0, into a larger one of newAmount if that needs no waiting.
+// The holder's only reservation just has to fit, as if it had had that size from the start.
+func (h *Holder) TryGrow(amount, newAmount int) bool {
+	if amount == 0 {
+		return h.TryAcquire(newAmount)
+	}
+	limited := h.Pool.limitAmount(amount)
+	return h.growReservation(limited, h.Pool.limitAmount(newAmount)-limited)
+}
+
+// IsScarce reports whether a holder that has nothing waits, or more than 3/4 of the capacity is in use.
+func (p *Pool) IsScarce() bool {
+	return p.newcomerCount.Load() > 0 || p.used.Load() > p.capacity-p.capacity/4
+}
+
+func (h *Holder) reserve(amount int64) bool { return h.growReservation(0, amount) }
+
+// growReservation adds amount to a reservation of ownAmount. It never exceeds the capacity. Concurrent calls of one
+// holder can each take it just above its limit.
+func (h *Holder) growReservation(ownAmount, amount int64) bool {
 	for p := h.Pool; ; {
 		poolUsed, held := p.used.Load(), h.used.Load()
 		free := p.capacity - poolUsed
 		mayGrow := held+amount <= h.computeLimit(free) && p.newcomerCount.Load() == 0
-		if amount > free || held > 0 && !mayGrow {
+		if amount > free || held > ownAmount && !mayGrow {
 			return false
 		}
 		if p.used.CompareAndSwap(poolUsed, poolUsed+amount) {

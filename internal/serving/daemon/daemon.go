@@ -33,6 +33,8 @@ const (
 	// redirectPeriod follows the handoff, so that active clients learn the new leaders from
 	// NOT_LEADER instead of from a closed connection.
 	redirectPeriod = 200 * time.Millisecond
+	// exitTime covers the end of Server.Shutdown, and the exit of the process.
+	exitTime = server.MaxShutdownOverrun + 400*time.Millisecond
 	// lockTimeout covers a restart right after an exit: a process looks dead before its last thread
 	// has ended and released the data directory's lock.
 	lockTimeout       = time.Second
@@ -56,7 +58,7 @@ type daemon struct {
 	engine       *node.Node
 	server       *server.Server
 	usage        *usagehistory.History
-	flushUsage   func()
+	flushUsage   func(timeout time.Duration)
 	fatalErrors  chan error
 
 	continuityFile *continuity.File
@@ -251,24 +253,25 @@ func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
 	}
 }
 
-// shutDown gives half of the shutdown timeout to the leadership handoff, and half to the requests in flight.
+// shutDown gives half of the shutdown timeout to the leadership handoff, and the rest to the requests in flight.
+// All steps share one deadline, which leaves time for the process to exit.
 func (d *daemon) shutDown() error {
 	logger, stepTimeout := d.config.Logger, d.config.ShutdownTimeout/2
+	ctx, cancel := context.WithTimeout(context.Background(), d.config.ShutdownTimeout-min(stepTimeout/2, exitTime))
+	defer cancel()
 	logger.Info("node stopping: handing off leadership")
 	d.server.StartDraining()
 	handedOff := make(chan struct{})
 	d.loop.Post(func() { d.engine.Shutdown(func() { close(handedOff) }) })
 	select {
 	case <-handedOff:
-		time.Sleep(redirectPeriod)
+		time.Sleep(min(redirectPeriod, stepTimeout/4))
 	case <-time.After(stepTimeout):
 		logger.Warn("the leadership handoff did not finish", "timeout", stepTimeout)
 	case err := <-d.fatalErrors:
 		return err
 	}
-	d.flushUsage()
-	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
-	defer cancel()
+	d.flushUsage(min(usageFlushTimeout, stepTimeout/4))
 	d.server.Shutdown(ctx)
 	d.transport.Close()
 	logger.Info("node stopped")

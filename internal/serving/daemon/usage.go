@@ -26,7 +26,7 @@ func (d *daemon) openUsageHistory() (err error) {
 }
 
 // startUsageHistory must precede the start of the event loop. The result saves the last measurements.
-func (d *daemon) startUsageHistory(ctx context.Context) (flush func()) {
+func (d *daemon) startUsageHistory(ctx context.Context) (flush func(timeout time.Duration)) {
 	d.engine.SetUsageSink(d.usage.AddPeriod)
 	ctx, stop := context.WithCancel(ctx)
 	stopped := make(chan struct{})
@@ -34,14 +34,14 @@ func (d *daemon) startUsageHistory(ctx context.Context) (flush func()) {
 		d.usage.Run(ctx, d.server)
 		close(stopped)
 	}()
-	return func() {
+	return func(timeout time.Duration) {
 		d.loop.Post(func() {
 			d.engine.FlushUsage()
 			stop()
 		})
 		select {
 		case <-stopped:
-		case <-time.After(usageFlushTimeout):
+		case <-time.After(timeout):
 		}
 	}
 }

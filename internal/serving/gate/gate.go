@@ -54,6 +54,7 @@ type Gate struct {
 	shared        *Account
 	anonymous     *Account
 	handshakes    *Account
+	frames        *Account
 	delayedCount  atomic.Int32 // Accounts that wait for processor time.
 	delayedWeight atomic.Int64 // The sum of their weights.
 
@@ -85,6 +86,7 @@ func New(options Options) *Gate {
 	g.createPools()
 	g.inbox.initialize(options.Loop, options.Engine)
 	g.shared, g.anonymous, g.handshakes = g.newAccount(0), g.newAccount(math.MaxUint64), g.newAccount(math.MaxUint64)
+	g.frames = g.newAccount(math.MaxUint64)
 	g.countBusyGoroutines = countBusyGoroutines
 	return g
 }
@@ -123,6 +125,10 @@ func (g *Gate) GetAccount(tenantID uint64) *Account {
 
 // GetAnonymousAccount returns the account that pays for calls without a valid token.
 func (g *Gate) GetAnonymousAccount() *Account { return g.anonymous }
+
+// GetFrameAccount returns the account that pays for HTTP/2 frames before a valid token. A connection can send
+// thousands at a time, so calls without a token, such as health checks, must not wait in the same queue.
+func (g *Gate) GetFrameAccount() *Account { return g.frames }
 
 // GetHandshakeAccount returns the account that pays for new connections.
 func (g *Gate) GetHandshakeAccount() *Account { return g.handshakes }

@@ -18,7 +18,7 @@ const (
 	KeyChecks                     // Throttled appends whose key is looked up.
 	MessageBytes                  // Received messages, other than bulk appends.
 	BulkBytes                     // Unary and HTTP bulk appends.
-	UnreadBytes                   // What gRPC may buffer for calls that wait instead of reading.
+	UnreadBytes                   // What gRPC buffers, or may buffer, for calls that do not read.
 	ResponseBytes                 // Large Read and Tail responses that the client has not received.
 	Connections
 	Calls
@@ -86,6 +86,14 @@ func (a *Account) GetHolder(resource Resource) *fairpool.Holder { return &a.hold
 // TryAcquire reserves amount of resource, or returns THROTTLED.
 func (a *Account) TryAcquire(resource Resource, amount int) *fairlogv1.Failure {
 	if a.holders[resource].TryAcquire(amount) {
+		return nil
+	}
+	return a.gate.pools[resource].countRefusal()
+}
+
+// TryGrow turns a reservation of amount, which may be 0, into one of newAmount, or returns THROTTLED.
+func (a *Account) TryGrow(resource Resource, amount, newAmount int) *fairlogv1.Failure {
+	if a.holders[resource].TryGrow(amount, newAmount) {
 		return nil
 	}
 	return a.gate.pools[resource].countRefusal()

@@ -35,6 +35,9 @@ const workBurstTime = 20 * time.Millisecond
 // maxStartedWorkDelay is the delay up to which work that has started continues, so that it precedes new work.
 const maxStartedWorkDelay = workBurstTime / 4
 
+// maxMultiplexedDelay is the delay above which a tenant stops a connection that other tenants use too.
+const maxMultiplexedDelay = 250 * time.Millisecond
+
 // workMeter is a token bucket of processor time, kept as the time at which its debt is paid.
 //
 // Go's scheduler has no priorities, and polls the network late while every core is busy. So a tenant
@@ -98,6 +101,16 @@ func (a *Account) AwaitDecoding(canceled <-chan struct{}, work time.Duration) {
 		a.ChargeWork(work)
 	} else {
 		a.chargeInTurn(m.firstDecoder, maxStartedWorkDelay, canceled, work)
+	}
+}
+
+// AwaitMultiplexed is AwaitWork for a connection that other tenants use too. The tenant's calls wait for themselves,
+// so it waits only for a debt that they did not prevent, such as that of frames and refused calls.
+func (a *Account) AwaitMultiplexed(canceled <-chan struct{}, work time.Duration) {
+	if a.meter.getDelay() <= maxMultiplexedDelay {
+		a.ChargeWork(work)
+	} else {
+		a.AwaitWork(canceled, work)
 	}
 }
 

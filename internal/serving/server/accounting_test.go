@@ -52,6 +52,25 @@ func (f *fixture) dialWithoutWindow() *windowlessClient {
 
 // startCall sends one empty request.
 func (c *windowlessClient) startCall(method string, isUnary bool) {
+	_ = c.WriteData(c.sendHeaders(method), isUnary, make([]byte, 5))
+}
+
+// sendData sends zeros, until the connection fails.
+func (c *windowlessClient) sendData(streamID uint32, sizeBytes int) {
+	for piece := range slices.Chunk(make([]byte, sizeBytes), pieceBytes) {
+		_ = c.WriteData(streamID, false, piece)
+	}
+}
+
+func (c *windowlessClient) waitForHeaders(streamID uint32) {
+	for {
+		if header := must(c.ReadFrame()).Header(); header.Type == http2.FrameHeaders && header.StreamID == streamID {
+			return
+		}
+	}
+}
+
+func (c *windowlessClient) sendHeaders(method string) (streamID uint32) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	for _, field := range [][2]string{
@@ -61,19 +80,22 @@ func (c *windowlessClient) startCall(method string, isUnary bool) {
 		must(0, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
 	}
 	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.nextStreamID, BlockFragment: block.Bytes(), EndHeaders: true})
-	_ = c.WriteData(c.nextStreamID, isUnary, make([]byte, 5))
 	c.nextStreamID += 2
+	return c.nextStreamID - 2
 }
 
 func TestEndedCallsAreCountedUntilTheirResponsesAreWritten(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	c, account := f.dialWithoutWindow(), f.getLeaderAccount("alpha")
 	c.startCall(fairlogv1.ClusterService_GetRoutes_FullMethodName, true)
 	c.startCall(fairlogv1.LogService_Upload_FullMethodName, false)
+	c.waitForHeaders(3)
+	c.sendData(3, freeUnreadBytes+pieceBytes)
 	waitForReservations := func(count int) {
 		f.waitUntil("the ended calls have the expected reservations", func() bool {
-			return account.GetHolder(gate.UnreadBytes).GetUsed() == count*streamWindowBytes &&
-				account.GetHolder(gate.Calls).GetUsed() == count
+			return account.GetHolder(gate.UnreadBytes).GetUsed() == count*pieceBytes &&
+				account.GetHolder(gate.Calls).GetUsed() == 2*count
 		})
 	}
 	waitForReservations(1)
@@ -81,8 +103,13 @@ func TestEndedCallsAreCountedUntilTheirResponsesAreWritten(t *testing.T) {
 	must(0, c.WriteWindowUpdate(3, 1<<16))
 	waitForReservations(0)
 
-	for range f.leader.getCapacity(gate.UnreadBytes) / streamWindowBytes {
+	capacity := f.leader.getCapacity(gate.UnreadBytes)
+	for range capacity / streamWindowBytes {
 		c.startCall(fairlogv1.LogService_Upload_FullMethodName, false)
+		c.sendData(c.nextStreamID-2, streamWindowBytes-pieceBytes)
+		if actual := f.leader.getUsed(gate.UnreadBytes); actual > capacity/4+pieceBytes {
+			t.Fatalf("unread_bytes = %d, expected at most a quarter of %d", actual, capacity)
+		}
 	}
 	f.waitUntil("the connection is closed", func() bool { return account.GetHolder(gate.Connections).GetUsed() == 0 })
 	f.waitUntilReleased()
@@ -122,7 +149,7 @@ func TestFrameCountDoesNotDependOnReadSizes(t *testing.T) {
 		must(0, http2.NewFramer(encoded, nil).WriteData(1, false, makeRandomBytes(sizeBytes)))
 	}
 	for _, readBytes := range []int{1, 2, 7, 4096, encoded.Len()} {
-		meter, actual := frameMeter{skippedBytes: len(http2.ClientPreface)}, 0
+		meter, actual := frameScanner{skippedBytes: len(http2.ClientPreface)}, 0
 		for data := range slices.Chunk(encoded.Bytes(), readBytes) {
 			actual += meter.countFrames(data)
 		}

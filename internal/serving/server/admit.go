@@ -25,10 +25,15 @@ type callHeader struct {
 }
 
 // admitCall authenticates a call, waits for its account's processor time, and counts it until ctx ends.
+// A gRPC call is counted until its trackedStream ends.
 func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Context, *fairlogv1.Failure) {
 	c, failure := s.authenticateCall(header)
 	if failure != nil {
 		s.counters.authenticationFailures.Inc()
+		if header.isMultiplexed {
+			// gate.CallWork covers them.
+			header.source.freeFrameCount = min(header.source.freeFrameCount+handshakeFrameCount, handshakeFrameCount)
+		}
 		if !header.isMultiplexed || header.source.payer.Load() != s.gate.GetAccount(0) {
 			s.gate.GetAnonymousAccount().AwaitWork(s.selectWaitEnd(header.source), gate.CallWork)
 		}
@@ -52,7 +57,11 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if failure == nil {
 		c.callHolder.Store(c.account)
 	}
-	context.AfterFunc(ctx, c.finish)
+	if header.isMultiplexed {
+		c.connection.streams.Load().addStream(c)
+	} else {
+		context.AfterFunc(ctx, c.finish)
+	}
 	callContext = grpcmetadata.AppendToOutgoingContext(callContext, forwardedTokenHeader, c.getClientTokenID())
 	return context.WithValue(callContext, callerKey{}, c), nil
 }
@@ -60,26 +69,36 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 // finish releases what admitCall has reserved for the call.
 func (c *caller) finish() {
 	c.abort()
+	c.server.gate.GetAccount(c.TenantID).ChargeWork(time.Duration(c.unpaidWork.Swap(0)))
 	c.connection.removeCall(c)
 	if holder := c.callHolder.Swap(nil); holder != nil {
 		holder.Release(gate.Calls, 1)
 	}
 }
 
-// payForCall makes the caller's account the payer of its connection, and stops that connection while
-// the account is in debt. One that multiplexes the tokens of several tenants is never stopped.
+// payForCall makes the caller's account the payer of its connection, and stops that connection while the account is
+// in debt. If the connection multiplexes the calls of several accounts, the call waits instead, in awaitUnpaidWork.
 func (s *Server) payForCall(c *caller, isMultiplexed bool) {
-	work, previousPayer := gate.CallWork, c.connection.payer.Load()
-	waitEnd := s.selectWaitEnd(c.connection)
+	work, previousPayer := gate.CallWork, c.connection.payer.Swap(c.account)
 	if previousPayer == nil {
 		work += handshakeWork
 	} else if isMultiplexed && previousPayer != c.account {
-		c.connection.payer.Store(s.gate.GetAccount(0))
-		c.account.ChargeWork(work)
-		return
+		c.connection.hasSeveralPayers.Store(true)
 	}
-	c.connection.payer.Store(c.account)
-	c.account.AwaitWork(waitEnd, work)
+	if c.connection.hasSeveralPayers.Load() {
+		c.unpaidWork.Store(int64(work))
+		work = 0
+	}
+	c.connection.awaitWork(c.account, s.selectWaitEnd(c.connection), work)
+}
+
+// awaitUnpaidWork precedes the handler of a gRPC call. It charges the call even if ctx ends first.
+func (c *caller) awaitUnpaidWork(ctx context.Context) {
+	if work := time.Duration(c.unpaidWork.Swap(0)); work > 0 {
+		if c.account.AwaitWork(ctx.Done(), work); ctx.Err() != nil {
+			c.account.ChargeWork(work)
+		}
+	}
 }
 
 // selectWaitEnd returns what ends a call's wait for processor time. A connection that the table replaces
@@ -91,10 +110,10 @@ func (s *Server) selectWaitEnd(source *connection) <-chan struct{} {
 	return source.closed
 }
 
-// chargeTenant moves a call from the shared account to that of its tenant. If the call's connection
-// does not wait for the tenant's processor time, the call does.
+// chargeTenant moves a call from the shared account to that of its tenant. The call's connection does
+// not wait for that tenant's processor time, so the call does.
 func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.Failure {
-	c, work := getCaller(ctx), time.Duration(0)
+	c := getCaller(ctx)
 	if previous := c.account; previous.IsShared() {
 		account := s.gate.GetAccount(tenantID)
 		if failure := account.TryAcquire(gate.Calls, 1); failure != nil {
@@ -105,21 +124,19 @@ func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.F
 		} else { // The call has ended, or is not counted.
 			account.Release(gate.Calls, 1)
 		}
-		c.account, work = account, gate.CallWork
-	}
-	if c.connection.payer.Load() != c.account {
-		c.account.AwaitWork(ctx.Done(), work)
+		c.account = account
+		account.AwaitWork(ctx.Done(), gate.CallWork)
 	}
 	return nil
 }
 
 // awaitWork precedes work of the call of ctx. Hundreds of a tenant's calls can be admitted before any of them is
-// charged, so more work than that of a socket read waits, even if the call is canceled.
+// charged, so more work than that of a socket read waits, even if the call is canceled, until the node stops.
 func awaitWork(ctx context.Context, work time.Duration) {
-	if account := getCaller(ctx).account; work > gate.SocketReadWork {
-		account.AwaitWork(nil, work)
+	if c := getCaller(ctx); work > gate.SocketReadWork {
+		c.account.AwaitWork(c.server.stopping.Done(), work)
 	} else {
-		account.ChargeWork(work)
+		c.account.ChargeWork(work)
 	}
 }
 

@@ -1,10 +1,10 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"sync/atomic"
-	"time"
+	"io"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,7 +14,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
-	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -29,72 +28,13 @@ const (
 	maxForwardCount = 2
 )
 
-// appendMemory is the reservation of one unary or HTTP append. The classes have separate pools,
-// so that a tenant's imports never delay its point appends.
-type appendMemory struct {
-	account        *gate.Account
-	resource       gate.Resource
-	sizeBytes      int
-	referenceCount atomic.Int32
-}
-
-// newAppendMemory describes the memory of a request of requestBytes, and of its decoded copy.
-func newAppendMemory(account *gate.Account, requestBytes int) *appendMemory {
-	memory := &appendMemory{account: account, resource: gate.MessageBytes, sizeBytes: 2 * requestBytes}
-	if requestBytes > maxPointRequestBytes {
-		memory.resource = gate.BulkBytes
-	}
-	memory.referenceCount.Store(1)
-	return memory
-}
-
-// reserveAppendMemory waits for the memory of a request that has not been read.
-func reserveAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*appendMemory, *fairlogv1.Failure) {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-	defer cancel()
-	memory := newAppendMemory(account, requestBytes)
-	return memory, account.Acquire(ctx, memory.resource, memory.sizeBytes)
-}
-
-// reserveGRPCAppendMemory waits only with a reservation for what gRPC buffers meanwhile.
-func reserveGRPCAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*appendMemory, *fairlogv1.Failure) {
-	if memory := newAppendMemory(account, requestBytes); account.GetHolder(memory.resource).TryAcquire(memory.sizeBytes) {
-		return memory, nil
-	}
-	unreadBytes := min(requestBytes, streamWindowBytes)
-	if failure := account.TryAcquire(gate.UnreadBytes, unreadBytes); failure != nil {
-		return nil, failure
-	}
-	defer account.Release(gate.UnreadBytes, unreadBytes)
-	return reserveAppendMemory(ctx, account, requestBytes)
-}
-
-// moveToBulk moves the reservation to the pool of the bulk class.
-func (m *appendMemory) moveToBulk(ctx context.Context) *fairlogv1.Failure {
-	if m.resource == gate.BulkBytes {
-		return nil
-	}
-	if failure := m.account.Acquire(ctx, gate.BulkBytes, m.sizeBytes); failure != nil {
-		return failure
-	}
-	m.account.Release(m.resource, m.sizeBytes)
-	m.resource = gate.BulkBytes
-	return nil
-}
-
-func (m *appendMemory) release() {
-	if m.referenceCount.Add(-1) == 0 {
-		m.account.Release(m.resource, m.sizeBytes)
-	}
-}
-
 func (s *Server) serveAppend(call grpc.ServerStream) error {
 	ctx := call.Context()
 	data, memory, failure := s.receiveAppend(ctx)
+	defer memory.release()
 	if failure != nil {
 		return newStatusError(failure)
 	}
-	defer memory.release()
 	summary, ok := scanAppend(data)
 	memory.account.ChargeWork(summary.estimateWork())
 	if !ok {
@@ -111,19 +51,20 @@ func (s *Server) serveAppend(call grpc.ServerStream) error {
 	return call.SendMsg(response)
 }
 
-// receiveAppend reads an encoded AppendRequest once its memory is reserved.
-func (s *Server) receiveAppend(ctx context.Context) ([]byte, *appendMemory, *fairlogv1.Failure) {
+// receiveAppend reads an encoded AppendRequest once its memory is reserved. The caller releases that, even after a failure.
+func (s *Server) receiveAppend(ctx context.Context) (data []byte, memory *requestMemory, failure *fairlogv1.Failure) {
 	c := getCaller(ctx)
 	if failure := c.requireScope(auth.ScopeAppend); failure != nil {
 		return nil, nil, failure
 	}
-	defer time.AfterFunc(receiveTimeout, c.abort).Stop()
+	receiver := c.startGRPCReceive()
+	defer func() { failure = receiver.finish(failure) }()
 	messages := newMessageReader(ctx)
 	sizeBytes, err := messages.readSize(maxAppendRequestBytes)
 	if err != nil {
 		return nil, nil, convertReceiveError(err)
 	}
-	data, err := messages.appendBytes(nil, min(sizeBytes, tenantPrefixBytes))
+	data, err = messages.appendBytes(nil, min(sizeBytes, tenantPrefixBytes))
 	if err != nil {
 		return nil, nil, convertReceiveError(err)
 	}
@@ -133,22 +74,17 @@ func (s *Server) receiveAppend(ctx context.Context) ([]byte, *appendMemory, *fai
 		name, _ := protowire.ConsumeString(data[tagBytes:])
 		account = s.gate.GetAccount(s.metadata.GetTenantByName(name).GetId())
 	}
-	memory, failure := reserveGRPCAppendMemory(ctx, account, sizeBytes)
-	if failure != nil {
+	if memory, failure = reserveGRPCAppendMemory(ctx, account, sizeBytes); failure != nil {
 		return nil, nil, failure
 	}
-	if data, err = messages.appendBytes(data, sizeBytes-len(data)); err == nil {
-		err = messages.readEnd()
+	if data, failure = receiver.receiveBytes(io.MultiReader(bytes.NewReader(data), messages), sizeBytes, memory); failure == nil {
+		failure = messages.readEnd()
 	}
-	if err != nil {
-		memory.release()
-		return nil, nil, convertReceiveError(err)
-	}
-	return data, memory, nil
+	return data, memory, failure
 }
 
 // appendRecords serves a unary or HTTP append of either class.
-func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendRequest, memory *appendMemory) (*fairlogv1.AppendResponse, *fairlogv1.Failure) {
+func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendRequest, memory *requestMemory) (*fairlogv1.AppendResponse, *fairlogv1.Failure) {
 	tenant, failure := s.authorizeTenant(ctx, auth.ScopeAppend, request.Tenant, request.TenantId)
 	if failure != nil {
 		return nil, failure
@@ -191,7 +127,7 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 }
 
 // runAttempt submits an append whose records are in memory, and passes a bulk body as it is granted.
-func runAttempt(ctx context.Context, local *attempt, records [][]byte, memory *appendMemory) nodeapi.AppendResult {
+func runAttempt(ctx context.Context, local *attempt, records [][]byte, memory *requestMemory) nodeapi.AppendResult {
 	if ctx.Err() != nil {
 		return nodeapi.AppendResult{Failure: newTimeoutRefusal()}
 	}

@@ -247,8 +247,8 @@ func (a *appendStream) acceptAppends(ctx context.Context, appendCount int) bool 
 // awaitSender waits until the sender has taken the refusals, or closes the connection.
 func (a *appendStream) awaitSender(ctx context.Context) {
 	var timeout <-chan time.Time
-	if unread := a.caller.account.GetHolder(gate.UnreadBytes); unread.TryAcquire(streamWindowBytes) {
-		defer unread.Release(streamWindowBytes)
+	if release, failure := a.caller.stream.reserveWindow(a.caller.account, streamWindowBytes); failure == nil {
+		defer release()
 	} else {
 		timeout = time.After(maxUnreservedWait)
 	}

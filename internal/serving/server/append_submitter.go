@@ -179,10 +179,21 @@ func (s *appendSubmitter) decodeAppend(data []byte, summary appendSummary, pendi
 	pending.Key, pending.AfterKey = pending.keyBuffer[:0], pending.afterKeyBuffer[:0]
 	isBulk, failure := convertAppend(&s.request, &pending.Append.Append)
 	if isBulk {
-		return newTooLarge("AppendStream takes point appends, which cost at most %d: use Upload or Append",
-			fairlogv1.MaxPointCost)
+		return newPointCostRefusal()
 	}
 	return failure
+}
+
+func newPointCostRefusal() *fairlogv1.Failure {
+	return newTooLarge("AppendStream takes point appends, which cost at most %d: use Upload or Append", fairlogv1.MaxPointCost)
+}
+
+// refuseOversized answers an append of which only the summary was kept.
+func (s *appendSubmitter) refuseOversized(encoded *encodedAppend) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refuseAppend(encoded, newPointCostRefusal())
+	s.finishSubmission(new(submission))
 }
 
 // checkAfterRequestID refuses an append whose after_request_id is invalid, or may not have reached the engine.

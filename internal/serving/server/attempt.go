@@ -11,6 +11,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
+// maxAttemptTimeout exceeds the engine's own timeouts, and keeps sums and multiples of a far deadline from overflowing.
+const maxAttemptTimeout = 24 * time.Hour
+
 // attempt is an append that one goroutine waits for, and its own sink.
 type attempt struct {
 	gate.Append
@@ -49,7 +52,7 @@ func (a *attempt) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult)
 // commit of a last-moment proposal still reaches the client.
 func (a *attempt) submit(ctx context.Context) {
 	if deadline, ok := ctx.Deadline(); ok {
-		timeout := max(time.Until(deadline)/10*9, time.Microsecond)
+		timeout := max(min(time.Until(deadline), maxAttemptTimeout)*9/10, time.Microsecond)
 		if a.Timeout == 0 || timeout < a.Timeout {
 			a.Timeout = timeout
 		}

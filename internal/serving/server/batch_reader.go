@@ -32,7 +32,7 @@ type messageSource interface {
 
 // batchReader reads the messages of an appendStream, and splits them into appends.
 //
-// It does not wait for memory, because gRPC would meanwhile buffer a window of data for each stream.
+// It does not wait for memory, because that would stop the other calls of its connection.
 type batchReader struct {
 	ctx       context.Context
 	stream    *appendStream
@@ -75,12 +75,13 @@ func (r *batchReader) readMessages(messages messageSource) error {
 			return err
 		}
 		r.account.ChargeWork(gate.MessageWork)
+		receiver := r.stream.caller.startReceive(func(failure *fairlogv1.Failure) { r.stream.endReading(newStatusError(failure)) })
 		if message := r.pinMessage(sizeBytes); message != nil {
 			err = r.readPinned(messages, message, sizeBytes)
 		} else {
 			err = r.readPieces(messages, sizeBytes)
 		}
-		if err != nil {
+		if _ = receiver.finish(nil); err != nil {
 			return err
 		}
 	}
@@ -114,10 +115,8 @@ func (r *batchReader) readPieces(messages messageSource, sizeBytes int) (err err
 	pooled := grpccodec.Pool.Get(min(sizeBytes, 2*pieceBytes))
 	defer func() { grpccodec.Pool.Put(pooled) }()
 	var buffer, rest []byte
+	var oversized *oversizedField
 	for ; sizeBytes > 0; sizeBytes -= pieceBytes {
-		if len(rest) > maxPointRequestBytes {
-			return newStatusError(newTooLarge("AppendStream takes point appends, which cost at most %d", fairlogv1.MaxPointCost))
-		}
 		readBytes := min(sizeBytes, pieceBytes)
 		if smaller := pooled; len(rest)+readBytes > cap(*smaller) {
 			pooled = grpccodec.Pool.Get(len(rest) + readBytes)
@@ -127,14 +126,42 @@ func (r *batchReader) readPieces(messages messageSource, sizeBytes int) (err err
 		if buffer, err = messages.appendBytes(append((*pooled)[:0], rest...), readBytes); err != nil {
 			return err
 		}
-		if rest, err = r.submitFields(buffer, nil); err != nil {
+		if rest, oversized, err = r.submitPiece(buffer, oversized); err != nil {
 			return err
 		}
 	}
-	if len(rest) > 0 {
+	if len(rest) > 0 || oversized != nil {
 		return errMalformedBatch
 	}
 	return nil
+}
+
+// submitPiece is submitFields for data that starts within oversized, unless that is nil. It returns the
+// oversizedField in which data ends, if any. An oversized append fails alone.
+func (r *batchReader) submitPiece(data []byte, oversized *oversizedField) (rest []byte, _ *oversizedField, err error) {
+	for ; ; oversized = nil {
+		if oversized == nil {
+			if data, err = r.submitFields(data, nil); err != nil {
+				return nil, nil, err
+			}
+			if oversized, data = findOversizedField(data); oversized == nil {
+				return data, nil, nil
+			}
+		}
+		var ok bool
+		if data, ok = oversized.skipBytes(data, r.account); !ok {
+			return nil, nil, errMalformedBatch
+		}
+		if oversized.remainingBytes > 0 {
+			return data, oversized, nil
+		}
+		if oversized.isAppend {
+			if !r.stream.acceptAppends(r.ctx, 1) {
+				return nil, nil, context.Canceled
+			}
+			r.submitter.refuseOversized(&encodedAppend{appendSummary: oversized.summary})
+		}
+	}
 }
 
 // submitFields handles the complete fields at the start of an encoded AppendBatch, and returns the rest.
@@ -155,11 +182,7 @@ func (r *batchReader) submitFields(data []byte, message *pinnedMessage) (rest []
 		for index := range r.appends {
 			work += gate.AppendWork + r.appends[index].estimateWork()
 		}
-		if r.stream.caller.connection.payer.Load() == r.account {
-			r.account.AwaitDecoding(r.ctx.Done(), work)
-		} else { // The connection would be read meanwhile.
-			r.account.ChargeWork(work)
-		}
+		r.account.AwaitDecoding(r.ctx.Done(), work)
 		r.submitter.submitAppends(r.appends, message)
 		clear(r.appends)
 	}

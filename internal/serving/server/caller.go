@@ -32,9 +32,13 @@ type caller struct {
 	watchOnly  bool               // A node's Tail that only waits for records.
 	abort      context.CancelFunc // Cancels the call's context, and with it a blocked receive or send.
 
+	unpaidWork atomic.Int64                    // A time.Duration. See payForCall.
+	stream     *trackedStream                  // Nil unless it is a gRPC call.
+	receiver   atomic.Pointer[requestReceiver] // Nil unless a request is arriving.
+
 	forwardedTokenID string // Of the client for which a node calls. Empty for other callers.
 	isReportCall     bool   // As in callHeader.
-	// tokenEnded is closed once checkCalls has found the token invalid, which was at tokenEndTime.
+	// tokenEnded is closed once sweepCall has found the token invalid, which was at tokenEndTime.
 	tokenEnded   chan struct{}
 	tokenEndTime time.Time
 }

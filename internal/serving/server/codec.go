@@ -18,20 +18,12 @@ func (m *trackedMessage) Get(sizeBytes int) *[]byte { return new(make([]byte, si
 // Put implements mem.BufferPool.
 func (m *trackedMessage) Put(*[]byte) { signalWakeup(m.written) }
 
-// serverCodec adds trackedMessage and countedMessage to a codec.
+// serverCodec adds trackedMessage to a codec.
 type serverCodec struct{ encoding.CodecV2 }
 
 func (c serverCodec) Marshal(message any) (mem.BufferSlice, error) {
-	switch message := message.(type) {
-	case *trackedMessage:
+	if message, ok := message.(*trackedMessage); ok {
 		return append(message.prefix, mem.NewBuffer(&message.data, message)), nil
-	case countedMessage:
-		encoded, err := c.Marshal(message.message)
-		if err != nil {
-			return nil, err
-		}
-		return message.unsent.addMarker(encoded), nil
-	default:
-		return c.CodecV2.Marshal(message)
 	}
+	return c.CodecV2.Marshal(message)
 }

@@ -89,8 +89,13 @@ type connection struct {
 	closed               chan struct{}
 	unauthenticatedBytes atomic.Int64
 	isKept               atomic.Bool // The table will not replace it.
-	// payer is charged for each read, and delays it while it is in debt. It is nil before a valid token.
-	payer atomic.Pointer[gate.Account]
+	// payer is charged for each read, and delays it while it is in debt. It is the account of the last valid token.
+	payer            atomic.Pointer[gate.Account]
+	hasSeveralPayers atomic.Bool // It has multiplexed the calls of several accounts.
+
+	streams atomic.Pointer[streamTable] // Nil unless it is a gRPC connection.
+	// freeFrameCount is what it may still send without a payer and without a wait. Only its reader uses it.
+	freeFrameCount int
 
 	lastPages lastPages
 
@@ -120,11 +125,20 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	switch payer := c.payer.Load(); {
 	case payer != nil && (byteCount > 0 || !errors.Is(err, os.ErrDeadlineExceeded)): // A disconnection is work too.
-		payer.AwaitWork(c.closed, gate.SocketReadWork+time.Duration(byteCount)*gate.ByteWork)
+		c.awaitWork(payer, c.closed, gate.SocketReadWork+time.Duration(byteCount)*gate.ByteWork)
 	case payer == nil && c.unauthenticatedBytes.Add(int64(byteCount)) > maxUnauthenticatedBytes:
 		return 0, errUnauthenticatedBytes
 	}
 	return byteCount, err
+}
+
+// awaitWork stops the connection while account is in debt, and then charges work.
+func (c *connection) awaitWork(account *gate.Account, canceled <-chan struct{}, work time.Duration) {
+	if c.hasSeveralPayers.Load() {
+		account.AwaitMultiplexed(canceled, work)
+	} else {
+		account.AwaitWork(canceled, work)
+	}
 }
 
 func (c *connection) Close() error {

@@ -38,7 +38,11 @@ func (d dispatchingCredentials) ServerHandshake(socket net.Conn) (net.Conn, cred
 	}
 	if string(preface) != framed.Preface {
 		rewound := &rewoundConnection{secured, io.MultiReader(bytes.NewReader(preface), secured)}
-		return newFrameMeter(rewound, d.server.gate.GetAnonymousAccount()), information, nil
+		bufferBytes := readBufferBytes
+		if d.server.options.ServerTLS != nil {
+			bufferBytes = tlsReadBufferBytes
+		}
+		return newStreamTable(newFrameMeter(rewound, d.server.gate.GetFrameAccount()), bufferBytes), information, nil
 	}
 	d.server.framedStreams.Go(func() { d.server.serveFramedStream(framed.NewConnection(secured)) })
 	return nil, nil, credentials.ErrConnDispatched

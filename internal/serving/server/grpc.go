@@ -50,7 +50,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.InTapHandle(s.admitGRPCCall),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(readBufferBytes),
+		grpc.ReadBufferSize(0), // The streamTable has the buffer.
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -62,7 +62,6 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	transportCredentials := insecure.NewCredentials()
 	if s.options.ServerTLS != nil {
 		transportCredentials = credentials.NewTLS(s.options.ServerTLS)
-		options = append(options, grpc.ReadBufferSize(tlsReadBufferBytes))
 	}
 	options = append(options, grpc.Creds(dispatchingCredentials{transportCredentials, s}))
 	server := streamRegistrar{grpc.NewServer(options...)}

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"math"
@@ -128,10 +127,13 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
-		if failure := handler(writer, request.WithContext(ctx)); failure != nil {
+		request = request.WithContext(ctx)
+		if failure := handler(writer, request); failure != nil {
 			// Many clients read no response before they have sent the whole body.
 			if request.Header.Get("Expect") == "" {
-				withReceiveTimeout(writer, func() { _, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes) })
+				receiver := startHTTPReceive(writer, request)
+				_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+				_ = receiver.finish(nil)
 			}
 			writeFailure(writer, failure)
 		}
@@ -205,7 +207,8 @@ func adaptMethod[T any, Request messagePointer[T], Response proto.Message](metho
 
 func adaptLogMethod[T any, Request messagePointer[T], Response proto.Message](method func(context.Context, Request) (Response, *fairlogv1.Failure)) httpHandler {
 	return func(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
-		body, failure := readBody(writer, request, maxJSONBytes)
+		body, memory, failure := readBody(writer, request)
+		defer memory.release()
 		if failure != nil {
 			return failure
 		}
@@ -224,34 +227,38 @@ func adaptLogMethod[T any, Request messagePointer[T], Response proto.Message](me
 	}
 }
 
-// readBody reads a body of at most maxBytes within receiveTimeout.
-func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, *fairlogv1.Failure) {
-	if request.ContentLength > int64(maxBytes) {
-		return nil, newTooLarge("the body has %d bytes, above the limit of %d", request.ContentLength, maxBytes)
-	}
-	var body []byte
-	var err error
-	withReceiveTimeout(writer, func() {
-		if request.ContentLength < 0 {
-			body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, int64(maxBytes)))
-		} else {
-			body = make([]byte, request.ContentLength)
-			_, err = io.ReadFull(request.Body, body)
-		}
+// startHTTPReceive is startReceive for the body of an HTTP request. After an interruption, every read of it fails.
+func startHTTPReceive(writer http.ResponseWriter, request *http.Request) *requestReceiver {
+	return getCaller(request.Context()).startReceive(func(*fairlogv1.Failure) {
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now())
 	})
-	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return nil, newTooLarge("the body is above the limit of %d bytes", maxBytes)
-	} else if err != nil {
-		return nil, newInvalidArgument("the body was not received completely: %s", formatError(err))
-	}
-	return body, nil
 }
 
-func withReceiveTimeout(writer http.ResponseWriter, receive func()) {
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(receiveTimeout))
-	receive()
-	_ = controller.SetReadDeadline(time.Time{})
+// readBody reads a body of at most maxJSONBytes. The caller releases memory, even after a failure.
+func readBody(writer http.ResponseWriter, request *http.Request) (body []byte, memory *requestMemory, failure *fairlogv1.Failure) {
+	sizeBytes := int(request.ContentLength)
+	if sizeBytes > maxJSONBytes {
+		return nil, nil, newTooLarge("the body has %d bytes, above the limit of %d", sizeBytes, maxJSONBytes)
+	} else if sizeBytes < 0 {
+		sizeBytes = maxJSONBytes + 1
+	}
+	if account := getCaller(request.Context()).account; !account.IsShared() { // An operator can end the cause of a full pool.
+		memory = newMessageMemory(account, sizeBytes)
+	}
+	receiver := startHTTPReceive(writer, request)
+	body, failure = receiver.receiveBytes(request.Body, sizeBytes, memory)
+	return body, memory, checkBody(body, maxJSONBytes, receiver.finish(failure))
+}
+
+// checkBody returns the refusal of a body whose receipt has ended with failure, which may be nil.
+func checkBody(body []byte, maxBytes int, failure *fairlogv1.Failure) *fairlogv1.Failure {
+	switch {
+	case failure.GetReason() == fairlogv1.Reason_CONNECTION_LOST:
+		return newInvalidArgument("%s", failure.Message)
+	case len(body) > maxBytes:
+		return newTooLarge("the body is above the limit of %d bytes", maxBytes)
+	}
+	return failure
 }
 
 // decodeRequest fills message from the JSON body, the query parameters and the path's wildcards,

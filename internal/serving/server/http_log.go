@@ -25,16 +25,8 @@ func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request)
 	if _, failure := s.authorizeTenant(ctx, auth.ScopeAppend, request.PathValue("tenant"), 0); failure != nil {
 		return failure
 	}
-	bodyBytes, failure := measureAppendBody(writer, request)
-	if failure != nil {
-		return failure
-	}
-	memory, failure := reserveAppendMemory(ctx, getCaller(ctx).account, bodyBytes)
-	if failure != nil {
-		return failure
-	}
+	body, memory, failure := receiveAppendBody(writer, request)
 	defer memory.release()
-	body, failure := readBody(writer, request, bodyBytes)
 	if failure != nil {
 		return failure
 	}
@@ -55,27 +47,26 @@ func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request)
 	return failure
 }
 
-// measureAppendBody returns an upper bound of the body's size. Without a Content-Length it reads
-// ahead, so that a point append does not reserve the memory of the largest append.
-func measureAppendBody(writer http.ResponseWriter, request *http.Request) (int, *fairlogv1.Failure) {
+// receiveAppendBody reads a body once its memory is reserved. The caller releases that, even after a failure.
+func receiveAppendBody(writer http.ResponseWriter, request *http.Request) (body []byte, memory *requestMemory, failure *fairlogv1.Failure) {
 	if request.ContentLength > maxAppendJSONBytes {
-		return 0, newTooLarge("the body has %d bytes, above the limit of %d: an append has at most %d bytes of records",
+		return nil, nil, newTooLarge("the body has %d bytes, above the limit of %d: an append has at most %d bytes of records",
 			request.ContentLength, maxAppendJSONBytes, fairlogv1.MaxPayloadBytes)
 	}
+	receiver := startHTTPReceive(writer, request)
+	receive := func(source io.Reader, maxBytes int) {
+		if memory, failure = reserveAppendMemory(request.Context(), getCaller(request.Context()).account, maxBytes); failure == nil {
+			body, failure = receiver.receiveBytes(source, maxBytes, memory)
+		}
+	}
+	// Without a Content-Length it reads ahead, so that a point append does not reserve the memory of the largest append.
 	if request.ContentLength >= 0 {
-		return int(request.ContentLength), nil
+		receive(request.Body, int(request.ContentLength))
+	} else if receive(request.Body, maxPointRequestBytes); len(body) == maxPointRequestBytes {
+		defer memory.release()
+		receive(io.MultiReader(bytes.NewReader(body), request.Body), maxAppendJSONBytes+1)
 	}
-	var prefix []byte
-	var err error
-	withReceiveTimeout(writer, func() { prefix, err = io.ReadAll(io.LimitReader(request.Body, maxPointRequestBytes+1)) })
-	if err != nil {
-		return 0, newInvalidArgument("the body was not received completely: %s", formatError(err))
-	}
-	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(prefix), request.Body))
-	if len(prefix) > maxPointRequestBytes {
-		return maxAppendJSONBytes, nil
-	}
-	return len(prefix), nil
+	return body, memory, checkBody(body, maxAppendJSONBytes, receiver.finish(failure))
 }
 
 func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {

@@ -10,15 +10,15 @@ import (
 	"google.golang.org/grpc/mem"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 // messageReader reads the messages of a gRPC call in two steps, unlike RecvMsg, so that a handler
 // can check a message's size and reserve its memory before it is buffered.
 type messageReader struct {
-	stream transportStream
-	header [5]byte // Compression flag, and big-endian size.
+	stream  transportStream
+	tracked *trackedStream
+	header  [5]byte // Compression flag, and big-endian size.
 }
 
 // transportStream is implemented by grpc-go's grpc.ServerTransportStream.
@@ -33,7 +33,7 @@ var errNoTransportStream = newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_
 
 func newMessageReader(ctx context.Context) *messageReader {
 	stream, _ := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
-	return &messageReader{stream: stream}
+	return &messageReader{stream: stream, tracked: getCaller(ctx).stream}
 }
 
 // readSize returns the size of the next message, or io.EOF after the last one.
@@ -44,6 +44,7 @@ func (r *messageReader) readSize(maxBytes int) (int, error) {
 	if err := r.stream.ReadMessageHeader(r.header[:]); err != nil {
 		return 0, err
 	}
+	r.tracked.recordRead(len(r.header))
 	if r.header[0] != 0 {
 		return 0, newStatusError(newInvalidArgument("compressed messages are not supported"))
 	}
@@ -54,45 +55,27 @@ func (r *messageReader) readSize(maxBytes int) (int, error) {
 	return sizeBytes, nil
 }
 
-func (r *messageReader) readFrames(byteCount int) (mem.BufferSlice, error) {
-	if byteCount == 0 {
-		return nil, nil
+// Read fills buffer with the next bytes of the message, which must have that many.
+func (r *messageReader) Read(buffer []byte) (int, error) {
+	for piece := range slices.Chunk(buffer, pieceBytes) {
+		frames, err := r.stream.Read(len(piece))
+		if err == io.EOF { //nolint:errorlint // The transport returns it unwrapped.
+			return 0, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return 0, err
+		}
+		frames.CopyTo(piece)
+		frames.Free()
+		r.tracked.recordRead(len(piece))
 	}
-	frames, err := r.stream.Read(byteCount)
-	if err == io.EOF { //nolint:errorlint // The transport returns it unwrapped.
-		return nil, io.ErrUnexpectedEOF
-	}
-	return frames, err
+	return len(buffer), nil
 }
 
 // appendBytes appends the next byteCount bytes of the message to buffer.
 func (r *messageReader) appendBytes(buffer []byte, byteCount int) ([]byte, error) {
-	frames, err := r.readFrames(byteCount)
-	if err != nil {
-		return nil, err
-	}
-	defer frames.Free()
-	buffer = slices.Grow(buffer, byteCount)
-	for _, frame := range frames {
-		buffer = append(buffer, frame.ReadOnlyData()...)
-	}
-	return buffer, nil
-}
-
-// readMessage returns the next message, or io.EOF after the last one.
-func (r *messageReader) readMessage(maxBytes int) (*bufferpool.Buffer, error) {
-	sizeBytes, err := r.readSize(maxBytes)
-	if err != nil {
-		return nil, err
-	}
-	frames, err := r.readFrames(sizeBytes) // First, so that a size alone allocates nothing.
-	if err != nil {
-		return nil, err
-	}
-	defer frames.Free()
-	buffer := bufferpool.Allocate(sizeBytes)
-	frames.CopyTo(buffer.Data)
-	return buffer, nil
+	grown := slices.Grow(buffer, byteCount)[:len(buffer)+byteCount]
+	_, err := r.Read(grown[len(buffer):])
+	return grown, err
 }
 
 // convertReceiveError returns the refusal of a request that was not received completely.

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
@@ -18,8 +21,6 @@ const (
 	// field can decode to decodedFieldBytes.
 	maxFieldCount     = 2 * max(maxRouteCount, maxPositionsPerTail)
 	decodedFieldBytes = 128
-	// smallRequestBytes is the size up to which the memory of its call covers a request.
-	smallRequestBytes = 1 << 10
 )
 
 // streamRegistrar registers every unary method with a stream handler, which is the same on the wire,
@@ -52,12 +53,14 @@ func (r streamRegistrar) RegisterService(service *grpc.ServiceDesc, implementati
 func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 	return func(implementation any, stream grpc.ServerStream) error {
 		c := getCaller(stream.Context())
-		wrapped := &requestStream{
-			ServerStream: stream, caller: c, account: c.account, isClientStream: method.ClientStreams, unsent: new(unsentMessages),
+		if !c.stream.startHandler() {
+			return context.Canceled
 		}
-		err := method.Handler(implementation, wrapped)
-		wrapped.finishCall(c)
-		return err
+		defer c.stream.endHandler()
+		c.awaitUnpaidWork(stream.Context())
+		wrapped := &requestStream{ServerStream: stream, caller: c, account: c.account, isClientStream: method.ClientStreams}
+		defer wrapped.finishCall()
+		return method.Handler(implementation, wrapped)
 	}
 }
 
@@ -68,81 +71,68 @@ type requestStream struct {
 	caller         *caller
 	account        *gate.Account
 	isClientStream bool
-	hasWindow      bool // Of gate.UnreadBytes, for the requests that arrive while the handler sends.
-	retainedBytes  int  // Of gate.MessageBytes, for the last request. Its decoded fields alias all of it.
-	unsent         *unsentMessages
+	releaseWindow  func()         // Of the requests that arrive while the handler works. It may be nil.
+	memory         *requestMemory // Of the last request, whose decoded fields alias all of it.
 }
 
-// SendMsg implements grpc.ServerStream.
-func (s *requestStream) SendMsg(response any) error {
-	if s.account.IsShared() { // Its connection can carry the calls of many tenants, and so is never closed for one.
-		return s.ServerStream.SendMsg(response)
-	}
-	return s.ServerStream.SendMsg(countedMessage{response, s.unsent})
-}
-
-// finishCall exchanges the reservations of the handler, which has returned, for that of what gRPC still holds.
-func (s *requestStream) finishCall(c *caller) {
-	s.releaseRequest()
-	if s.hasWindow {
-		s.account.Release(gate.UnreadBytes, streamWindowBytes)
-	}
-	if s.isClientStream {
-		s.unsent.reserveUntilSent(c, gate.UnreadBytes, streamWindowBytes)
-	} else {
-		s.unsent.reserveUntilSent(c, gate.Calls, 1)
-	}
-}
-
-func (s *requestStream) releaseRequest() {
-	if s.retainedBytes > 0 {
-		s.account.Release(gate.MessageBytes, s.retainedBytes)
-		s.retainedBytes = 0
+func (s *requestStream) finishCall() {
+	if s.memory.release(); s.releaseWindow != nil {
+		s.releaseWindow()
 	}
 }
 
 // RecvMsg implements grpc.ServerStream.
 func (s *requestStream) RecvMsg(request any) error {
-	if s.isClientStream && !s.hasWindow {
-		if failure := s.account.TryAcquire(gate.UnreadBytes, streamWindowBytes); failure != nil {
+	// Only a token for all tenants has a method that works for long between two requests.
+	if s.isClientStream && s.account.IsShared() && s.releaseWindow == nil {
+		release, failure := s.caller.stream.reserveWindow(s.account, streamWindowBytes)
+		if failure != nil {
 			return newStatusError(failure)
 		}
-		s.hasWindow = true
+		s.releaseWindow = release
 	}
-	s.releaseRequest()
-	messages := newMessageReader(s.Context())
+	s.memory.release()
+	s.memory = nil
+	messages, receiver := newMessageReader(s.Context()), (*requestReceiver)(nil)
+	if !s.isClientStream { // A client stream may be idle between its requests.
+		receiver = s.caller.startGRPCReceive()
+	}
 	sizeBytes, err := messages.readSize(maxRequestBytes)
-	if err != nil {
-		return err
-	}
-	if sizeBytes > smallRequestBytes {
-		reservedBytes := 2*sizeBytes + min(sizeBytes/2, maxFieldCount)*decodedFieldBytes
-		if failure := s.account.TryAcquire(gate.MessageBytes, reservedBytes); failure != nil {
-			return newStatusError(failure)
-		}
-		s.retainedBytes = 2 * sizeBytes
-		defer s.account.GetHolder(gate.MessageBytes).Shrink(reservedBytes, s.retainedBytes)
-	}
-	data, err := messages.appendBytes(nil, sizeBytes)
-	if err == nil && !s.isClientStream {
-		err = messages.readEnd()
+	if s.isClientStream {
+		receiver = s.caller.startGRPCReceive()
 	}
 	if err != nil {
-		return err
+		return cmp.Or(newStatusError(receiver.finish(nil)), err)
 	}
-	if failure := s.caller.server.checkToken(s.caller); failure != nil {
+	s.memory = newMessageMemory(s.account, sizeBytes)
+	data, failure := receiver.receiveBytes(messages, sizeBytes, s.memory)
+	if failure == nil && !s.isClientStream {
+		failure = messages.readEnd()
+	}
+	if failure = cmp.Or(receiver.finish(failure), s.caller.server.checkToken(s.caller)); failure != nil {
 		return newStatusError(failure)
 	}
+	return newStatusError(decodeMessage(data, s.memory, s.account, request))
+}
+
+// decodeMessage decodes data, whose reservation is memory, into request.
+func decodeMessage(data []byte, memory *requestMemory, account *gate.Account, request any) *fairlogv1.Failure {
 	fieldCount, ok := countFields(data)
-	s.account.ChargeWork(time.Duration(fieldCount) * gate.AppendWork)
+	account.ChargeWork(time.Duration(fieldCount) * gate.AppendWork)
 	if !ok {
-		return newStatusError(newInvalidArgument("malformed request: the field at index %d is invalid", fieldCount))
+		return newInvalidArgument("malformed request: the field at index %d is invalid", fieldCount)
 	}
 	if fieldCount > maxFieldCount {
-		return newStatusError(newTooLarge("the request has more than %d fields", maxFieldCount))
+		return newTooLarge("the request has more than %d fields", maxFieldCount)
+	}
+	if memory != nil {
+		if failure := memory.growTo(memory.sizeBytes + min(len(data)/2, maxFieldCount)*decodedFieldBytes); failure != nil {
+			return failure
+		}
+		defer memory.shrinkTo(memory.sizeBytes)
 	}
 	if err := (grpccodec.Codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, request); err != nil {
-		return newStatusError(newInvalidArgument("malformed request: %s", formatError(err)))
+		return newInvalidArgument("malformed request: %s", formatError(err))
 	}
 	return nil
 }
@@ -163,13 +153,13 @@ func countFields(data []byte) (fieldCount int, ok bool) {
 }
 
 // readEnd checks that the client has closed its side, so that nothing more can be buffered for the call.
-func (r *messageReader) readEnd() error {
+func (r *messageReader) readEnd() *fairlogv1.Failure {
 	_, err := r.readSize(maxAppendRequestBytes)
 	switch {
 	case err == nil:
-		return newStatusError(newInvalidArgument("the call has a second request, expected one"))
+		return newInvalidArgument("the call has a second request, expected one")
 	case errors.Is(err, io.EOF):
 		return nil
 	}
-	return err
+	return convertReceiveError(err)
 }

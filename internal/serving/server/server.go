@@ -38,6 +38,9 @@ const (
 	unavailableRetryDelay = 100 * time.Millisecond
 )
 
+// MaxShutdownOverrun is how long Shutdown waits for the handlers of the connections that it has closed.
+const MaxShutdownOverrun = 100 * time.Millisecond
+
 // Options configures a Server.
 type Options struct {
 	NodeID   uint32
@@ -164,7 +167,7 @@ func (s *Server) ServeHTTP1(listener net.Listener) error {
 func (s *Server) StartDraining() { s.draining.Store(true) }
 
 // Shutdown stops accepting requests, answers those in flight and ends the streams. When ctx ends,
-// it closes the remaining connections. The event loop must run until Shutdown returns.
+// it closes the remaining connections, and returns within MaxShutdownOverrun. The event loop must run until Shutdown returns.
 func (s *Server) Shutdown(ctx context.Context) {
 	s.StartDraining()
 	s.stop()
@@ -180,7 +183,16 @@ func (s *Server) Shutdown(ctx context.Context) {
 	select {
 	case <-grpcStopped:
 	case <-ctx.Done():
-		s.grpcServer.Stop()
+		// Stop waits for each handshake, and for each handler.
+		for _, remaining := range s.connections.listConnections() {
+			_ = remaining.Close()
+		}
+		go s.grpcServer.Stop()
+		s.markStopped()
+		select {
+		case <-grpcStopped:
+		case <-time.After(MaxShutdownOverrun):
+		}
 	}
 	s.markStopped()
 	s.peers.close()

@@ -27,7 +27,7 @@ func (s *Server) runSweeps() {
 	}
 }
 
-// sweepConnections takes back the calls and the connections that are held with a token that is no longer valid.
+// sweepConnections takes back what is held with a token that is no longer valid, or by a client that makes no progress.
 func (s *Server) sweepConnections(now time.Time) {
 	s.sweepMutex.Lock()
 	defer s.sweepMutex.Unlock()
@@ -38,11 +38,18 @@ func (s *Server) sweepConnections(now time.Time) {
 			s.sweepCall(c, now)
 		}
 		swept.releaseEndedTokens(isValid)
+		if streams := swept.streams.Load(); streams != nil && streams.hasStalledStream(now.Add(-sendTimeout)) {
+			_ = swept.Close()
+		}
 	}
 }
 
 func (s *Server) sweepCall(c *caller, now time.Time) {
-	if s.checkToken(c) == nil {
+	tokenFailure := s.checkToken(c)
+	if receiver := c.receiver.Load(); receiver != nil {
+		receiver.checkProgress(now, tokenFailure)
+	}
+	if tokenFailure == nil {
 		return
 	}
 	if c.tokenEndTime.IsZero() {

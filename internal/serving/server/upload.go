@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -35,14 +34,32 @@ func (s *Server) serveUpload(call grpc.ServerStream) error {
 	return call.SendMsg(response)
 }
 
-// receiveUploadMessage fills message, which is empty, and returns the buffer that it aliases.
-func receiveUploadMessage(
-	messages *messageReader, message *fairlogv1.UploadRequest,
-) (*bufferpool.Buffer, *fairlogv1.Failure) {
-	buffer, err := messages.readMessage(maxUploadMessageBytes)
+// readUploadSize returns the size of the next UploadRequest.
+func readUploadSize(messages *messageReader) (int, *fairlogv1.Failure) {
+	sizeBytes, err := messages.readSize(maxUploadMessageBytes)
 	if errors.Is(err, io.EOF) {
-		return nil, newInvalidArgument("the upload ended before its body was complete")
+		return 0, newInvalidArgument("the upload ended before its body was complete")
 	} else if err != nil {
+		return 0, convertReceiveError(err)
+	}
+	return sizeBytes, nil
+}
+
+// receiveUploadMessage fills message, which is empty, and returns the buffer that it aliases. The engine's grant
+// covers that buffer.
+func receiveUploadMessage(
+	messages *messageReader, upload *attempt, receivedBytes int, message *fairlogv1.UploadRequest,
+) (*bufferpool.Buffer, *fairlogv1.Failure) {
+	sizeBytes, failure := readUploadSize(messages)
+	if failure != nil {
+		return nil, failure
+	}
+	if grantedBytes := int(upload.grantedBytes.Load()); receivedBytes+sizeBytes > grantedBytes+smallRequestBytes {
+		return nil, newInvalidArgument("the client sent a message of %d bytes after %d bytes of the body, above granted_bytes %d",
+			sizeBytes, receivedBytes, grantedBytes)
+	}
+	buffer := bufferpool.Allocate(sizeBytes)
+	if _, err := messages.Read(buffer.Data); err != nil {
 		return nil, convertReceiveError(err)
 	}
 	if err := message.UnmarshalVTUnsafe(buffer.Data); err != nil {
@@ -53,9 +70,20 @@ func receiveUploadMessage(
 
 // receiveUploadHeader reads, authorizes and validates the first message, and fills converted.
 func (s *Server) receiveUploadHeader(ctx context.Context, messages *messageReader, converted *nodeapi.Append) *fairlogv1.Failure {
-	defer time.AfterFunc(receiveTimeout, getCaller(ctx).abort).Stop()
+	c := getCaller(ctx)
+	receiver := c.startGRPCReceive()
+	sizeBytes, failure := readUploadSize(messages)
+	memory := newMessageMemory(c.account, sizeBytes)
+	defer memory.release()
+	var data []byte
+	if failure == nil {
+		data, failure = receiver.receiveBytes(messages, sizeBytes, memory)
+	}
 	var message fairlogv1.UploadRequest
-	if _, failure := receiveUploadMessage(messages, &message); failure != nil {
+	if failure = receiver.finish(failure); failure == nil {
+		failure = decodeMessage(data, memory, c.account, &message)
+	}
+	if failure != nil {
 		return failure
 	}
 	header, request := message.Header, message.Header.GetAppend()
@@ -124,7 +152,7 @@ func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attem
 	joiner := chunkJoiner{remainingBytes: int(upload.BodyBytes)}
 	for receivedBytes, bodyBytes := 0, int(upload.BodyBytes); receivedBytes < bodyBytes; {
 		var message fairlogv1.UploadRequest
-		buffer, failure := receiveUploadMessage(messages, &message)
+		buffer, failure := receiveUploadMessage(messages, upload, receivedBytes, &message)
 		if failure != nil {
 			return failure
 		}

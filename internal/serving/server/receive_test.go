@@ -1,0 +1,247 @@
+package server
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
+)
+
+func useLeastMemory(options *Options) { options.Memory = memorylimit.NewPlan(memorylimit.MinBytes) }
+
+func encodeMessageHeader(sizeBytes int) []byte {
+	return binary.BigEndian.AppendUint32([]byte{0}, uint32(sizeBytes))
+}
+
+func TestDataOfAStreamThatIsNoLongerReadIsReserved(t *testing.T) {
+	f := startFixture(t)
+	c, account := f.dialWithoutWindow(), f.getLeaderAccount("alpha")
+	streamID := c.sendHeaders(fairlogv1.LogService_AppendStream_FullMethodName)
+	for _, message := range [][]byte{must(repeatAppend(newAppend("alpha", "invalid"), 1).MarshalVT()), {0}} {
+		must(0, c.WriteData(streamID, false, append(encodeMessageHeader(len(message)), message...)))
+	}
+	const sentBytes = 1 << 20
+	c.sendData(streamID, sentBytes)
+	f.waitUntil("the data is reserved", func() bool { return account.GetHolder(gate.UnreadBytes).GetUsed() == sentBytes-freeUnreadBytes })
+	f.waitUntil("a client that never accepts the end of its call is disconnected", func() bool {
+		f.leader.sweepConnections(time.Now().Add(2 * sendTimeout))
+		return account.GetHolder(gate.Connections).GetUsed() == 0
+	})
+	f.waitUntilReleased()
+}
+
+func TestFailedCallsOnAnUnreadSocketStayReserved(t *testing.T) {
+	f := startFixture(t)
+	local, remote := net.Pipe() // It has no buffer, so the first frame blocks the node's writer.
+	listener := &singleListener{sockets: make(chan net.Conn, 1), Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	listener.sockets <- pipeSocket{remote}
+	go func() { _ = f.leader.ServeGRPC(listener) }()
+	must(io.WriteString(local, http2.ClientPreface))
+	c := &windowlessClient{http2.NewFramer(local, local), local, f.createToken("alpha", "read").Token, 1}
+	must(c.ReadFrame())
+	must(c.ReadFrame())
+	must(0, c.WriteSettings())
+	const callCount, sentBytes = 3, 1 << 20
+	for range callCount {
+		c.sendData(c.sendHeaders(fairlogv1.LogService_Append_FullMethodName), sentBytes)
+	}
+	account := f.getLeaderAccount("alpha")
+	f.waitUntil("the calls and their data are reserved", func() bool {
+		return account.GetHolder(gate.Calls).GetUsed() > 0 && account.GetHolder(gate.UnreadBytes).GetUsed() >= sentBytes-freeUnreadBytes
+	})
+	must(0, local.Close())
+	f.waitUntilReleased()
+}
+
+// singleListener accepts the sockets of its channel first.
+type singleListener struct {
+	net.Listener
+	sockets chan net.Conn
+}
+
+func (l *singleListener) Accept() (net.Conn, error) {
+	select {
+	case socket := <-l.sockets:
+		return socket, nil
+	default:
+		return l.Listener.Accept()
+	}
+}
+
+type pipeSocket struct{ net.Conn }
+
+func (pipeSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }
+
+func TestCanceledCallsReleaseTheirReservations(t *testing.T) {
+	f := startFixture(t)
+	c, account := f.dialWithoutWindow(), f.getLeaderAccount("alpha")
+	go func() { _, _ = io.Copy(io.Discard, c.socket) }()
+	for index := range 3000 { // The reset must meet the response on its way to gRPC's writer.
+		c.startCall(fairlogv1.ClusterService_GetRoutes_FullMethodName, true)
+		for deadline := time.Now().Add(time.Duration(index%300) * time.Microsecond); time.Now().Before(deadline); {
+			continue
+		}
+		must(0, c.WriteRSTStream(c.nextStreamID-2, http2.ErrCodeCancel))
+	}
+	c.startCall(fairlogv1.LogService_AppendStream_FullMethodName, false)
+	time.Sleep(2 * maxUnreservedWait)
+	f.waitUntil("only the open call is counted", func() bool { return account.GetHolder(gate.Calls).GetUsed() == 1 })
+}
+
+func TestUnfinishedRequestReservesWhatHasArrivedUntilItsTimeout(t *testing.T) {
+	f := startFixture(t)
+	c, account := f.dialWithoutWindow(), f.getLeaderAccount("alpha")
+	for _, method := range []string{fairlogv1.LogService_Read_FullMethodName, fairlogv1.LogService_Upload_FullMethodName} {
+		streamID := c.sendHeaders(method)
+		must(0, c.WriteData(streamID, false, encodeMessageHeader(fairlogv1.MaxChunkBytes)))
+		c.sendData(streamID, pieceBytes)
+	}
+	f.waitUntil("each call has two pieces", func() bool { return account.GetHolder(gate.MessageBytes).GetUsed() == 4*pieceBytes })
+	must(0, c.WriteData(c.sendHeaders(fairlogv1.LogService_AppendStream_FullMethodName), false, encodeMessageHeader(1<<20)))
+	f.waitUntil("the stream has its message", func() bool { return account.GetHolder(gate.MessageBytes).GetUsed() > 2<<20 })
+	f.leader.sweepConnections(time.Now().Add(receiveTimeout))
+	f.waitUntilReleased()
+}
+
+func TestRevocationEndsAnUnfinishedRequest(t *testing.T) {
+	f := startFixture(t)
+	token := f.createToken("alpha", "append")
+	socket := f.startHTTPAppend("alpha", token.Token, 1000, "{")
+	f.waitUntil("the request is reserved", func() bool { return f.leader.getUsed(gate.MessageBytes) > 0 })
+	f.revokeToken(token)
+	f.leader.sweepConnections(time.Now())
+	f.expectHTTPStatus(socket, http.StatusUnauthorized)
+	f.waitUntilReleased()
+}
+
+// startHTTPAppend sends the start of a body of bodyBytes to the leader.
+func (f *fixture) startHTTPAppend(tenant, token string, bodyBytes int, start string) net.Conn {
+	socket := must(net.Dial("tcp", f.leader.httpAddress))
+	f.Cleanup(func() { _ = socket.Close() })
+	must(fmt.Fprintf(socket, "POST /v1/tenants/%s/records HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+		tenant, token, bodyBytes, start))
+	return socket
+}
+
+func (f *fixture) expectHTTPStatus(socket net.Conn, expected int) {
+	f.Helper()
+	must(0, socket.SetReadDeadline(time.Now().Add(testTimeout/2)))
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	must(0, err)
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != expected {
+		f.Errorf("response = %d %s, expected %d", response.StatusCode, must(io.ReadAll(response.Body)), expected)
+	}
+}
+
+func TestSlowImportYieldsItsMemoryToAnotherTenant(t *testing.T) {
+	body := `{"idempotencyKey": "key", "records": ["` + base64.StdEncoding.EncodeToString(make([]byte, 6<<20)) + `"]}`
+	// The slow import completes if both fit, and is refused if what it has sent leaves no room.
+	for sentBytes, expected := range map[int]int{1 << 20: http.StatusOK, len(body) - 1: http.StatusTooManyRequests} {
+		f := startFixture(t, useLeastMemory)
+		slow := f.startHTTPAppend("alpha", f.createToken("alpha", "append").Token, len(body), body[:sentBytes])
+		f.waitUntil("the slow import is reserved", func() bool { return f.leader.getUsed(gate.BulkBytes) > 0 })
+		otherBody := strings.Replace(body, `"]}`, `", "`+strings.Repeat("A", 1<<20)+`"]}`, 1)
+		results := make(chan httpResult, 1)
+		go func() { results <- f.callHTTP(f.leader, f.adminToken, "POST /v1/tenants/beta/records", otherBody) }()
+		f.waitUntil("the other import has ended", func() bool {
+			f.leader.sweepConnections(time.Now().Add(evictionDelay))
+			return len(results) > 0
+		})
+		if result := <-results; result.statusCode != http.StatusOK {
+			t.Fatalf("the other tenant's import = %d %s, expected 200", result.statusCode, result.text)
+		}
+		f.waitUntil("the other import is released", func() bool { return f.getLeaderAccount("beta").GetHolder(gate.BulkBytes).GetUsed() == 0 })
+		_, _ = io.WriteString(slow, body[sentBytes:])
+		f.expectHTTPStatus(slow, expected)
+		f.waitUntilReleased()
+	}
+}
+
+func TestOversizedAppendWithoutAReservationFailsAlone(t *testing.T) {
+	f := startFixture(t)
+	f.leader.gate.GetAccount(0).TryAcquire(gate.MessageBytes, f.leader.getCapacity(gate.MessageBytes))
+	stream, unknown := must(f.leader.log.AppendStream(f.admin)), new(fairlogv1.AppendBatch)
+	unknown.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 100, protowire.BytesType), make([]byte, 300_000)))
+	must(0, stream.Send(unknown))
+	results := sendBatch(stream, newAppend("alpha", "first", "x"), newAppend("alpha", "one record", strings.Repeat("x", 200_000)),
+		newAppend("alpha", "many records", strings.Split(strings.Repeat("abc,", 50_000), ",")...), newAppend("alpha", "last", "x"))
+	for index, result := range results {
+		if index == 1 || index == 2 {
+			f.expectFailure("an oversized append", result.Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_TOO_LARGE)
+		} else if result.Failure != nil {
+			t.Errorf("append %d failed: %v", index, result.Failure)
+		}
+	}
+}
+
+func TestCallsOnAConnectionOfTwoTenantsWaitForTheirOwnTenant(t *testing.T) {
+	f := startFixture(t)
+	alpha, beta := f.withTenantToken("alpha"), f.withTenantToken("beta")
+	cluster, request := fairlogv1.NewClusterServiceClient(f.connect(f.leader)), new(fairlogv1.GetRoutesRequest)
+	must(cluster.GetRoutes(beta, request))
+	must(cluster.GetRoutes(alpha, request))
+	f.expectCharge("a call and its frames", gate.CallWork+gate.SocketReadWork, func() { must(cluster.GetRoutes(alpha, request)) })
+	f.getLeaderAccount("alpha").ChargeWork(24 * time.Hour)
+	results := make(chan error, 1)
+	go func() { results <- getError(cluster.GetRoutes(alpha, request)) }()
+	f.waitUntil("the call waits or has ended", func() bool { return f.leader.gate.GetDelayedCount() > 0 || len(results) > 0 })
+	if len(results) > 0 {
+		t.Errorf("the call of a tenant in debt ended with error %v, expected it to wait", <-results)
+	}
+}
+
+func TestFramesWithoutATokenDoNotDelayHealthChecks(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialWithoutWindow()
+	var frame bytes.Buffer
+	must(0, http2.NewFramer(&frame, nil).WriteRawFrame(0x7f, 0, 0, nil))
+	const frameCount = 20_000
+	must(c.socket.Write(bytes.Repeat(frame.Bytes(), frameCount)))
+	anonymous := f.leader.gate.GetAnonymousAccount()
+	f.waitUntil("the frames are charged", func() bool {
+		return f.leader.gate.GetFrameAccount().GetTotalWork()+anonymous.GetTotalWork() >= frameCount/2*gate.FrameWork
+	})
+	if actual := anonymous.GetTotalWork(); actual != 0 {
+		t.Errorf("work of the account of health checks = %v, expected 0", actual)
+	}
+}
+
+func TestShutdownEndsSilentSocketsAndCallsInDebt(t *testing.T) {
+	f := startFixture(t)
+	initialCount := f.leader.connections.getCount()
+	silent := must(net.Dial("tcp", f.leader.grpcAddress))
+	defer func() { _ = silent.Close() }()
+	f.waitUntil("the socket is accepted", func() bool { return f.leader.connections.getCount() > initialCount })
+	f.getLeaderAccount("alpha").ChargeWork(24 * time.Hour)
+	waiting := make(chan struct{})
+	go func() {
+		awaitWork(context.WithValue(t.Context(), callerKey{}, &caller{server: f.leader.Server, account: f.getLeaderAccount("alpha")}), time.Second)
+		close(waiting)
+	}()
+	startTime := time.Now()
+	f.leader.stopNow()
+	if actual := time.Since(startTime); actual > handshakeTimeout/2 || f.leader.connections.getCount() > 0 {
+		t.Errorf("Shutdown took %v and left %d connections, expected no wait for a handshake", actual, f.leader.connections.getCount())
+	}
+	select {
+	case <-waiting:
+	case <-time.After(testTimeout / 2):
+		t.Error("a call still waits for its tenant's debt")
+	}
+}

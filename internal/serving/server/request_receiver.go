@@ -1,0 +1,153 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+)
+
+// maxRemainingReceiveTime is how long a request may still need, at its rate so far, to keep scarce memory for bytes
+// that have not arrived.
+const maxRemainingReceiveTime = 2 * time.Second
+
+// requestReceiver bounds the time and the memory of one request while it arrives.
+//
+// An append reserves all of its memory first, so that concurrent ones cannot each hold a part and wait for the rest.
+// If the pool is scarce, a slow one keeps only what has arrived, and is refused when it cannot grow.
+type requestReceiver struct {
+	caller    *caller
+	interrupt func(*fairlogv1.Failure) // Ends a blocked read.
+	startTime time.Time
+
+	mutex      sync.Mutex
+	isFinished bool
+	failure    *fairlogv1.Failure // Why it was interrupted.
+
+	// Of a running receiveBytes.
+	memory                   *requestMemory
+	bodyStartTime            time.Time
+	bufferedBytes, bodyBytes int
+}
+
+// startReceive makes sweepCall watch the call until finish.
+func (c *caller) startReceive(interrupt func(*fairlogv1.Failure)) *requestReceiver {
+	receiver := &requestReceiver{caller: c, interrupt: interrupt, startTime: time.Now()}
+	c.receiver.Store(receiver)
+	return receiver
+}
+
+func (c *caller) startGRPCReceive() *requestReceiver {
+	return c.startReceive(func(*fairlogv1.Failure) { c.abort() })
+}
+
+// finish returns the cause of an interruption, or else failure.
+func (r *requestReceiver) finish(failure *fairlogv1.Failure) *fairlogv1.Failure {
+	r.caller.receiver.Store(nil)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFinished = true; r.failure != nil {
+		return r.failure
+	}
+	return failure
+}
+
+// checkProgress interrupts a request that has timed out, or whose token has ended with tokenFailure.
+func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.Failure) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.isFinished || r.failure != nil:
+		return
+	case tokenFailure != nil:
+		r.failure = tokenFailure
+	case now.Sub(r.startTime) >= receiveTimeout:
+		r.failure = fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the request did not arrive within %v", receiveTimeout)
+	case r.memory != nil:
+		r.failure = r.yieldMemory(now.Sub(r.bodyStartTime))
+	}
+	if r.failure != nil {
+		r.interrupt(r.failure)
+	}
+}
+
+// yieldMemory takes scarce memory from a slow request. It returns a refusal if the request must give up all of it.
+func (r *requestReceiver) yieldMemory(age time.Duration) *fairlogv1.Failure {
+	holder := r.memory.account.GetHolder(r.memory.resource)
+	remainingTime := age.Seconds() * float64(r.bodyBytes-r.bufferedBytes) / float64(max(r.bufferedBytes, 1))
+	isSlow := age > maxRemainingReceiveTime || age > tokenCheckInterval/2 && remainingTime > maxRemainingReceiveTime.Seconds()
+	if !isSlow || !holder.Pool.IsScarce() {
+		return nil
+	}
+	r.memory.shrinkTo(r.bufferedBytes)
+	if age > evictionDelay && holder.Pool.IsScarce() && holder.GetUsed() > holder.GetLimit() {
+		return newThrottled("the request has been arriving for %v, and other tenants need its memory", age.Round(time.Second))
+	}
+	return nil
+}
+
+// receiveBytes reads source up to maxBytes or io.EOF. Unless it fails, memory then has its full size. memory may be nil.
+func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *requestMemory) ([]byte, *fairlogv1.Failure) {
+	r.mutex.Lock()
+	r.memory, r.bodyStartTime, r.bufferedBytes, r.bodyBytes = memory, time.Now(), 0, maxBytes
+	r.mutex.Unlock()
+	var pieces []*[]byte
+	defer func() {
+		r.stopYielding()
+		for _, piece := range pieces {
+			grpccodec.Pool.Put(piece)
+		}
+	}()
+	receivedBytes := 0
+	for isEnded := false; receivedBytes < maxBytes && !isEnded; {
+		sizeBytes := min(maxBytes-receivedBytes, pieceBytes)
+		if failure := r.reserveBuffer(receivedBytes + sizeBytes); failure != nil {
+			return nil, failure
+		}
+		piece := grpccodec.Pool.Get(sizeBytes)
+		pieces = append(pieces, piece)
+		byteCount, err := fillBuffer(source, *piece)
+		if isEnded = errors.Is(err, io.EOF); err != nil && !isEnded {
+			return nil, convertReceiveError(err)
+		}
+		*piece, receivedBytes = (*piece)[:byteCount], receivedBytes+byteCount
+	}
+	if r.stopYielding(); memory != nil {
+		if failure := memory.completeReservation(maxBytes - receivedBytes); failure != nil {
+			return nil, failure
+		}
+	}
+	data := make([]byte, 0, receivedBytes)
+	for _, piece := range pieces {
+		data = append(data, *piece...)
+	}
+	return data, nil
+}
+
+func (r *requestReceiver) stopYielding() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.memory = nil
+}
+
+func (r *requestReceiver) reserveBuffer(bufferedBytes int) *fairlogv1.Failure {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.bufferedBytes = bufferedBytes; r.memory == nil {
+		return nil
+	}
+	return r.memory.growTo(bufferedBytes)
+}
+
+// fillBuffer is io.ReadFull, but it returns the io.EOF of source as it is.
+func fillBuffer(source io.Reader, buffer []byte) (filledBytes int, err error) {
+	for filledBytes < len(buffer) && err == nil {
+		var byteCount int
+		byteCount, err = source.Read(buffer[filledBytes:])
+		filledBytes += byteCount
+	}
+	return filledBytes, err
+}
