@@ -243,8 +243,11 @@ func (n *mockNode) Tail(request *fairlogv1.TailRequest, stream fairlogv1.LogServ
 	m, positions := n.cluster, request.Positions
 	n.checkNoForward(stream.Context())
 	counter := fmt.Sprintf("open tails of node %d", n.id)
-	m.update(func() { m.eventCounts[counter]++ })
-	defer m.update(func() { m.eventCounts[counter]-- })
+	if len(positions) > fairlogv1.MaxTailPositions {
+		return newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "positions has %d elements", len(positions)))
+	}
+	m.update(func() { m.eventCounts[counter]++; m.eventCounts["tailed tenants"] += len(request.Positions) })
+	defer m.update(func() { m.eventCounts[counter]--; m.eventCounts["tailed tenants"] -= len(request.Positions) })
 	for len(positions) > 0 {
 		var response *fairlogv1.TailResponse
 		err := m.awaitState(stream.Context(), func() bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -39,7 +40,11 @@ type mockCluster struct {
 	requests      []*fairlogv1.AppendRequest // That reached a leader.
 	eventCounts   map[string]int
 	streamFailure *fairlogv1.Failure // Refuses new append streams.
+	unaryHook     unaryHook
 }
+
+// unaryHook runs before each unary call, without the mutex, and can fail it.
+type unaryHook func(ctx context.Context, nodeID uint32, request any) error
 
 // fault changes how a leader handles one append.
 type fault struct {
@@ -75,6 +80,8 @@ type mockNode struct {
 	isPaused bool // Protected by cluster.mutex.
 
 	omitsLeaders bool // From its routes, like a node that is cut off from its peers. Protected by cluster.mutex.
+
+	frozenTenants map[string]*mockTenant // If set, the source of its routes. Protected by cluster.mutex.
 }
 
 // startCluster starts a cluster with the tenant "a" in group 1 and "b" in group 2.
@@ -173,6 +180,10 @@ func (m *mockCluster) setIntercept(intercept func(*fairlogv1.AppendRequest) faul
 	m.update(func() { m.intercept = intercept })
 }
 
+func (m *mockCluster) setUnaryHook(hook unaryHook) {
+	m.update(func() { m.unaryHook = hook })
+}
+
 // injectFaults applies one fault to each of the next appends.
 func (m *mockCluster) injectFaults(faults ...fault) {
 	m.setIntercept(func(*fairlogv1.AppendRequest) (next fault) {
@@ -217,8 +228,16 @@ func (n *mockNode) interceptUnary(ctx context.Context, request any, _ *grpc.Unar
 	if err := n.awaitResume(ctx); err != nil {
 		return nil, err
 	}
-	if !slices.Equal(metadata.ValueFromIncomingContext(ctx, "authorization"), []string{"Bearer " + mockToken}) {
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) != 1 || strings.TrimRight(values[0], "0123456789") != "Bearer "+mockToken {
 		return nil, newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "wrong token"))
+	}
+	n.cluster.mutex.Lock()
+	hook := n.cluster.unaryHook
+	n.cluster.mutex.Unlock()
+	if hook != nil {
+		if err := hook(ctx, n.id, request); err != nil {
+			return nil, err
+		}
 	}
 	return handler(ctx, request)
 }
@@ -262,8 +281,12 @@ func (n *mockNode) GetRoutes(_ context.Context, request *fairlogv1.GetRoutesRequ
 			}
 			response.Groups = append(response.Groups, &fairlogv1.GetRoutesResponse_Group{Id: groupID, LeaderNodeId: leader, ReplicaNodeIds: []uint32{1, 2, 3}})
 		}
+		tenants := m.tenants
+		if n.frozenTenants != nil {
+			tenants = n.frozenTenants
+		}
 		for _, name := range request.Tenants {
-			if tenant := m.tenants[name]; tenant != nil {
+			if tenant := tenants[name]; tenant != nil {
 				response.Routes = append(response.Routes, &fairlogv1.GetRoutesResponse_Route{Tenant: name, TenantId: tenant.id, GroupId: tenant.groupID})
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/serving/certs"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
@@ -112,7 +113,7 @@ func runWithClient(run func(connection *client.Client, arguments []string) error
 
 		err = run(connection, arguments)
 		var coded *exitError
-		if errors.Is(err, client.ErrOutcomeUnknown) && !errors.As(err, &coded) && command.Context().Err() == nil {
+		if clientcore.MayHaveEffect(err) && !errors.As(err, &coded) && command.Context().Err() == nil {
 			return &exitError{code: exitOutcomeUnknown, cause: err}
 		}
 		return err

@@ -62,7 +62,9 @@ func (*Empty) Descriptor() ([]byte, []int) {
 type GetRoutesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000. Unknown names are left out of the response.
-	Tenants       []string `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants []string `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Answers from the node's own copy of the metadata, which needs no quorum. A name that is left out may then exist.
+	LocalOnly     bool `protobuf:"varint,2,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *GetRoutesRequest) GetTenants() []string {
 		return x.Tenants
 	}
 	return nil
+}
+
+func (x *GetRoutesRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
 }
 
 type GetRoutesResponse struct {
@@ -501,10 +510,12 @@ func (x *CreateTenantsRequest) GetTenants() []*CreateTenantRequest {
 }
 
 type GetTenantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Fails with UNAVAILABLE if the node cannot update its metadata. Otherwise it then answers from its own copy.
+	RequireCurrent bool `protobuf:"varint,2,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTenantRequest) Reset() {
@@ -544,13 +555,22 @@ func (x *GetTenantRequest) GetName() string {
 	return ""
 }
 
+func (x *GetTenantRequest) GetRequireCurrent() bool {
+	if x != nil {
+		return x.RequireCurrent
+	}
+	return false
+}
+
 type ListTenantsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default and maximum 1,000.
-	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageSize  uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in GetTenantRequest.
+	RequireCurrent bool `protobuf:"varint,3,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListTenantsRequest) Reset() {
@@ -595,6 +615,13 @@ func (x *ListTenantsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListTenantsRequest) GetRequireCurrent() bool {
+	if x != nil {
+		return x.RequireCurrent
+	}
+	return false
 }
 
 type ListTenantsResponse struct {
@@ -662,8 +689,10 @@ type UpdateTenantRequest struct {
 	KeyRetention   *durationpb.Duration   `protobuf:"bytes,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
 	Hold           *bool                  `protobuf:"varint,9,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	MaxKeyAge      *durationpb.Duration   `protobuf:"bytes,30,opt,name=max_key_age,json=maxKeyAge,proto3" json:"max_key_age,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, it must be the ID of the named tenant.
+	TenantId      uint64 `protobuf:"varint,31,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateTenantRequest) Reset() {
@@ -764,6 +793,13 @@ func (x *UpdateTenantRequest) GetMaxKeyAge() *durationpb.Duration {
 		return x.MaxKeyAge
 	}
 	return nil
+}
+
+func (x *UpdateTenantRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
 }
 
 type MoveTenantRequest struct {
@@ -2298,9 +2334,11 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x1capi/fairlog/v1/cluster.proto\x12\n" +
 	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1bapi/fairlog/v1/status.proto\x1a\x1aapi/fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\",\n" +
+	"\x05Empty\"K\n" +
 	"\x10GetRoutesRequest\x12\x18\n" +
-	"\atenants\x18\x01 \x03(\tR\atenants\"\xc4\x03\n" +
+	"\atenants\x18\x01 \x03(\tR\atenants\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x02 \x01(\bR\tlocalOnly\"\xc4\x03\n" +
 	"\x11GetRoutesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".fairlog.v1.GetRoutesResponse.NodeR\x05nodes\x12;\n" +
 	"\x06groups\x18\x02 \x03(\v2#.fairlog.v1.GetRoutesResponse.GroupR\x06groups\x12;\n" +
@@ -2348,16 +2386,18 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\bgroup_id\x18\t \x01(\rR\agroupId\x129\n" +
 	"\vmax_key_age\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\tmaxKeyAge\"Q\n" +
 	"\x14CreateTenantsRequest\x129\n" +
-	"\atenants\x18\x01 \x03(\v2\x1f.fairlog.v1.CreateTenantRequestR\atenants\"&\n" +
+	"\atenants\x18\x01 \x03(\v2\x1f.fairlog.v1.CreateTenantRequestR\atenants\"O\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"P\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0frequire_current\x18\x02 \x01(\bR\x0erequireCurrent\"y\n" +
 	"\x12ListTenantsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"k\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12'\n" +
+	"\x0frequire_current\x18\x03 \x01(\bR\x0erequireCurrent\"k\n" +
 	"\x13ListTenantsResponse\x12,\n" +
 	"\atenants\x18\x01 \x03(\v2\x12.fairlog.v1.TenantR\atenants\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9b\x04\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb8\x04\n" +
 	"\x13UpdateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12(\n" +
@@ -2369,7 +2409,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0fretention_bytes\x18\a \x01(\x04H\x04R\x0eretentionBytes\x88\x01\x01\x12>\n" +
 	"\rkey_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\fkeyRetention\x12\x17\n" +
 	"\x04hold\x18\t \x01(\bH\x05R\x04hold\x88\x01\x01\x129\n" +
-	"\vmax_key_age\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\tmaxKeyAgeB\t\n" +
+	"\vmax_key_age\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\tmaxKeyAge\x12\x1b\n" +
+	"\ttenant_id\x18\x1f \x01(\x04R\btenantIdB\t\n" +
 	"\a_weightB\x10\n" +
 	"\x0e_reserved_rateB\r\n" +
 	"\v_limit_rateB\x10\n" +

@@ -10,6 +10,9 @@ const (
 	MaxChunkBytes   = 64 << 10
 )
 
+// MaxTailPositions limits the tenants of one Tail request.
+const MaxTailPositions = 10000
+
 // The cost model.
 const (
 	AppendCost   = 256      // Fixed charge per append.

@@ -106,8 +106,12 @@ type AppendRequest struct {
 	LogEpoch uint64 `protobuf:"varint,16,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// Set by a node that forwards the append: the ID of its client's token. Ignored from other callers.
 	ForwardedTokenId string `protobuf:"bytes,17,opt,name=forwarded_token_id,json=forwardedTokenId,proto3" json:"forwarded_token_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The position after an earlier append. If a recovery or a restore has discarded a record before it,
+	// this append gets POSITION_DISCARDED, so a sequence of appends cannot continue after a gap.
+	AfterOffset   uint64 `protobuf:"varint,18,opt,name=after_offset,json=afterOffset,proto3" json:"after_offset,omitempty"`
+	AfterLogEpoch uint64 `protobuf:"varint,19,opt,name=after_log_epoch,json=afterLogEpoch,proto3" json:"after_log_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -259,6 +263,20 @@ func (x *AppendRequest) GetForwardedTokenId() string {
 	return ""
 }
 
+func (x *AppendRequest) GetAfterOffset() uint64 {
+	if x != nil {
+		return x.AfterOffset
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetAfterLogEpoch() uint64 {
+	if x != nil {
+		return x.AfterLogEpoch
+	}
+	return 0
+}
+
 type AppendResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstOffset   uint64                 `protobuf:"varint,1,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
@@ -375,7 +393,9 @@ type AppendResult struct {
 	// On AppendStream, with a stored append: the cost of this tenant's appends that the stream should
 	// keep unanswered from now on. One append is always permitted. 0 means 262,144, the initial window.
 	// Appends beyond the window only wait longer, or are refused with THROTTLED.
-	WindowBytes   uint32 `protobuf:"varint,10,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	WindowBytes uint32 `protobuf:"varint,10,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// With a stored append: the epoch of first_offset.
+	LogEpoch      uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +468,13 @@ func (x *AppendResult) GetFailure() *Failure {
 func (x *AppendResult) GetWindowBytes() uint32 {
 	if x != nil {
 		return x.WindowBytes
+	}
+	return 0
+}
+
+func (x *AppendResult) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
 	}
 	return 0
 }
@@ -1422,7 +1449,7 @@ var File_api_fairlog_v1_log_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"\x18api/fairlog/v1/log.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf0\x05\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x06\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
@@ -1444,7 +1471,9 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12(\n" +
 	"\x10after_request_id\x18\x0f \x01(\x04R\x0eafterRequestId\x12\x1b\n" +
 	"\tlog_epoch\x18\x10 \x01(\x04R\blogEpoch\x12,\n" +
-	"\x12forwarded_token_id\x18\x11 \x01(\tR\x10forwardedTokenId\x1a:\n" +
+	"\x12forwarded_token_id\x18\x11 \x01(\tR\x10forwardedTokenId\x12!\n" +
+	"\fafter_offset\x18\x12 \x01(\x04R\vafterOffset\x12&\n" +
+	"\x0fafter_log_epoch\x18\x13 \x01(\x04R\rafterLogEpoch\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
@@ -1454,7 +1483,7 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1c\n" +
 	"\tduplicate\x18\x03 \x01(\bR\tduplicate\"B\n" +
 	"\vAppendBatch\x123\n" +
-	"\aappends\x18\x01 \x03(\v2\x19.fairlog.v1.AppendRequestR\aappends\"\xe3\x01\n" +
+	"\aappends\x18\x01 \x03(\v2\x19.fairlog.v1.AppendRequestR\aappends\"\x80\x02\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
@@ -1463,7 +1492,8 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12!\n" +
 	"\fwindow_bytes\x18\n" +
-	" \x01(\rR\vwindowBytes\"G\n" +
+	" \x01(\rR\vwindowBytes\x12\x1b\n" +
+	"\tlog_epoch\x18\v \x01(\x04R\blogEpoch\"G\n" +
 	"\x11AppendResultBatch\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.fairlog.v1.AppendResultR\aresults\"\x9b\x01\n" +
 	"\fUploadHeader\x121\n" +

@@ -40,6 +40,8 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.AfterRequestId = m.AfterRequestId
 	r.LogEpoch = m.LogEpoch
 	r.ForwardedTokenId = m.ForwardedTokenId
+	r.AfterOffset = m.AfterOffset
+	r.AfterLogEpoch = m.AfterLogEpoch
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -134,6 +136,7 @@ func (m *AppendResult) CloneVT() *AppendResult {
 	r.Duplicate = m.Duplicate
 	r.Failure = m.Failure.CloneVT()
 	r.WindowBytes = m.WindowBytes
+	r.LogEpoch = m.LogEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -504,6 +507,20 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterLogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterLogEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.AfterOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.ForwardedTokenId) > 0 {
 		i -= len(m.ForwardedTokenId)
 		copy(dAtA[i:], m.ForwardedTokenId)
@@ -763,6 +780,11 @@ func (m *AppendResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.WindowBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowBytes))
@@ -1721,6 +1743,12 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AfterOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterOffset))
+	}
+	if m.AfterLogEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterLogEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1784,6 +1812,9 @@ func (m *AppendResult) SizeVT() (n int) {
 	}
 	if m.WindowBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WindowBytes))
+	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2706,6 +2737,44 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForwardedTokenId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterOffset", wireType)
+			}
+			m.AfterOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterLogEpoch", wireType)
+			}
+			m.AfterLogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterLogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3079,6 +3148,25 @@ func (m *AppendResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WindowBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5904,6 +5992,44 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ForwardedTokenId = stringValue
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterOffset", wireType)
+			}
+			m.AfterOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterLogEpoch", wireType)
+			}
+			m.AfterLogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterLogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6277,6 +6403,25 @@ func (m *AppendResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WindowBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -83,16 +83,24 @@ func (s *Set) CallLeader(request *peerpb.Request, deadline time.Duration, done f
 	s.Call(nodeID, request, deadline-now, func(response *peerpb.Response) {
 		switch failure := response.Failure; {
 		case failure.GetReason() == fairlogv1.Reason_NOT_LEADER:
-			s.calls.leaderHints[request.GroupId] = failure.LeaderNodeId
+			s.replaceLeaderHint(request.GroupId, nodeID, failure.LeaderNodeId)
 			s.config.Loop.After(leaderRetryDelay, func() { s.CallLeader(request, deadline, done) })
 			return
 		case failure.GetOutcome() == fairlogv1.Outcome_UNKNOWN:
-			delete(s.calls.leaderHints, request.GroupId)
+			s.replaceLeaderHint(request.GroupId, nodeID, 0)
 		default:
 			s.calls.leaderHints[request.GroupId] = nodeID
 		}
 		done(nodeID, response)
 	})
+}
+
+// replaceLeaderHint records that calleeID does not lead a group, and that leaderNodeID, if not 0, does. A late
+// failure must not discard the leader that a concurrent call has found, or the next call could go to a dead node.
+func (s *Set) replaceLeaderHint(groupID, calleeID, leaderNodeID uint32) {
+	if leaderNodeID != 0 || s.calls.leaderHints[groupID] == calleeID {
+		s.calls.leaderHints[groupID] = leaderNodeID
+	}
 }
 
 // chooseLeaderCandidate returns the known leader of a group, or else one of its replicas, preferring those that answer.

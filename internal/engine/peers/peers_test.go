@@ -150,6 +150,26 @@ func TestCallLeaderFollowsARedirect(t *testing.T) {
 	}
 }
 
+func TestLateTimeoutKeepsTheLeaderThatAnotherCallHasFound(t *testing.T) {
+	network := startNetwork(t)
+	set, leaderNodeID := network.nodes[1].set, uint32(0)
+	callLeader := func() {
+		set.CallLeader(&peerpb.Request{GroupId: 1}, network.loop.Now()+time.Second, func(nodeID uint32, _ *peerpb.Response) { leaderNodeID = nodeID })
+		network.loop.Advance(100 * time.Millisecond)
+	}
+	callLeader() // Node 2 does not answer it.
+	network.nodes[2].respond = func(respond Responder) {
+		respond(nil, &fairlogv1.Failure{Reason: fairlogv1.Reason_NOT_LEADER, LeaderNodeId: 3})
+	}
+	network.nodes[3].respond = func(respond Responder) { respond(nil, nil) }
+	callLeader()
+	network.nodes[2].respond = nil
+	set.ExpireCalls(time.Minute)
+	if callLeader(); leaderNodeID != 3 {
+		t.Fatalf("the last answer or timeout was from node %d, expected node 3", leaderNodeID)
+	}
+}
+
 func TestOnlyARepeatableCallEndsWhenItsCalleeRestarts(t *testing.T) {
 	network := startNetwork(t)
 	network.connectNodes(1, 2)

@@ -38,7 +38,7 @@ func (c *call) applyDefaults() time.Time {
 		c.request.Key = newKeyAt(now)
 	}
 	if c.request.FirstSentTime.IsZero() {
-		c.request.FirstSentTime = now
+		c.request.FirstSentTime, c.hasDefaultFirstSent = now, true
 	}
 	return now
 }

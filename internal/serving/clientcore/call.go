@@ -3,6 +3,7 @@ package clientcore
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -57,6 +58,9 @@ type call struct {
 	run        runFunc
 	policy     RetryPolicy
 
+	hasDefaultTimeout   bool // policy.Timeout was 0.
+	hasDefaultFirstSent bool // request.FirstSentTime was zero.
+
 	forwardedTokenID string // Set by ForwardAppend.
 
 	costBytes      int
@@ -82,6 +86,9 @@ type call struct {
 	requestID   uint64
 	cancelRun   context.CancelFunc
 	isAbandoned bool // cancelRun was called because the node is silent.
+	// The running RPC sets these without the mutex.
+	hasResponseBegun atomic.Bool
+	hasSentLastChunk atomic.Bool
 
 	dispatchTime    time.Duration
 	redirectTime    time.Duration // Of the first redirect.

@@ -47,8 +47,7 @@ type Client struct {
 	minSweepTime  time.Duration // Limits the share of time spent in sweeps.
 
 	anyTenant         tenant // The tenant of calls that any node can serve.
-	unresolvedTenants []*tenant
-	isResolving       bool
+	lookupQueues      [lookupKindCount]lookupQueue
 	searchCount       int // Of groups that are searching.
 	groups            map[uint32]*group
 	nodes             []*node

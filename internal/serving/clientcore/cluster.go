@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -43,7 +44,7 @@ func (a administrationConnection) Invoke(ctx context.Context, method string, req
 }
 
 func (c *Client) discoverNodes(ctx context.Context, policy *RetryPolicy) error {
-	response, err := c.fetchRoutes(ctx, nil, policy)
+	response, err := c.fetchRoutes(ctx, &fairlogv1.GetRoutesRequest{}, policy)
 	if err == nil {
 		c.lock()
 		c.applyTopology(response)
@@ -101,6 +102,9 @@ func (a anyNodeConnection) Invoke(ctx context.Context, method string, request, r
 		isReadOnly:     isReadOnly,
 		finishedSignal: make(chan struct{}),
 		run: func(ctx context.Context, connection *grpc.ClientConn, _ uint64) (bool, error) {
+			if message, ok := response.(proto.Message); ok {
+				proto.Reset(message) // An earlier attempt may have decoded its response, and the codec merges.
+			}
 			return invokeMethod(ctx, connection, method, request, response, options...)
 		},
 	}

@@ -2,6 +2,10 @@ package clientcore
 
 import (
 	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -15,7 +19,7 @@ func (c *Client) prepareCall(call *call) *fairlogv1.Failure {
 	if policy == nil {
 		policy = &c.config.Retry
 	}
-	call.policy = policy.withDefaults(call.class)
+	call.policy, call.hasDefaultTimeout = policy.withDefaults(call.class), policy.Timeout == 0
 	call.attemptCount = 1
 	call.tenantID = call.request.TenantID
 	call.attemptDeadline, call.totalDeadline, call.contextDeadline = never, never, never
@@ -110,6 +114,9 @@ func (c *Client) dispatchCall(call *call) {
 		return
 	}
 	call.node, c.activeCalls.entries[call.activeIndex].sendTime = node, c.now
+	if call.sendCount == 0 && call.writer != nil && call.hasDefaultFirstSent {
+		call.request.FirstSentTime = time.Now() // After a long backlog, the time of issue would look like an expired key's.
+	}
 	call.sendCount++
 	if call.tenantID == 0 {
 		call.tenantID = call.tenant.id
@@ -134,14 +141,21 @@ func waitInList(list *callList, call *call) {
 // startRun executes call.run on a goroutine. The call finishes only after that returns, so that the
 // caller's buffers are not read after its callback.
 func (c *Client) startRun(call *call) {
-	ctx, cancel := context.WithDeadline(call.ctx, c.startTime.Add(call.getDeadline()))
+	ctx, cancel := context.WithDeadline(call.ctx, c.startTime.Add(call.getRunDeadline()))
 	call.state, call.cancelRun, call.isAbandoned = stateRunning, cancel, false
+	call.hasResponseBegun.Store(false)
+	call.hasSentLastChunk.Store(false)
 	node, tenantID, lane := call.node, call.tenantID, call.getLane()
 	go func() {
-		isSent := false
+		isSent, token := false, c.config.getCurrentToken()
 		connection, err := c.getConnection(node, lane)
 		if err == nil {
-			isSent, err = call.run(ctx, connection, tenantID)
+			isSent, err = call.run(context.WithValue(ctx, headerFlagKey{}, &call.hasResponseBegun), connection, tenantID)
+		}
+		if failure := findFailure(err); c.isTokenReplaced(failure, token) {
+			err = NewError(withOutcome(newTokenRedirect(), failure.Outcome))
+		} else if failure == nil && status.Code(err) == codes.Canceled && ctx.Err() == nil {
+			err = status.Error(codes.Unavailable, status.Convert(err).Message()) // The client has replaced the connection.
 		}
 		cancel()
 		c.lock()
@@ -165,6 +179,8 @@ func (c *Client) completeRun(call *call, isSent bool, err error) {
 	}
 	if failure = GetFailure(err); call.isAbandoned {
 		failure = newSilenceFailure(call.node)
+	} else if failure.Reason == fairlogv1.Reason_TIMEOUT && c.now >= call.getDeadline() {
+		failure = c.newTimeoutFailure(call)
 	}
 	if failure.Reason == fairlogv1.Reason_CONNECTION_LOST {
 		c.markNodeDown(call.node, failure)
@@ -193,6 +209,9 @@ func (c *Client) finishCall(call *call, failure *fairlogv1.Failure, cause error)
 			failure.Message += " (an earlier attempt may have been stored)"
 		}
 		call.err = newError(failure, cause)
+		if plain, ok := call.err.(*Error); ok { //nolint:errorlint // Typed errors are refusals.
+			plain.isReadOnly = call.isReadOnly
+		}
 	}
 	call.result.Key, call.result.FirstSentTime = call.request.Key, call.request.FirstSentTime
 	call.result.TenantID, call.result.AttemptCount = call.tenantID, call.attemptCount

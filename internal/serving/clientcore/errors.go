@@ -36,7 +36,14 @@ type Error struct {
 	// Failure has the outcome of the whole call, and the reason of its last attempt. It must not be modified.
 	Failure *fairlogv1.Failure
 
-	cause error // A context's error, ErrClosed or nil.
+	cause      error // A context's error, ErrClosed or nil.
+	isReadOnly bool
+}
+
+// MayHaveEffect reports whether err leaves it unknown whether a call has changed something. A read has not.
+func MayHaveEffect(err error) bool {
+	plain, ok := errors.AsType[*Error](err)
+	return ok && plain.Is(ErrOutcomeUnknown) && !plain.isReadOnly
 }
 
 func (e *Error) Error() string {

@@ -55,6 +55,9 @@ type node struct {
 	isWatched     bool // watchIfSilent has checked it since its last response.
 
 	lanes [laneCount]laneState
+	// Times of the last progress of a response on the main connection, and of the last sweep that found a
+	// read without a response. They do not need Client.mutex.
+	progressTime, delayedReadTime atomic.Int64
 
 	connectionMutex sync.Mutex
 	connections     [laneCount]*grpc.ClientConn
@@ -109,7 +112,7 @@ func (c *Client) getConnection(node *node, lane lane) (*grpc.ClientConn, error) 
 	}
 	if node.connections[lane] == nil {
 		// Each dial looks the name up. gRPC's own resolver would keep a node's previous IP address for 30 s.
-		connection, err := grpc.NewClient("passthrough:///"+node.address, append(options, c.getDialOptions()...)...)
+		connection, err := grpc.NewClient("passthrough:///"+node.address, append(options, c.getDialOptions(node, lane)...)...)
 		if err != nil {
 			return nil, fmt.Errorf("connect to %q: %w", node.address, err)
 		}
@@ -133,12 +136,17 @@ func (n *node) closeConnection(lane lane) {
 	}
 }
 
-func (c *Client) getDialOptions() []grpc.DialOption {
+func (c *Client) getDialOptions(node *node, lane lane) []grpc.DialOption {
 	transportCredentials := insecure.NewCredentials()
 	if c.config.TLS != nil {
 		transportCredentials = credentials.NewTLS(c.config.TLS)
 	}
-	return append([]grpc.DialOption{
+	var options []grpc.DialOption
+	if lane == laneMain {
+		transportCredentials = meteredCredentials{transportCredentials, func() { node.recordProgress(time.Since(c.startTime)) }}
+		options = append(options, grpc.WithStatsHandler(headerHandler{}))
+	}
+	return slices.Concat(options, []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithPerRPCCredentials(tokenCredentials{&c.config}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)),
@@ -151,7 +159,7 @@ func (c *Client) getDialOptions() []grpc.DialOption {
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
 		}),
-	}, c.config.DialOptions...)
+	}, c.config.DialOptions)
 }
 
 func (c *Config) getCurrentToken() string {
@@ -213,7 +221,7 @@ func (c *Client) markNodeDown(node *node, failure *fairlogv1.Failure) {
 	}
 }
 
-// requestRoutes calls GetRoutes on one node.
+// requestRoutes calls GetRoutes on one node, which answers from its own metadata.
 func (c *Client) requestRoutes(node *node, lane lane, timeout time.Duration, tenants []string, options ...grpc.CallOption) (*fairlogv1.GetRoutesResponse, error) {
 	connection, err := c.getConnection(node, lane)
 	if err != nil {
@@ -221,15 +229,16 @@ func (c *Client) requestRoutes(node *node, lane lane, timeout time.Duration, ten
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
-	return fairlogv1.NewClusterServiceClient(connection).GetRoutes(ctx, &fairlogv1.GetRoutesRequest{Tenants: tenants}, options...)
+	return fairlogv1.NewClusterServiceClient(connection).GetRoutes(ctx, &fairlogv1.GetRoutesRequest{Tenants: tenants, LocalOnly: true}, options...)
 }
 
 // abandonCalls ends the attempts at a silent node, so that they can be retried at a new leader.
-// A call's last attempt keeps waiting, because the node may still answer it.
+// A call's last attempt keeps waiting if it may have had an effect, because the node may still answer it.
 func (c *Client) abandonCalls(node *node) {
 	failure := newSilenceFailure(node)
 	c.forEachActiveCall(func(call *call) {
-		if call.node != node || (!call.hasAttemptsLeft() && !call.isReadOnly) {
+		hasNoEffect := call.isReadOnly || call.class == classBulk && !call.hasSentLastChunk.Load()
+		if call.node != node || (!call.hasAttemptsLeft() && !hasNoEffect) {
 			return
 		}
 		if call.state == stateRunning {

@@ -22,6 +22,7 @@ const (
 type probe struct {
 	sendRequest     func(timeout time.Duration, waitsForConnection bool) error
 	closeConnection func()
+	lane            lane // Whose connection closeConnection closes.
 }
 
 // newProbe returns the probe of a lane. An append stream that is not framed uses the main connection.
@@ -29,17 +30,18 @@ func (c *Client) newProbe(node *node, lane lane) probe {
 	if lane == laneAppend {
 		if node.stream == nil || node.stream.framed == nil {
 			lookup := c.newProbe(node, laneLookup)
-			lookup.closeConnection = func() { node.closeConnection(laneMain) }
+			lookup.lane, lookup.closeConnection = laneMain, func() { node.closeConnection(laneMain) }
 			return lookup
 		}
 		stream := node.stream
-		return probe{closeConnection: stream.cancel, sendRequest: func(timeout time.Duration, _ bool) error {
+		return probe{lane: lane, closeConnection: stream.cancel, sendRequest: func(timeout time.Duration, _ bool) error {
 			ctx, cancel := context.WithTimeout(stream.ctx, timeout)
 			defer cancel()
 			return stream.framed.pingNode(ctx)
 		}}
 	}
 	return probe{
+		lane:            lane,
 		closeConnection: func() { node.closeConnection(lane) },
 		sendRequest: func(timeout time.Duration, waitsForConnection bool) error {
 			_, err := c.requestRoutes(node, lane, timeout, nil, grpc.WaitForReady(waitsForConnection))
@@ -64,7 +66,7 @@ func (c *Client) recordUnreadResponses() {
 // probeIfSilent probes a node that has recently delivered nothing, and likewise one of its connections.
 // The caller has been expecting a response on that lane for half of SilenceTimeout.
 func (c *Client) probeIfSilent(node *node, lane lane) {
-	if c.now-node.responseTime >= c.config.SilenceTimeout/2 {
+	if c.now-node.getActivityTime() >= c.config.SilenceTimeout/2 {
 		c.probeNode(node)
 	}
 	if state := &node.lanes[lane]; c.now-state.getResponseTime() >= c.config.SilenceTimeout && !state.isProbing {
@@ -78,7 +80,8 @@ func (c *Client) probeLane(node *node, lane lane) {
 	state.isProbing = true
 	go func() {
 		err := probe.sendRequest(reconnectFactor*c.config.SilenceTimeout, false)
-		if GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT && state.getResponseTime() <= startTime {
+		responseTime := max(state.getResponseTime(), node.lanes[probe.lane].getResponseTime())
+		if GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT && responseTime <= startTime {
 			probe.closeConnection()
 		}
 		c.lock()
@@ -120,7 +123,7 @@ func (c *Client) probeNode(node *node) {
 		node.isProbing = false
 		reason := failure.GetReason()
 		hasFailed := reason == fairlogv1.Reason_TIMEOUT || reason == fairlogv1.Reason_CONNECTION_LOST
-		if hasFailed && node.responseTime <= startTime {
+		if hasFailed && node.getActivityTime() <= startTime {
 			c.markNodeDown(node, failure)
 			c.abandonCalls(node)
 			return

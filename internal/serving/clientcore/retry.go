@@ -30,13 +30,17 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 		isRedirect = true
 	case fairlogv1.Reason_THROTTLED, fairlogv1.Reason_INTERNAL:
 		c.startHold(call, failure)
+	case fairlogv1.Reason_TIMEOUT:
+		if call.isAnyNode && c.preferredNode == call.node {
+			c.advancePreferredNode() // A node that is partitioned from its peers still answers probes.
+		}
 	case fairlogv1.Reason_TENANT_NOT_FOUND:
-		// The cached ID may belong to a deleted tenant whose name is in use again.
+		// The cached ID may belong to a deleted tenant whose name is in use again. Only a lookup can tell that no tenant has it.
 		if !call.isAnyNode && call.tenant.id == call.tenantID {
-			call.tenant.group = nil
+			c.discardRoute(call.tenant, call.node)
 		}
 		isPinned := call.request.TenantID != 0 || call.writer != nil && call.writer.tenantID != 0 && call.writer.tenantID == call.tenantID
-		if isRedirect = !call.isAnyNode && !isPinned && !call.isUnknown && call.redirectCount == 0; isRedirect {
+		if isRedirect = !call.isAnyNode && !isPinned && !call.isUnknown; isRedirect {
 			call.tenantID = 0
 		}
 	case fairlogv1.Reason_PREDECESSOR_MISSING:

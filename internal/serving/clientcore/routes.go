@@ -20,6 +20,21 @@ const (
 	maxHintCount = 2
 )
 
+// lookupKind selects how a node answers a route lookup. The kinds have separate queues, so that a name
+// which needs the metadata group's quorum does not delay those that every node knows.
+type lookupKind uint8
+
+const (
+	lookupLocal     lookupKind = iota // From the node's own metadata.
+	lookupConfirmed                   // Of names that a local lookup did not find. The node updates its metadata.
+	lookupKindCount
+)
+
+type lookupQueue struct {
+	tenants     []*tenant
+	isResolving bool
+}
+
 // tenant is a cached route.
 type tenant struct {
 	// lastStream took the tenant's latest point append, and is nil after a hold starts. It does not need Client.mutex.
@@ -32,8 +47,8 @@ type tenant struct {
 	id           uint64
 	group        *group // Nil while the route is unknown.
 	resolveTime  time.Duration
-	isUnresolved bool     // In Client.unresolvedTenants.
-	waitingCalls callList // For the route.
+	isQueued     [lookupKindCount]bool // In Client.lookupQueues.
+	waitingCalls callList              // For the route.
 	holds        [classCount]*hold
 	window       window
 }
@@ -50,7 +65,7 @@ func (c *Client) routeCall(call *call) *node {
 		waitInList(&tenant.holds[call.class].calls, call)
 	case tenant.group == nil:
 		waitInList(&tenant.waitingCalls, call)
-		c.requestResolution(tenant)
+		c.requestResolution(tenant, lookupLocal)
 	case c.checkWithBackoff(tenant.group.leader):
 		return tenant.group.leader
 	default:
@@ -90,8 +105,7 @@ func (c *Client) updateRoute(call *call, failure *fairlogv1.Failure) {
 	case failure.Reason == fairlogv1.Reason_UNAVAILABLE && c.nodesByID[failure.LeaderNodeId] == call.node:
 		c.startHold(call, failure) // The node still leads. A search would stop the group's other tenants too.
 	case failure.GroupId != 0 && failure.GroupId != group.id:
-		call.tenant.group = nil
-		c.preferredNode = call.node // Its metadata has the move.
+		c.discardRoute(call.tenant, call.node)
 	case group.leader == call.node: // Otherwise the failure is older than what the group knows.
 		group.leader, group.hintedLeader = nil, c.nodesByID[failure.LeaderNodeId]
 		if group.hintedLeader != call.node && call.redirectCount < maxHintCount {
@@ -100,62 +114,77 @@ func (c *Client) updateRoute(call *call, failure *fairlogv1.Failure) {
 	}
 }
 
-func (c *Client) requestResolution(tenant *tenant) {
-	if !tenant.isUnresolved {
-		tenant.isUnresolved = true
-		c.unresolvedTenants = append(c.unresolvedTenants, tenant)
+// discardRoute starts over with a route that source has contradicted. The next lookup goes to source, because
+// the node that supplied the route may have stale metadata for as long as it is partitioned.
+func (c *Client) discardRoute(tenant *tenant, source *node) {
+	tenant.group, c.preferredNode = nil, source
+}
+
+func (c *Client) requestResolution(tenant *tenant, kind lookupKind) {
+	queue := &c.lookupQueues[kind]
+	if !tenant.isQueued[kind] {
+		tenant.isQueued[kind] = true
+		queue.tenants = append(queue.tenants, tenant)
 	}
-	if !c.isResolving {
-		c.isResolving = true
-		go c.resolveTenants()
+	if !queue.isResolving {
+		queue.isResolving = true
+		go c.resolveTenants(kind)
 	}
 }
 
 // resolveTenants looks up routes until none is needed. Tenants that arrive during a lookup share the next one.
-func (c *Client) resolveTenants() {
+func (c *Client) resolveTenants(kind lookupKind) {
+	queue := &c.lookupQueues[kind]
 	for {
 		c.lock()
-		count := min(len(c.unresolvedTenants), maxRouteBatchSize)
+		count := min(len(queue.tenants), maxRouteBatchSize)
 		if count == 0 || c.isClosed {
-			c.isResolving = false
+			queue.isResolving = false
 			c.mutex.Unlock()
 			return
 		}
-		tenants := c.unresolvedTenants[:count:count]
-		c.unresolvedTenants = c.unresolvedTenants[count:]
-		names := make([]string, count)
+		tenants := queue.tenants[:count:count]
+		queue.tenants = queue.tenants[count:]
+		request := &fairlogv1.GetRoutesRequest{Tenants: make([]string, count), LocalOnly: kind == lookupLocal}
 		startTime, delay := c.now, time.Duration(0)
 		for index, tenant := range tenants {
-			names[index], tenant.isUnresolved = tenant.name, false
+			request.Tenants[index], tenant.isQueued[kind] = tenant.name, false
 			delay = max(delay, tenant.resolveTime+minResolveInterval-c.now)
 		}
 		c.mutex.Unlock()
 
 		c.sleep(delay)
-		response, err := c.fetchRoutes(c.ctx, names, &RetryPolicy{Attempts: 1})
+		response, err := c.fetchRoutes(c.ctx, request, &RetryPolicy{Attempts: 1})
 
 		c.lock()
-		c.applyResolution(tenants, startTime, response, GetFailure(err))
+		c.applyResolution(tenants, kind, startTime, response, GetFailure(err))
 		c.unlockAndDeliver()
 	}
 }
 
 // fetchRoutes calls GetRoutes on any node.
-func (c *Client) fetchRoutes(ctx context.Context, names []string, policy *RetryPolicy) (*fairlogv1.GetRoutesResponse, error) {
-	return fairlogv1.NewClusterServiceClient(anyNodeConnection{c, policy}).GetRoutes(ctx, &fairlogv1.GetRoutesRequest{Tenants: names})
+func (c *Client) fetchRoutes(ctx context.Context, request *fairlogv1.GetRoutesRequest, policy *RetryPolicy) (*fairlogv1.GetRoutesResponse, error) {
+	return fairlogv1.NewClusterServiceClient(anyNodeConnection{c, policy}).GetRoutes(ctx, request)
 }
 
 // applyResolution dispatches or fails the calls that waited for a lookup which began at startTime.
-func (c *Client) applyResolution(tenants []*tenant, startTime time.Duration, response *fairlogv1.GetRoutesResponse, failure *fairlogv1.Failure) {
+func (c *Client) applyResolution(
+	tenants []*tenant, kind lookupKind, startTime time.Duration, response *fairlogv1.GetRoutesResponse, failure *fairlogv1.Failure,
+) {
 	c.applyTopology(response)
 	routes := make(map[string]*fairlogv1.GetRoutesResponse_Route, len(response.GetRoutes()))
 	for _, route := range response.GetRoutes() {
 		routes[route.Tenant] = route
 	}
 	for _, tenant := range tenants {
+		route := routes[tenant.name]
+		if route == nil && failure == nil && kind == lookupLocal {
+			c.requestResolution(tenant, lookupConfirmed)
+			continue
+		}
 		tenant.resolveTime = c.now
 		var refusal *fairlogv1.Failure
-		if route := routes[tenant.name]; route != nil {
+		if route != nil {
 			tenant.id, tenant.group = route.TenantId, c.groups[route.GroupId]
 		} else if failure == nil {
 			refusal = fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %q does not exist, or the token is for another tenant", tenant.name)

@@ -169,7 +169,7 @@ func (c *Client) applySearchResponse(group *group, tenant *tenant, node *node, r
 	if routes := response.GetRoutes(); len(routes) == 0 || routes[0].GroupId != group.id {
 		// The tenant was moved or deleted, or the token was refused. A new lookup tells which.
 		if tenant.group == group {
-			tenant.group = nil
+			c.discardRoute(tenant, node)
 		}
 		group.waitingCalls.drainCalls(c.dispatchCall)
 		return

@@ -62,6 +62,9 @@ func (c *Client) sweepCalls() {
 		}
 		if entry.sendTime <= probeTime && entry.call.isAtNode() {
 			c.probeIfSilent(entry.call.node, entry.call.getLane())
+			if entry.call.isPageRead() && !entry.call.hasResponseBegun.Load() {
+				entry.call.node.delayedReadTime.Store(int64(c.now))
+			}
 		}
 	}
 	c.sweepTime = never
@@ -102,13 +105,14 @@ func (c *Client) expireCall(call *call) {
 	switch {
 	case cause == nil && c.now < call.getDeadline():
 	case call.state == stateRunning:
-		call.cancelRun()
+		if cause != nil || !c.extendRun(call) {
+			call.cancelRun()
+		}
 	case call.isEncoding():
 		c.scheduleSweep(c.now)
 	case call.state == stateInFlight:
 		call.detach()
-		c.handleFailure(call, fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %s did not answer within %v",
-			call.node.address, (c.now-call.dispatchTime).Round(time.Millisecond)))
+		c.handleFailure(call, c.newTimeoutFailure(call))
 	case cause != nil:
 		call.detach()
 		c.finishEndedCall(call, cause)
@@ -116,4 +120,9 @@ func (c *Client) expireCall(call *call) {
 		call.detach()
 		c.retryCall(call, c.describeUnsentCall(call))
 	}
+}
+
+func (c *Client) newTimeoutFailure(call *call) *fairlogv1.Failure {
+	return fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %s did not answer within %v",
+		call.node.address, (c.now - call.dispatchTime).Round(time.Millisecond))
 }

@@ -1,9 +1,14 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -11,7 +16,12 @@ import (
 // tailRestartDelay collects the tenants that arrive at a node, so that its stream is restarted once for all of them.
 const tailRestartDelay = 5 * time.Millisecond
 
-// Tail follows tenants, with one stream per node, and resumes after any failure of a node with no
+var unlimitedRetry = &RetryPolicy{Attempts: math.MaxInt}
+
+// errStreamSuspended ends a stream whose undelivered pages may hold the memory that a read waits for.
+var errStreamSuspended = errors.New("the tail stream was suspended for a read")
+
+// Tail follows tenants, with one stream for each 10,000 at a node, and resumes after any failure of a node with no
 // gap or repeat. It calls handle on the calling goroutine, and a slow handle slows the streams.
 //
 // A batch with Err, such as an *OffsetTrimmedError, ends only that tenant. Tail returns the error
@@ -35,16 +45,11 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(Tail
 	t := &tail{
 		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes), handleBatch: handle,
 		cursors: cursors,
-		streams: map[*node]*tailStream{},
+		streams: map[*tailStream]bool{},
 		arrived: map[*node]bool{},
 		located: make(chan *call, len(cursors)),
 		events:  make(chan tailEvent),
 	}
-	c.lock()
-	for tenant := range cursors {
-		c.tenants.forgetRoute(tenant) // A cursor keeps its first tenant ID, which must not be that of a deleted tenant.
-	}
-	c.mutex.Unlock()
 	for _, cursor := range t.cursors {
 		c.submitCall(t.newLocateCall(cursor))
 	}
@@ -59,18 +64,23 @@ type tail struct {
 	handleBatch func(TailBatch) error
 
 	cursors map[string]*tailCursor
-	streams map[*node]*tailStream
-	arrived map[*node]bool // Nodes whose stream lacks a tenant.
-	located chan *call     // Has room for the one locate call of each tenant.
+	streams map[*tailStream]bool // Those that have not ended or been replaced.
+	arrived map[*node]bool       // Nodes whose streams lack a tenant.
+	located chan *call           // Has room for the one locate call of each tenant.
 	events  chan tailEvent
+
+	hasStarted bool // The leader of some tenant has been located.
 }
 
 // tailCursor is the next position to deliver for one tenant.
 type tailCursor struct {
-	tenant   string
-	position Position
-	node     *node       // Nil while the leader is being located.
-	stream   *tailStream // The only stream whose responses count, or nil.
+	tenant string
+	// position has a TenantID once the caller or the leader has supplied one. Until then the cursor follows the
+	// name, because a route can be that of a tenant which was deleted before the call.
+	position       Position
+	routedTenantID uint64
+	node           *node       // Nil while the leader is being located.
+	stream         *tailStream // The only stream whose responses count, or nil.
 }
 
 func (c *tailCursor) newBatch(records []Record, err error) TailBatch {
@@ -78,9 +88,10 @@ func (c *tailCursor) newBatch(records []Record, err error) TailBatch {
 }
 
 type tailStream struct {
-	node   *node
-	token  string
-	cancel context.CancelFunc
+	node    *node
+	token   string
+	cancel  context.CancelFunc
+	cursors []*tailCursor
 }
 
 // tailEvent is a response of a stream, or the error that ended it.
@@ -105,7 +116,9 @@ func (t *tail) runLoop() error {
 			restart = nil
 			t.restartStreams()
 		case event := <-t.events:
-			if event.err != nil {
+			if errors.Is(event.err, errStreamSuspended) {
+				t.resumeStream(event.stream)
+			} else if event.err != nil {
 				t.endStream(event.stream, event.err)
 			} else {
 				err = t.handleResponse(event.stream, event.response)
@@ -125,6 +138,13 @@ func (t *tail) runLoop() error {
 func (t *tail) newLocateCall(cursor *tailCursor) *call {
 	call := &call{ctx: t.ctx, request: AppendRequest{Tenant: cursor.tenant, TenantID: cursor.position.TenantID}, class: classLocate, isReadOnly: true}
 	call.done = func(AppendResult, error) { t.located <- call }
+	// The node guards an offset against a reused name only if it has no epoch. With one, a read confirms the ID.
+	if position := cursor.position; position.TenantID == 0 && position.LogEpoch != 0 && position.Offset != 0 {
+		call.class, call.run = classRead, func(ctx context.Context, connection *grpc.ClientConn, tenantID uint64) (bool, error) {
+			request := &fairlogv1.ReadRequest{Tenant: cursor.tenant, TenantId: tenantID, LogEpoch: position.LogEpoch, Offset: position.Offset, MaxBytes: 1}
+			return invokeMethod(withoutForwarding(ctx), connection, fairlogv1.LogService_Read_FullMethodName, request, new(readPage))
+		}
+	}
 	return call
 }
 
@@ -133,9 +153,10 @@ func (t *tail) newLocateCall(cursor *tailCursor) *call {
 func (t *tail) relocateCursor(cursor *tailCursor, failure *fairlogv1.Failure) {
 	c, call := t.client, t.newLocateCall(cursor)
 	// Restarting a stream is expensive, so hints are verified by a leader search first.
-	call.request.Retry, call.node, call.redirectCount = &RetryPolicy{Attempts: math.MaxInt}, cursor.node, maxHintCount
+	call.request.Retry, call.node, call.redirectCount = unlimitedRetry, cursor.node, maxHintCount
 	cursor.node, cursor.stream = nil, nil
 	invalid := c.prepareCall(call)
+	call.tenantID = cursor.routedTenantID
 	c.lock()
 	if c.activateCall(call, invalid) {
 		c.handleFailure(call, failure)
@@ -146,11 +167,19 @@ func (t *tail) relocateCursor(cursor *tailCursor, failure *fairlogv1.Failure) {
 func (t *tail) handleLocation(call *call) error {
 	cursor := t.cursors[call.request.Tenant]
 	if call.err == nil {
-		cursor.node, cursor.position.TenantID = call.node, call.tenantID
-		t.arrived[call.node] = true
+		if cursor.node, cursor.routedTenantID = call.node, call.tenantID; call.class == classRead {
+			cursor.position.TenantID = call.tenantID
+		}
+		t.arrived[call.node], t.hasStarted = true, true
 		return nil
 	}
 	failure := GetFailure(call.err)
+	if IsTransient(failure.Reason) && t.hasStarted && call.request.Retry != unlimitedRetry {
+		retry := t.newLocateCall(cursor)
+		retry.request.Retry = unlimitedRetry
+		t.client.submitCall(retry)
+		return nil
+	}
 	if IsTransient(failure.Reason) || isCredentialFailure(failure) {
 		return call.err
 	}
@@ -158,28 +187,48 @@ func (t *tail) handleLocation(call *call) error {
 	return t.handleBatch(cursor.newBatch(nil, NewError(failure)))
 }
 
-// restartStreams replaces the stream of each node that has new tenants.
+// restartStreams replaces the streams of each node that has new tenants.
 func (t *tail) restartStreams() {
-	for node := range t.arrived {
-		if previous := t.streams[node]; previous != nil {
-			previous.cancel()
+	for stream := range t.streams {
+		if t.arrived[stream.node] {
+			stream.cancel()
+			delete(t.streams, stream)
 		}
-		ctx, cancel := context.WithCancel(withoutForwarding(t.ctx))
-		stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel}
-		request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
-		for _, cursor := range t.cursors {
-			if cursor.node == node {
-				cursor.stream = stream
-				request.Positions = append(request.Positions, &fairlogv1.TailPosition{
-					Tenant: cursor.tenant, TenantId: cursor.position.TenantID,
-					LogEpoch: cursor.position.LogEpoch, Offset: cursor.position.Offset,
-				})
-			}
+	}
+	cursorsByNode := map[*node][]*tailCursor{}
+	for _, cursor := range t.cursors {
+		if t.arrived[cursor.node] {
+			cursorsByNode[cursor.node] = append(cursorsByNode[cursor.node], cursor)
 		}
-		t.streams[node] = stream
-		go func() { t.postEvent(ctx, tailEvent{stream: stream, err: t.receiveResponses(ctx, stream, request)}) }()
+	}
+	for node, cursors := range cursorsByNode {
+		for part := range slices.Chunk(cursors, fairlogv1.MaxTailPositions) {
+			t.startStream(node, part)
+		}
 	}
 	clear(t.arrived)
+}
+
+func (t *tail) startStream(node *node, cursors []*tailCursor) {
+	ctx, cancel := context.WithCancel(withoutForwarding(t.ctx))
+	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors}
+	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
+	for _, cursor := range cursors {
+		cursor.stream = stream
+		request.Positions = append(request.Positions, &fairlogv1.TailPosition{
+			Tenant: cursor.tenant, TenantId: cursor.routedTenantID,
+			LogEpoch: cursor.position.LogEpoch, Offset: cursor.position.Offset,
+		})
+	}
+	t.streams[stream] = true
+	go func() { t.postEvent(ctx, tailEvent{stream: stream, err: t.receiveResponses(ctx, stream, request)}) }()
+}
+
+func (t *tail) resumeStream(stream *tailStream) {
+	if t.streams[stream] {
+		t.arrived[stream.node] = true
+		t.restartStreams()
+	}
 }
 
 // receiveResponses posts the responses of one stream, and returns the error that ends it.
@@ -188,15 +237,36 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 	if err != nil {
 		return err
 	}
-	rpc, err := fairlogv1.NewLogServiceClient(connection).Tail(ctx, request)
+	rpcContext, cancelRPC := context.WithCancel(ctx)
+	defer cancelRPC()
+	rpc, err := fairlogv1.NewLogServiceClient(connection).Tail(rpcContext, request)
 	for err == nil {
-		response := new(tailPage)
-		if err = rpc.RecvMsg(response); err == nil {
-			t.postEvent(ctx, tailEvent{stream: stream, response: response})
-			err = ctx.Err()
+		event := tailEvent{stream: stream, response: new(tailPage)}
+		if err = rpc.RecvMsg(event.response); err == nil && !t.postUnlessReadWaits(ctx, event) {
+			cancelRPC()
+			t.postEvent(ctx, event)
+			return errStreamSuspended
 		}
+		err = cmp.Or(err, ctx.Err())
 	}
 	return err
+}
+
+// postUnlessReadWaits is postEvent, but returns false if the handler is busy while a read waits at the stream's node.
+// The handler may be waiting for that read, and the read for the node's memory of the stream's next page.
+func (t *tail) postUnlessReadWaits(ctx context.Context, event tailEvent) bool {
+	c := t.client
+	startTime := time.Since(c.startTime)
+	for time.Duration(event.stream.node.delayedReadTime.Load()) <= startTime+c.getSweepInterval() {
+		select {
+		case t.events <- event:
+			return true
+		case <-ctx.Done():
+			return true
+		case <-time.After(max(c.getSweepInterval(), minSweepGap)):
+		}
+	}
+	return false
 }
 
 func (t *tail) postEvent(ctx context.Context, event tailEvent) {
@@ -210,6 +280,10 @@ func (t *tail) handleResponse(stream *tailStream, response *tailPage) error {
 	cursor := t.cursors[response.Tenant]
 	if cursor == nil || cursor.stream != stream {
 		return nil
+	}
+	// The node names the ID in a failure if it had accepted the position, so the deletion followed the call's start.
+	if len(response.records) > 0 || response.Failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND && response.TenantId != 0 {
+		cursor.position.TenantID = cursor.routedTenantID
 	}
 	if response.Failure != nil {
 		t.relocateCursor(cursor, response.Failure)
@@ -227,16 +301,16 @@ func (t *tail) handleResponse(stream *tailStream, response *tailPage) error {
 
 // endStream relocates the tenants of a stream that has failed with err.
 func (t *tail) endStream(stream *tailStream, err error) {
-	if t.streams[stream.node] != stream {
+	if !t.streams[stream] {
 		return
 	}
 	stream.cancel()
-	delete(t.streams, stream.node)
+	delete(t.streams, stream)
 	failure := GetFailure(err)
 	if t.client.isTokenReplaced(failure, stream.token) {
 		failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "%s", failure.Message)
 	}
-	for _, cursor := range t.cursors {
+	for _, cursor := range stream.cursors {
 		if cursor.stream == stream {
 			t.relocateCursor(cursor, failure)
 		}
@@ -246,7 +320,8 @@ func (t *tail) endStream(stream *tailStream, err error) {
 // checkNodes probes the nodes of the streams, because an idle stream looks the same as one whose node is silent.
 func (t *tail) checkNodes() {
 	c := t.client
-	for node, stream := range t.streams {
+	for stream := range t.streams {
+		node := stream.node
 		c.lock()
 		isDown := node.isDown
 		c.probeIfSilent(node, laneMain)

@@ -51,13 +51,6 @@ func (c *tenantCache) getTenant(name string) *tenant {
 	return cached
 }
 
-// forgetRoute makes the next call of the tenant with name look it up.
-func (c *tenantCache) forgetRoute(name string) {
-	if cached := c.tenants[name]; cached != nil {
-		cached.group = nil
-	}
-}
-
 // removeTenant removes a tenant that has no route, unless it has been replaced.
 func (c *tenantCache) removeTenant(removed *tenant) {
 	if c.tenants[removed.name] == removed {

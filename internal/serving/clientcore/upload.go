@@ -56,7 +56,9 @@ func (u *upload) runAttempt(ctx context.Context, connection *grpc.ClientConn, te
 			return true, nil
 		}
 		for grantedBytes := int(response.GrantedBytes); sendError == nil && chunker.GetNextSize(grantedBytes) > 0; {
-			sendError = rpc.SendMsg(encodeChunk(chunker, chunker.GetNextSize(grantedBytes)))
+			chunk := encodeChunk(chunker, chunker.GetNextSize(grantedBytes))
+			u.call.hasSentLastChunk.Store(chunker.GetProducedBytes() == u.bodyBytes)
+			sendError = rpc.SendMsg(chunk)
 			if request.OnProgress != nil && sendError == nil {
 				request.OnProgress(chunker.GetProducedBytes(), u.bodyBytes)
 			}

@@ -75,7 +75,7 @@ func (s clusterService) GetRoutes(ctx context.Context, request *fairlogv1.GetRou
 	slices.Sort(request.Tenants)
 	for _, name := range slices.Compact(request.Tenants) {
 		tenant, failure := s.lookUpTenant(getCaller(ctx), name, 0)
-		if isTenantMissing(failure) && !isSynced {
+		if isTenantMissing(failure) && !isSynced && !request.LocalOnly {
 			if failure := s.syncMetadata(ctx); failure != nil {
 				return nil, newStatusError(failure)
 			}
@@ -150,7 +150,7 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 		syncFailure = s.syncMetadata(ctx)
 	}
 	tenant, failure := s.lookUpTenant(c, request.Name, 0)
-	if isTenantMissing(failure) && syncFailure != nil {
+	if syncFailure != nil && (isTenantMissing(failure) || failure == nil && request.RequireCurrent) {
 		failure = syncFailure
 	}
 	if failure != nil {
@@ -182,7 +182,10 @@ func (s *Server) getLocalUsage(ctx context.Context, tenantID uint64) (*fairlogv1
 }
 
 func (s clusterService) ListTenants(ctx context.Context, request *fairlogv1.ListTenantsRequest) (*fairlogv1.ListTenantsResponse, error) {
-	_ = s.syncMetadata(ctx) // Without a metadata quorum, the list comes from this node's copy.
+	// Without a metadata quorum, the list comes from this node's copy.
+	if failure := s.syncMetadata(ctx); failure != nil && request.RequireCurrent {
+		return nil, newStatusError(failure)
+	}
 	response := new(fairlogv1.ListTenantsResponse)
 	if tenantID := getCaller(ctx).TenantID; tenantID != 0 {
 		if tenant := s.metadata.GetTenant(tenantID); tenant != nil && tenant.Name > request.PageToken {
@@ -206,6 +209,15 @@ func (s clusterService) ListTenants(ctx context.Context, request *fairlogv1.List
 }
 
 func (s clusterService) UpdateTenant(ctx context.Context, request *fairlogv1.UpdateTenantRequest) (*fairlogv1.Tenant, error) {
+	if request.TenantId != 0 && requireAdmin(ctx) == nil { // Below format version 3, the command itself does not compare the ID.
+		failure := s.syncMetadata(ctx)
+		if failure == nil {
+			_, failure = s.lookUpTenant(getCaller(ctx), request.Name, request.TenantId)
+		}
+		if failure != nil {
+			return nil, newStatusError(failure)
+		}
+	}
 	return s.changeTenant(ctx, request.Name, &metadatapb.Command{Operation: &metadatapb.Command_UpdateTenant{UpdateTenant: request}})
 }
 

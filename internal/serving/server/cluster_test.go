@@ -67,3 +67,14 @@ func TestRequestsWithTooManyElementsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestLocalRouteLookupNeedsNoMetadataQuorum(t *testing.T) {
+	f := startFixture(t)
+	f.runOnLoop(func() { f.leader.mock.syncFailure = newUnavailable("no quorum") })
+	request := &fairlogv1.GetRoutesRequest{Tenants: []string{"absent", "alpha"}}
+	f.expectRefusal("confirmed lookup", getError(f.leader.cluster.GetRoutes(f.admin, request)), fairlogv1.Reason_UNAVAILABLE)
+	request.LocalOnly = true
+	if routes := must(f.leader.cluster.GetRoutes(f.admin, request)).Routes; len(routes) != 1 || routes[0].Tenant != "alpha" {
+		t.Errorf("routes = %v, expected that of alpha", routes)
+	}
+}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxPositionsPerTail = 10000
+	maxPositionsPerTail = fairlogv1.MaxTailPositions
 	// tailPollInterval applies to a forwarded tenant when the node has no remote watch to spare.
 	tailPollInterval = 250 * time.Millisecond
 	// emptyReadDelay prevents a busy loop while a watch ends at once and its read finds nothing.

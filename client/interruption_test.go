@@ -1,0 +1,195 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+// slowListener accepts connections that queue what the node writes, and deliver 4 KiB of it every 10 ms.
+type slowListener struct {
+	net.Listener
+	ctx context.Context
+}
+
+type slowConnection struct {
+	net.Conn
+	segments chan []byte
+}
+
+func (l slowListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	segments := make(chan []byte, 1<<16)
+	go func() {
+		for {
+			select {
+			case segment := <-segments:
+				_, _ = connection.Write(segment) // The node's read reports a closed connection.
+				time.Sleep(10 * time.Millisecond)
+			case <-l.ctx.Done():
+				return
+			}
+		}
+	}()
+	return slowConnection{connection, segments}, nil
+}
+
+func (c slowConnection) Write(data []byte) (int, error) {
+	for segment := range slices.Chunk(bytes.Clone(data), 4<<10) {
+		c.segments <- segment
+	}
+	return len(data), nil
+}
+
+// The transfer outlasts both SilenceTimeout and the default timeout of an attempt.
+func TestLargeAppendIsDeliveredOverASlowLink(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"Read", "Tail"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			leader := cluster.nodes[1]
+			listener := listenLocally(t, "127.0.0.1:0")
+			leader.address = listener.Addr().String()
+			leader.startServer(slowListener{listener, t.Context()})
+			cluster.storeRecord("a", "large", make([]byte, 2200<<10))
+			c := cluster.newClient(client.Config{SilenceTimeout: 3 * time.Second})
+			if method == "Tail" {
+				requireEqual(t, "key", tailFirstKey(t, c, "a", client.Position{}), "large")
+				return
+			}
+			page, err := c.Read(newContext(t), client.ReadRequest{Tenant: "a"})
+			requireNoError(t, err)
+			requireEqual(t, "record count", len(page.Records), 1)
+		})
+	}
+}
+
+func TestTailFollowsMoreTenantsAtANodeThanOneStreamPermits(t *testing.T) {
+	cluster := startCluster(t)
+	offsets := map[string]uint64{}
+	for index := range fairlogv1.MaxTailPositions + 1 {
+		name := fmt.Sprint("tenant-", index)
+		cluster.createTenant(name, 1)
+		offsets[name] = 0
+	}
+	go func() {
+		_ = cluster.awaitState(t.Context(), func() bool { return cluster.eventCounts["tailed tenants"] == len(offsets) })
+		cluster.storeRecord("tenant-0", "key", nil)
+	}()
+	err := cluster.newClient(client.Config{SilenceTimeout: time.Minute}).Tail(newContext(t), client.TailRequest{Offsets: offsets}, func(batch client.TailBatch) error {
+		if batch.Err != nil {
+			return batch.Err
+		}
+		return errTailDone
+	})
+	requireEqual(t, "error of Tail", err, errTailDone)
+}
+
+func TestStartedTailWaitsForATenantWithoutALeader(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.setLeader(1, 0)
+	cluster.storeRecord("a", "late", nil)
+	cluster.storeRecord("b", "early", nil)
+	const totalTimeout = time.Second
+	c := cluster.newClient(client.Config{Retry: client.RetryPolicy{TotalTimeout: totalTimeout}})
+	_, err := c.Read(newContext(t), client.ReadRequest{Tenant: "b", Retry: &oneAttempt})
+	requireNoError(t, err)
+	err = c.Tail(newContext(t), client.TailRequest{Offsets: map[string]uint64{"a": 0, "b": 0}}, func(batch client.TailBatch) error {
+		if batch.Tenant == "a" {
+			return errTailDone
+		}
+		time.AfterFunc(2*totalTimeout, func() { cluster.setLeader(1, 1) })
+		return batch.Err
+	})
+	requireEqual(t, "error of Tail", err, errTailDone)
+}
+
+// As on a node, the page that the client does not receive holds the memory that the read needs.
+func TestReadFromATailHandlerIsNotBlockedByTheNextPage(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	for index := range 3 * mockPageRecords {
+		cluster.storeRecord("a", fmt.Sprint(index), nil)
+	}
+	cluster.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
+		if _, isRead := request.(*fairlogv1.ReadRequest); !isRead {
+			return nil
+		}
+		return cluster.awaitState(ctx, func() bool { return cluster.eventCounts["open tails of node 1"] == 0 })
+	})
+	c, nextOffset := cluster.newClient(client.Config{}), uint64(0)
+	err := c.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"a": 0}}, func(batch client.TailBatch) error {
+		requireNoError(t, batch.Err)
+		requireEqual(t, "first offset", batch.Records[0].Offset, nextOffset)
+		if nextOffset = batch.NextOffset; nextOffset == 3*mockPageRecords {
+			return errTailDone
+		} else if nextOffset > mockPageRecords {
+			return nil
+		}
+		_, err := c.Read(ctx, client.ReadRequest{Tenant: "a"})
+		return err
+	})
+	requireEqual(t, "error of Tail", err, errTailDone)
+}
+
+func TestCallsContinueWithARotatedToken(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	var rotationCount atomic.Int32
+	c := cluster.newClient(client.Config{Retry: oneAttempt, GetToken: func() string { return fmt.Sprint(mockToken, rotationCount.Load()) }})
+	revoked := refuseWith(fairlogv1.Reason_UNAUTHENTICATED, 0)
+	cluster.setUnaryHook(func(context.Context, uint32, any) error {
+		if rotationCount.CompareAndSwap(0, 1) {
+			return newStatusError(revoked.failure)
+		}
+		return nil
+	})
+	requireNoError(t, c.LoadRoutes(ctx, "a"))
+
+	cluster.setIntercept(func(*fairlogv1.AppendRequest) fault {
+		if rotationCount.CompareAndSwap(1, 2) {
+			return revoked
+		}
+		return fault{}
+	})
+	request := newRequest("a", "bulk")
+	request.Bulk = true
+	_, err := c.Append(ctx, request)
+	requireNoError(t, err)
+}
+
+func TestUnsentUploadFollowsANewLeaderInItsLastAttempt(t *testing.T) {
+	cluster := startCluster(t)
+	c, request := cluster.newClient(client.Config{Retry: oneAttempt}), newRequest("a", "before")
+	request.Bulk = true
+	_, err := c.Append(newContext(t), request)
+	requireNoError(t, err)
+	cluster.nodes[1].server.GracefulStop()
+	cluster.setLeader(1, 2)
+	request.Key = "after"
+	_, err = c.Append(newContext(t), request)
+	requireNoError(t, err)
+}
+
+func TestWriterSetsFirstSentTimeAtTheFirstSend(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	cluster.setLeader(1, 0)
+	writer := cluster.newClient(client.Config{}).NewWriter("a", client.WriterOptions{})
+	writer.AppendAsync(ctx, newRequest("a", "key"), nil)
+	electionTime := time.Now()
+	cluster.setLeader(1, 1)
+	requireNoError(t, writer.Flush(ctx))
+	if actual := cluster.getRequests()[0].FirstSentTime.AsTime(); actual.Before(electionTime) {
+		t.Errorf("first_sent_time = %v, expected %v or later", actual, electionTime)
+	}
+}

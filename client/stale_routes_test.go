@@ -1,0 +1,158 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+)
+
+var errTailDone = errors.New("the tail has delivered the expected records")
+
+// freezeRoutes makes a node answer route lookups from the present tenants, like a node that is partitioned from its peers.
+func (m *mockCluster) freezeRoutes(nodeID uint32) {
+	m.update(func() {
+		node := m.nodes[nodeID]
+		node.omitsLeaders, node.frozenTenants = true, map[string]*mockTenant{}
+		for name, tenant := range m.tenants {
+			node.frozenTenants[name] = &mockTenant{id: tenant.id, groupID: tenant.groupID}
+		}
+	})
+}
+
+func (m *mockCluster) storeRecord(tenant, key string, data []byte) {
+	m.update(func() {
+		m.tenants[tenant].storeAppend(&fairlogv1.AppendRequest{IdempotencyKey: key, Records: [][]byte{data}})
+	})
+}
+
+// tailFirstKey returns the key of the first record that a tail from position delivers.
+func tailFirstKey(t *testing.T, c *client.Client, tenant string, position client.Position) (key string) {
+	t.Helper()
+	err := c.Tail(newContext(t), client.TailRequest{Positions: map[string]client.Position{tenant: position}}, func(batch client.TailBatch) error {
+		if batch.Err != nil {
+			return batch.Err
+		}
+		key = batch.Records[0].Key
+		return errTailDone
+	})
+	requireEqual(t, "error of Tail", err, errTailDone)
+	return key
+}
+
+func TestCallByNameReachesARecreatedTenantAfterARedirect(t *testing.T) {
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{})
+	requireAppend(t, c, "a", "deleted")
+	cluster.setIntercept(func(*fairlogv1.AppendRequest) fault {
+		cluster.intercept = nil
+		cluster.tenants["a"].id += 100
+		return refuseWith(fairlogv1.Reason_NOT_LEADER, 0)
+	})
+	requireAppend(t, c, "a", "stored")
+}
+
+func TestStaleNodeDoesNotHideARecreatedOrMovedTenant(t *testing.T) {
+	for name, changeTenant := range map[string]func(*mockCluster){
+		"recreated":                  func(m *mockCluster) { m.createTenant("a", 1) },
+		"recreated in another group": func(m *mockCluster) { m.createTenant("a", 2) },
+		"moved":                      func(m *mockCluster) { m.update(func() { m.tenants["a"].groupID = 2 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			cluster.freezeRoutes(3)
+			changeTenant(cluster)
+			requireAppend(t, cluster.newClient(client.Config{}), "a", "first")
+			requireAppend(t, cluster.newClient(client.Config{}), "a", "second")
+			page, err := cluster.newClient(client.Config{}).Read(newContext(t), client.ReadRequest{Tenant: "a"})
+			requireNoError(t, err)
+			requireEqual(t, "end offset", page.EndOffset, 2)
+			requireEqual(t, "first key", tailFirstKey(t, cluster.newClient(client.Config{}), "a", client.Position{}), "first")
+			position := client.Position{LogEpoch: 1, Offset: 1}
+			requireEqual(t, "second key", tailFirstKey(t, cluster.newClient(client.Config{}), "a", position), "second")
+		})
+	}
+}
+
+func TestUnknownTenantDoesNotBlockOtherRoutesWithoutAMetadataQuorum(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	cluster.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+		lookup, _ := request.(*fairlogv1.GetRoutesRequest)
+		for _, name := range lookup.GetTenants() {
+			if name == "absent" && !lookup.LocalOnly {
+				cluster.update(func() { cluster.eventCounts["failed lookups"]++ })
+				return newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "no metadata quorum"))
+			}
+		}
+		return nil
+	})
+	c := cluster.newClient(client.Config{})
+	unknown := startAppend(ctx, c, newRequest("absent", "key"))
+	cluster.waitUntil("a lookup fails", func() bool { return cluster.eventCounts["failed lookups"] > 0 })
+	requireAppend(t, c, "a", "stored")
+	cluster.setUnaryHook(nil)
+	requireFailure(t, <-unknown, client.ErrNotStored, fairlogv1.Reason_TENANT_NOT_FOUND)
+}
+
+func TestClusterCallsLeaveANodeThatTimesOut(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	c := cluster.newClient(client.Config{Retry: client.RetryPolicy{Timeout: 300 * time.Millisecond}})
+	requireNoError(t, c.LoadRoutes(ctx, "a"))
+	cluster.setUnaryHook(func(ctx context.Context, nodeID uint32, request any) error {
+		if _, isLookup := request.(*fairlogv1.GetRoutesRequest); nodeID == 3 && !isLookup {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	})
+	_, err := c.Cluster().GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{})
+	requireNoError(t, err)
+}
+
+// ListTenants returns one tenant.
+func (n *mockNode) ListTenants(context.Context, *fairlogv1.ListTenantsRequest) (*fairlogv1.ListTenantsResponse, error) {
+	return &fairlogv1.ListTenantsResponse{Tenants: []*fairlogv1.Tenant{{Name: fmt.Sprint("from node ", n.id)}}}, nil
+}
+
+// RecoverNode succeeds after the default timeout of an attempt.
+func (n *mockNode) RecoverNode(ctx context.Context, _ *fairlogv1.RecoverNodeRequest) (*fairlogv1.RecoverNodeResponse, error) {
+	select {
+	case <-time.After(5500 * time.Millisecond):
+	case <-ctx.Done():
+	}
+	return &fairlogv1.RecoverNodeResponse{}, ctx.Err()
+}
+
+func TestClusterChangeMayUseTheTotalTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t).newClient(client.Config{SilenceTimeout: time.Minute})
+	_, err := c.Cluster().RecoverNode(newContext(t), &fairlogv1.RecoverNodeRequest{})
+	requireNoError(t, err)
+}
+
+func TestRetriedClusterQueryReturnsOnlyItsLastResponse(t *testing.T) {
+	attemptCount := 0
+	loseTrailers := grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, response any,
+		connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if method == fairlogv1.ClusterService_ListTenants_FullMethodName {
+			if attemptCount++; attemptCount == 1 {
+				return status.Error(codes.Unavailable, "connection reset before the trailers")
+			}
+		}
+		return err
+	})
+	c := startCluster(t).newClient(client.Config{DialOptions: []grpc.DialOption{loseTrailers}})
+	response, err := c.Cluster().ListTenants(newContext(t), &fairlogv1.ListTenantsRequest{})
+	requireNoError(t, err)
+	requireEqual(t, "tenant count", len(response.Tenants), 1)
+}

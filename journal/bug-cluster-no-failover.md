@@ -1,0 +1,16 @@
+# Cluster() never left a partitioned node, and a change could go to a dead leader
+
+Found by a model that tested the clients: at a node that was partitioned from its peers, every change ended with `TIMEOUT (outcome unknown): context canceled`. `TestRecoverRebuildsGroupsAfterTwoLostDisks` failed with the same message in 2 of 264 runs.
+
+**Cause.** The message was only the SDK's 5 s limit of an attempt. The node had ignored its failed metadata update and proposed the change anyway. A node without a metadata replica sends to the last known leader, or to any replica that it has heard within 1.5 s. In the test, node 1 is killed shortly before `tenant create`, so the update could time out at node 1, and the proposal then go to node 1 again, where it was lost. The SDK kept its preferred node after a timeout.
+
+**Fix.**
+- A node proposes only after a successful update, which names the leader, and otherwise refuses with `UNAVAILABLE`. A late timeout of another call no longer discards that leader.
+- The SDK changes its preferred node after a timeout, and its message names the node and the time.
+- A change cannot be repeated, so it may use the call's total timeout while its node answers probes. `node recover` on a slow disk needs that.
+- `GetTenant` and `ListTenants` first look for a node with current metadata.
+- A read that times out exits with 1, not with 3.
+
+**Tests.** `TestClusterCallsLeaveANodeThatTimesOut`, `TestClusterChangeMayUseTheTotalTimeout`, `TestLateTimeoutKeepsTheLeaderThatAnotherCallHasFound`.
+
+**Cost.** Without a metadata quorum, the SDK's `GetTenant` and `ListTenants` take up to 3 s longer.
