@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -33,13 +35,48 @@ func (v auditValues) String() string {
 
 // listFields returns the fields of message that are set, or all of them.
 func listFields(message proto.Message, includesUnset bool) (values auditValues) {
-	encoded, _ := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: includesUnset}.Marshal(message)
-	_ = json.Unmarshal(encoded, &values)
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: includesUnset}.Marshal(message)
+	if err == nil && json.Unmarshal(encoded, &values) == nil {
+		return values
+	}
+	// An earlier release can have stored a value that has no JSON form.
+	values = auditValues{}
+	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if values[field.TextName()] = value.String(); field.Message() != nil && field.Cardinality() != protoreflect.Repeated {
+			values[field.TextName()] = prototext.MarshalOptions{}.Format(value.Message().Interface())
+		}
+		return true
+	})
 	return values
 }
 
-// writeAudit logs entry with its outcome, whatever the log level.
+// checkEncodable refuses a request with an invalid duration, time or string.
+func checkEncodable(request proto.Message) *fairlogv1.Failure {
+	if _, err := protojson.Marshal(request); err != nil {
+		return newInvalidArgument("the request has an invalid value: %s", formatError(err))
+	}
+	return nil
+}
+
+// writeAuditStart precedes a change, so that it has an entry even if this node crashes before it knows the outcome.
+func (s *Server) writeAuditStart(ctx context.Context, entry auditEntry) {
+	s.writeAuditRecord(ctx, entry, "outcome", "started")
+}
+
+// writeAudit logs entry with its outcome.
 func (s *Server) writeAudit(ctx context.Context, entry auditEntry, failure *fairlogv1.Failure) {
+	switch {
+	case failure == nil:
+		s.writeAuditRecord(ctx, entry, "outcome", "done")
+	case failure.Outcome == fairlogv1.Outcome_NOT_STORED:
+		s.writeAuditRecord(ctx, entry, "outcome", "refused", "error", failure.Message)
+	default:
+		s.writeAuditRecord(ctx, entry, "outcome", "unknown", "error", failure.Message)
+	}
+}
+
+// writeAuditRecord logs entry whatever the log level.
+func (s *Server) writeAuditRecord(ctx context.Context, entry auditEntry, outcomeAttributes ...any) {
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.Add("operation", entry.operation)
 	if entry.tenant != "" {
@@ -51,15 +88,8 @@ func (s *Server) writeAudit(ctx context.Context, entry auditEntry, failure *fair
 	if len(entry.newValues) > 0 {
 		record.Add("new", entry.newValues)
 	}
-	record.Add("token_id", getCaller(ctx).TokenID)
-	switch {
-	case failure == nil:
-		record.Add("outcome", "done")
-	case failure.Outcome == fairlogv1.Outcome_NOT_STORED:
-		record.Add("outcome", "refused", "error", failure.Message)
-	default:
-		record.Add("outcome", "unknown", "error", failure.Message)
-	}
+	record.Add("token_id", getCaller(ctx).getClientTokenID())
+	record.Add(outcomeAttributes...)
 	_ = s.options.Logger.Handler().Handle(ctx, record)
 }
 

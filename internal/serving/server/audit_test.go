@@ -4,8 +4,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -28,11 +31,20 @@ func TestHoldRefusesTrimAndDeleteAtEveryNode(t *testing.T) {
 	must(f.leader.cluster.DeleteTenant(f.admin, deletion))
 }
 
-func TestAuditLogHasTenantValuesAndCaller(t *testing.T) {
+// startAuditFixture also returns a function that reads the log entries of all nodes that contain text.
+func startAuditFixture(t *testing.T) (*fixture, func(text string) []string) {
 	logFile := must(os.Create(filepath.Join(t.TempDir(), "log")))
 	t.Cleanup(func() { _ = logFile.Close() })
 	logger := slog.New(slog.NewJSONHandler(logFile, &slog.HandlerOptions{Level: slog.LevelError}))
 	f := startFixture(t, func(options *Options) { options.Logger = logger })
+	return f, func(text string) []string {
+		lines := strings.Split(string(must(os.ReadFile(logFile.Name()))), "\n")
+		return slices.DeleteFunc(lines, func(line string) bool { return !strings.Contains(line, text) })
+	}
+}
+
+func TestAuditLogHasTenantValuesAndCaller(t *testing.T) {
+	f, findEntries := startAuditFixture(t)
 	token := f.createToken("alpha", "trim")
 	for _, sizeBytes := range []uint64{50e9, 50} {
 		must(f.follower.cluster.UpdateTenant(f.admin, &fairlogv1.UpdateTenantRequest{Name: "alpha", RetentionBytes: &sizeBytes}))
@@ -43,7 +55,8 @@ func TestAuditLogHasTenantValuesAndCaller(t *testing.T) {
 	must(f.leader.cluster.UpdateTenant(f.admin, &fairlogv1.UpdateTenantRequest{Name: "beta", Hold: new(true)}))
 	_, _ = f.leader.cluster.DeleteTenant(f.admin, &fairlogv1.DeleteTenantRequest{Name: "beta"})
 
-	log := string(must(os.ReadFile(logFile.Name())))
+	isStart := func(entry string) bool { return strings.Contains(entry, `"outcome":"started"`) }
+	log := strings.Join(slices.DeleteFunc(findEntries(""), isStart), "\n")
 	for _, expected := range []string{
 		`"operation":"create_tenant","tenant":"beta"`,
 		`"operation":"create_token","tenant":"alpha"`,
@@ -56,5 +69,61 @@ func TestAuditLogHasTenantValuesAndCaller(t *testing.T) {
 		if actual := strings.Count(log, expected); actual != 1 {
 			t.Errorf("count of %s = %d, expected 1 in\n%s", expected, actual, log)
 		}
+	}
+}
+
+func TestTrimIsAuditedBeforeItIsProposedAndAfterALeaderChange(t *testing.T) {
+	f, findEntries := startAuditFixture(t)
+	token := f.createToken("alpha", "trim")
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", "x")))
+	entry := `"old":{"start_offset":0},"new":{"start_offset":1},"token_id":"` + token.TokenId + `","outcome":`
+	f.runOnLoop(func() {
+		f.leader.mock.interceptTrim = func(done func(uint64, *fairlogv1.Failure)) {
+			if actual := findEntries(entry + `"started"`); len(actual) != 1 {
+				t.Errorf("entries at the proposal = %q, expected one", actual)
+			}
+			f.cluster.leaderNodeID, f.follower.mock.startOffset, f.leader.mock.interceptTrim = 2, 1, nil
+			done(0, fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "the leader changed"))
+		}
+	})
+	response := must(f.leader.log.Trim(f.withToken(token.Token), &fairlogv1.TrimRequest{Tenant: "alpha", Offset: 1}))
+	if actual := findEntries(entry + `"done"`); len(actual) != 1 || response.GetPreviousStartOffset() != 0 {
+		t.Errorf("entries = %q and response = %v, expected one entry and previous_start_offset 0", actual, response)
+	}
+}
+
+func TestDiskConfirmationAndRefusedRemovalAreAudited(t *testing.T) {
+	f, findEntries := startAuditFixture(t)
+	token := f.createToken("", "admin")
+	must(f.leader.cluster.ConfirmDisk(f.withToken(token.Token), &fairlogv1.ConfirmDiskRequest{NodeId: 2, AcceptDataLoss: true}))
+	entries := findEntries(`"operation":"confirm_disk","new":{"accept_data_loss":true`)
+	if len(entries) != 4 || strings.Count(strings.Join(entries, ""), token.TokenId) != len(entries) {
+		t.Errorf("entries = %q, expected a start and an outcome at each of 2 nodes, with the client's token", entries)
+	}
+	_, _ = f.leader.cluster.RemoveNode(f.admin, &fairlogv1.NodeRequest{NodeId: 2})
+	if actual := findEntries(`"operation":"remove_node"`); len(actual) != 1 {
+		t.Errorf("entries of a refused removal = %q, expected one", actual)
+	}
+}
+
+func TestChangeIsAuditedBeforeItIsProposed(t *testing.T) {
+	f, findEntries := startAuditFixture(t)
+	must(f.leader.cluster.UpdateTenant(f.admin, &fairlogv1.UpdateTenantRequest{Name: "beta", Hold: new(true)}))
+	entries := findEntries(`"old":{"hold":false},"new":{"hold":true}`)
+	if len(entries) != 2 || !strings.Contains(entries[0], `"outcome":"started"`) {
+		t.Errorf("entries = %q, expected the start and then the outcome", entries)
+	}
+}
+
+func TestInvalidDurationIsRefusedAndHidesNoOldValue(t *testing.T) {
+	f, findEntries := startAuditFixture(t)
+	invalid := &fairlogv1.UpdateTenantRequest{Name: "beta", KeyRetention: &durationpb.Duration{Seconds: 86401, Nanos: -1}}
+	f.expectRefusal("UpdateTenant", getError(f.leader.cluster.UpdateTenant(f.admin, invalid)), fairlogv1.Reason_INVALID_ARGUMENT)
+	if entries := findEntries("update_tenant"); len(entries) != 0 {
+		t.Errorf("entries = %q, expected none", entries)
+	}
+	stored := &fairlogv1.Tenant{RetentionBytes: 7, KeyRetention: invalid.KeyRetention}
+	if actual := listFields(stored, true); actual["retention_bytes"] != "7" || actual["key_retention"] == nil {
+		t.Errorf("values of a tenant with an invalid duration = %v, expected both fields", actual)
 	}
 }

@@ -105,29 +105,35 @@ func (s clusterService) CheckSafeToStop(ctx context.Context, request *fairlogv1.
 }
 
 func (s clusterService) DrainNode(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.Empty, error) {
+	command := &metadatapb.Command{Operation: &metadatapb.Command_DrainNode{DrainNode: request}}
 	view, failure := s.inspectNode(ctx, request.NodeId)
-	if failure == nil {
-		failure = requireQuorums(view, "drain", request.NodeId)
-	}
 	if failure != nil {
 		return answerEmpty(failure)
 	}
-	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_DrainNode{DrainNode: request}}))
+	return answerEmpty(s.proposeUnlessRefused(ctx, command, requireQuorums(view, "drain", request.NodeId)))
 }
 
 func (s clusterService) RemoveNode(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.Empty, error) {
+	command := &metadatapb.Command{Operation: &metadatapb.Command_RemoveNode{RemoveNode: request}}
 	view, failure := s.inspectNode(ctx, request.NodeId)
-	if failure == nil {
-		failure = requireQuorums(view, "remove", request.NodeId)
-	}
 	if failure != nil {
 		return answerEmpty(failure)
 	}
-	if replicaCount := view.countReplicas(request.NodeId); replicaCount > 0 && view.reports[request.NodeId] != nil {
-		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
-			"node %d is running and has %d replicas: drain it first", request.NodeId, replicaCount))
+	failure = requireQuorums(view, "remove", request.NodeId)
+	if replicaCount := view.countReplicas(request.NodeId); failure == nil && replicaCount > 0 && view.reports[request.NodeId] != nil {
+		failure = fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"node %d is running and has %d replicas: drain it first", request.NodeId, replicaCount)
 	}
-	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RemoveNode{RemoveNode: request}}))
+	return answerEmpty(s.proposeUnlessRefused(ctx, command, failure))
+}
+
+// proposeUnlessRefused proposes a command that has one audit entry, or else logs and returns refusal.
+func (s *Server) proposeUnlessRefused(ctx context.Context, command *metadatapb.Command, refusal *fairlogv1.Failure) *fairlogv1.Failure {
+	if refusal == nil {
+		return s.proposeCommand(ctx, command)
+	}
+	s.writeAudit(ctx, s.describeCommand(command)[0], refusal)
+	return refusal
 }
 
 func requireQuorums(view *clusterView, step string, nodeID uint32) *fairlogv1.Failure {
@@ -147,6 +153,10 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 	if syncFailure := s.syncMetadata(ctx); s.metadata.GetGroup(request.GroupId) == nil {
 		return answerEmpty(cmp.Or(syncFailure, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "group %d does not exist", request.GroupId)))
 	}
+	entry, isForwarded := s.describeRequest("transfer_leader", request), getCaller(ctx).NodeID != 0
+	if !isForwarded {
+		s.writeAuditStart(ctx, entry)
+	}
 	failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.TransferLeader(request.GroupId, request.NodeId, done) })
 	if failure.GetReason() == fairlogv1.Reason_NOT_LEADER && shouldForward(ctx, failure) {
 		failure = s.callLeader(ctx, request.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
@@ -154,8 +164,8 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 			return err
 		})
 	}
-	if getCaller(ctx).NodeID == 0 {
-		s.writeAudit(ctx, s.describeRequest("transfer_leader", request), failure)
+	if !isForwarded {
+		s.writeAudit(ctx, entry, failure)
 	}
 	return answerEmpty(failure)
 }
@@ -180,6 +190,7 @@ func (s clusterService) SetFaults(ctx context.Context, request *fairlogv1.SetFau
 		}
 	}
 	s.options.Logger.Warn("injected faults replaced", "faults", request.String(), "token_id", getCaller(ctx).TokenID)
+	s.writeAudit(ctx, auditEntry{operation: "set_faults", newValues: listFields(request, false)}, nil)
 	s.options.SetFaults(request)
 	return answerEmpty(nil)
 }

@@ -34,10 +34,14 @@ func (s clusterService) RecoverNode(ctx context.Context, request *fairlogv1.Reco
 		response, failure = s.forwardRecovery(ctx, request)
 	}
 	if request.AcceptDataLoss {
-		values := auditValues{"node_id": request.NodeId, "groups": response.GetGroups(), "lost_node_ids": response.GetLostNodeIds()}
-		s.writeAudit(ctx, auditEntry{operation: "recover_node", newValues: values}, failure)
+		s.writeAudit(ctx, describeRecoveryAudit(request.NodeId, response), failure)
 	}
 	return response, newStatusError(failure)
+}
+
+func describeRecoveryAudit(nodeID uint32, response *fairlogv1.RecoverNodeResponse) auditEntry {
+	values := auditValues{"node_id": nodeID, "groups": response.GetGroups(), "lost_node_ids": response.GetLostNodeIds()}
+	return auditEntry{operation: "recover_node", newValues: values}
 }
 
 func (s *Server) forwardRecovery(ctx context.Context, request *fairlogv1.RecoverNodeRequest) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
@@ -62,6 +66,7 @@ func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fair
 	if !acceptsDataLoss || len(plan.Command.Groups) == 0 {
 		return s.describeRecovery(plan, firstEpochID), nil
 	}
+	s.writeAuditStart(ctx, describeRecoveryAudit(s.options.NodeID, s.describeRecovery(plan, firstEpochID)))
 	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
 	if failure != nil {
 		return nil, failure

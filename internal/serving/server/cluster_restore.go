@@ -40,7 +40,9 @@ func (s clusterService) ListDeletions(
 	if err != nil {
 		return nil, newStatusError(newInvalidArgument("page_token is %.32q, expected a next_page_token", request.PageToken))
 	}
-	_ = s.syncMetadata(ctx) // Without a metadata quorum, the list comes from this node's copy.
+	if failure := s.syncMetadata(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
 	response := new(fairlogv1.ListDeletionsResponse)
 	if response.Deletions, version = s.metadata.ListDeletions(request.Name, version, maxPageSize); version != 0 {
 		response.NextPageToken = strconv.FormatUint(version, 10)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -34,14 +35,23 @@ func (s *Server) proposeCommand(ctx context.Context, command *metadatapb.Command
 	if failure := requireAdmin(ctx); failure != nil {
 		return failure
 	}
-	if failure := metadata.ValidateCommand(command); failure != nil {
+	if failure := cmp.Or(metadata.ValidateCommand(command), checkEncodable(command)); failure != nil {
 		return failure
 	}
-	_ = s.syncMetadata(ctx) // If this fails, the audit log's old values may be stale.
+	// The token may be revoked, and the audit log needs the current values.
+	failure := s.awaitCurrentMetadata(ctx)
+	// With the ID, a proposal that is delayed cannot delete a later tenant of the same name.
+	if deletion := command.GetDeleteTenant(); failure == nil && deletion != nil && deletion.TenantId == 0 {
+		var tenant *metadatapb.Tenant
+		tenant, failure = s.lookUpTenant(getCaller(ctx), deletion.Name, 0)
+		deletion.TenantId = tenant.GetId()
+	}
 	entries := s.describeCommand(command)
 	command.Time, command.Entropy = s.options.GetClusterTime().UnixNano(), rand.Uint64()
-	failure := s.metadata.CheckCommandFields(command)
-	if failure == nil {
+	if failure = cmp.Or(failure, s.metadata.CheckCommandFields(command)); failure == nil {
+		for _, entry := range entries {
+			s.writeAuditStart(ctx, entry)
+		}
 		failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.ProposeMetadata(command, done) })
 	}
 	for _, entry := range entries {
@@ -153,7 +163,7 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 	if syncFailure != nil && (isTenantMissing(failure) || failure == nil && request.RequireCurrent) {
 		failure = syncFailure
 	}
-	if failure != nil {
+	if failure = cmp.Or(s.checkToken(c), failure); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	described := s.metadata.DescribeTenant(tenant)
@@ -172,7 +182,7 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 			return err
 		})
 	}
-	return described, nil
+	return described, newStatusError(s.checkToken(c))
 }
 
 func (s *Server) getLocalUsage(ctx context.Context, tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure) {
@@ -182,8 +192,7 @@ func (s *Server) getLocalUsage(ctx context.Context, tenantID uint64) (*fairlogv1
 }
 
 func (s clusterService) ListTenants(ctx context.Context, request *fairlogv1.ListTenantsRequest) (*fairlogv1.ListTenantsResponse, error) {
-	// Without a metadata quorum, the list comes from this node's copy.
-	if failure := s.syncMetadata(ctx); failure != nil && request.RequireCurrent {
+	if failure := s.syncMetadata(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	response := new(fairlogv1.ListTenantsResponse)
@@ -210,7 +219,7 @@ func (s clusterService) ListTenants(ctx context.Context, request *fairlogv1.List
 
 func (s clusterService) UpdateTenant(ctx context.Context, request *fairlogv1.UpdateTenantRequest) (*fairlogv1.Tenant, error) {
 	if request.TenantId != 0 && requireAdmin(ctx) == nil { // Below format version 3, the command itself does not compare the ID.
-		failure := s.syncMetadata(ctx)
+		failure := s.awaitCurrentMetadata(ctx)
 		if failure == nil {
 			_, failure = s.lookUpTenant(getCaller(ctx), request.Name, request.TenantId)
 		}
@@ -226,20 +235,17 @@ func (s clusterService) MoveTenant(ctx context.Context, request *fairlogv1.MoveT
 }
 
 func (s clusterService) DeleteTenant(ctx context.Context, request *fairlogv1.DeleteTenantRequest) (*fairlogv1.Empty, error) {
-	// With the ID, a proposal that is delayed cannot delete a later tenant of the same name.
-	if request.TenantId == 0 && requireAdmin(ctx) == nil && s.syncMetadata(ctx) == nil {
-		request.TenantId = s.metadata.GetTenantByName(request.Name).GetId()
-	}
 	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_DeleteTenant{DeleteTenant: request}}))
 }
 
 func (s clusterService) CheckDeletion(
 	ctx context.Context, request *fairlogv1.CheckDeletionRequest,
 ) (*fairlogv1.CheckDeletionResponse, error) {
-	tenant, failure := s.authorizeTenant(ctx, auth.ScopeTrim, request.Name, 0)
+	tenant, failure := s.authorizeTenant(ctx, auth.ScopeTrim, request.Name, request.TenantId)
 	if failure != nil {
 		return nil, newStatusError(failure)
 	}
+	request.TenantId = tenant.Id
 	response, failure := callEngine(ctx, s.Server, func(done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
 		s.engine.CheckDeletion(tenant.Id, request, done)
 	})
@@ -248,6 +254,7 @@ func (s clusterService) CheckDeletion(
 			response, err = fairlogv1.NewClusterServiceClient(connection).CheckDeletion(ctx, request)
 			return err
 		})
+		failure = s.convertRemoteFailure(ctx, failure)
 	}
 	return response, newStatusError(failure)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 // ConfirmDisk passes the request directly to its node, so it needs no quorum.
@@ -13,6 +14,15 @@ func (s clusterService) ConfirmDisk(
 	if failure := requireAdmin(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
+	entry := auditEntry{operation: "confirm_disk", newValues: listFields(request, true)}
+	s.writeAuditStart(ctx, entry)
+	response, err := s.confirmDiskAtNode(ctx, request)
+	entry.newValues["group_ids"] = response.GetGroupIds()
+	s.writeAudit(ctx, entry, clientcore.GetFailure(err))
+	return response, err
+}
+
+func (s *Server) confirmDiskAtNode(ctx context.Context, request *fairlogv1.ConfirmDiskRequest) (*fairlogv1.ConfirmDiskResponse, error) {
 	if request.NodeId == s.options.NodeID {
 		return s.confirmOwnDisk(ctx, request.AcceptDataLoss)
 	}

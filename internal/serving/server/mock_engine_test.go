@@ -37,7 +37,9 @@ type mockEngine struct {
 	throttledCount int
 	isSlow         bool
 	keyFailure     *fairlogv1.Failure // Answers every key query, if set.
-	readAnswers    chan func()        // Receives the answer of each read instead of its caller, if set.
+	interceptTrim  func(done func(uint64, *fairlogv1.Failure))
+	startOffset    uint64      // Of every log.
+	readAnswers    chan func() // Receives the answer of each read instead of its caller, if set.
 }
 
 func (e *mockEngine) checkLeader() *fairlogv1.Failure {
@@ -192,14 +194,20 @@ func (e *mockEngine) Watch(tenantID, offset uint64, notify func()) func() {
 }
 
 func (e *mockEngine) Trim(request nodeapi.TrimRequest, done func(uint64, *fairlogv1.Failure)) {
+	if e.interceptTrim != nil {
+		e.interceptTrim(done)
+		return
+	}
 	offset := request.Offset
 	done(offset, e.checkLeader())
 }
 
 func (e *mockEngine) CheckDeletion(
-	tenantID uint64, _ *fairlogv1.CheckDeletionRequest, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure),
+	tenantID uint64, request *fairlogv1.CheckDeletionRequest, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure),
 ) {
-	done(&fairlogv1.CheckDeletionResponse{EndOffset: e.getEndOffset(tenantID)}, e.checkLeader())
+	done(&fairlogv1.CheckDeletionResponse{
+		StartOffset: e.startOffset, EndOffset: e.getEndOffset(tenantID), DeletedRecordCount: max(request.TrimOffset, e.startOffset) - e.startOffset,
+	}, e.checkLeader())
 }
 
 func (e *mockEngine) SetUsageSink(func(usage.Period)) {}

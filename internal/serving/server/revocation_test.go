@@ -144,6 +144,26 @@ func TestRevocationIsFinalOnlyOnceItIsSaved(t *testing.T) {
 	}
 }
 
+func TestAdministrationNeedsCurrentMetadata(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.freezeMetadata(f.follower)
+	cluster, errs := f.follower.cluster, make(chan error, 4)
+	if response := must(cluster.CheckSafeToStop(f.admin, &fairlogv1.NodeRequest{NodeId: 3})); response.Safe {
+		t.Errorf("CheckSafeToStop = %v, expected it to name the stale metadata", response)
+	}
+	f.expectRefusal("DrainNode", getError(cluster.DrainNode(f.admin, &fairlogv1.NodeRequest{NodeId: 3})), fairlogv1.Reason_UNAVAILABLE)
+	go func() {
+		errs <- getError(cluster.CreateToken(f.admin, &fairlogv1.CreateTokenRequest{Scopes: []string{"admin"}}))
+	}()
+	go func() { errs <- getError(cluster.DeleteTenant(f.admin, &fairlogv1.DeleteTenantRequest{Name: "beta"})) }()
+	go func() { errs <- getError(cluster.ListTenants(f.admin, &fairlogv1.ListTenantsRequest{})) }()
+	go func() { errs <- getError(cluster.ListDeletions(f.admin, &fairlogv1.ListDeletionsRequest{})) }()
+	for range cap(errs) {
+		f.expectRefusal("a call without a metadata quorum", <-errs, fairlogv1.Reason_UNAVAILABLE)
+	}
+}
+
 func TestNodeWithoutMetadataReportsNoStatus(t *testing.T) {
 	f := startFixture(t)
 	f.freezeMetadata(f.follower)
@@ -163,6 +183,16 @@ func TestRemovedNodeCannotForward(t *testing.T) {
 	f.expectRefusal("Trim", getError(f.leader.log.Trim(ctx, &fairlogv1.TrimRequest{Tenant: "alpha"})), fairlogv1.Reason_UNAVAILABLE)
 	f.expectRefusal("Append", getError(f.leader.log.Append(ctx, newAppend("alpha", "key", "x"))), fairlogv1.Reason_UNAVAILABLE)
 	must(f.leader.cluster.GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{}))
+}
+
+func TestCheckDeletionAtAStaleNodeDoesNotReachARecreatedTenant(t *testing.T) {
+	f := startFixture(t)
+	ctx := f.withToken(f.createToken("alpha", "trim").Token)
+	f.freezeMetadata(f.follower)
+	must(f.leader.cluster.DeleteTenant(f.admin, &fairlogv1.DeleteTenantRequest{Name: "alpha"}))
+	f.createTenant(f.leader, "alpha")
+	_, err := f.follower.cluster.CheckDeletion(ctx, &fairlogv1.CheckDeletionRequest{Name: "alpha"})
+	f.expectRefusal("CheckDeletion", err, fairlogv1.Reason_UNAVAILABLE)
 }
 
 func TestRevokedTokenLosesItsConnections(t *testing.T) {

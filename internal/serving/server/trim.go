@@ -17,7 +17,7 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 		return nil, failure
 	}
 	request.TenantId = tenant.Id
-	if getCaller(ctx).NodeID != 0 { // The forwarding node has checked the hold, and writes the audit entry.
+	if getCaller(ctx).NodeID != 0 { // The forwarding node has checked the hold, and logs the outcome.
 		return s.runTrim(ctx, request)
 	}
 	if failure = s.checkBareOffset(ctx, tenant.Id, request.LogEpoch, request.Offset); failure != nil {
@@ -36,32 +36,53 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 }
 
 func (s *Server) runTrim(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, *fairlogv1.Failure) {
-	response, failure := callEngine(ctx, s, func(done func(*fairlogv1.TrimResponse, *fairlogv1.Failure)) {
-		response := new(fairlogv1.TrimResponse)
-		if usage, _ := s.engine.GetTenantUsage(request.TenantId); usage != nil {
-			response.PreviousStartOffset = &usage.StartOffset
-		}
-		trim := nodeapi.TrimRequest{TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset}
-		s.engine.Trim(trim, func(startOffset uint64, failure *fairlogv1.Failure) {
-			response.StartOffset = startOffset
-			done(response, failure)
-		})
-	})
-	if shouldForward(ctx, failure) {
-		response, forwardedFailure := forwardRequest(ctx, s, (*clientcore.Client).ForwardTrim, request)
-		return response, mergeFailures(failure, forwardedFailure)
+	response, failure := s.trimLocally(ctx, request)
+	if !shouldForward(ctx, failure) {
+		return response, failure
 	}
+	forwarded, forwardedFailure := forwardRequest(ctx, s, (*clientcore.Client).ForwardTrim, request)
+	if forwarded != nil && failure.Outcome == fairlogv1.Outcome_UNKNOWN { // The local attempt may have deleted the records.
+		forwarded.PreviousStartOffset = response.PreviousStartOffset
+	}
+	return forwarded, mergeFailures(failure, forwardedFailure)
+}
+
+// trimLocally logs the start of a trim that may delete records before it proposes it. The response is never nil.
+func (s *Server) trimLocally(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, *fairlogv1.Failure) {
+	response := new(fairlogv1.TrimResponse)
+	preview, failure := callEngine(ctx, s, func(done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
+		s.engine.CheckDeletion(request.TenantId, &fairlogv1.CheckDeletionRequest{TrimOffset: request.Offset}, done)
+	})
+	switch {
+	case ctx.Err() != nil:
+		return response, newTimeoutRefusal()
+	case failure == nil:
+		response.PreviousStartOffset = &preview.StartOffset
+	case failure.Outcome == fairlogv1.Outcome_NOT_STORED && failure.Reason != fairlogv1.Reason_INTERNAL:
+		return response, failure
+	}
+	if failure != nil || preview.DeletedRecordCount > 0 && request.Offset <= preview.EndOffset {
+		s.writeAuditStart(ctx, describeTrim(request, response))
+	}
+	response.StartOffset, failure = callEngine(ctx, s, func(done func(uint64, *fairlogv1.Failure)) {
+		s.engine.Trim(nodeapi.TrimRequest{TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset}, done)
+	})
 	return response, failure
+}
+
+func describeTrim(request *fairlogv1.TrimRequest, response *fairlogv1.TrimResponse) auditEntry {
+	entry := auditEntry{operation: "trim", tenant: request.Tenant, newValues: auditValues{"start_offset": request.Offset}}
+	if response != nil && response.PreviousStartOffset != nil {
+		entry.oldValues = auditValues{"start_offset": *response.PreviousStartOffset}
+	}
+	return entry
 }
 
 // auditTrim logs a trim that has deleted records, or may have. A tenant can repeat the others without limit.
 func (s *Server) auditTrim(
 	ctx context.Context, request *fairlogv1.TrimRequest, response *fairlogv1.TrimResponse, failure *fairlogv1.Failure,
 ) {
-	entry := auditEntry{operation: "trim", tenant: request.Tenant, newValues: auditValues{"start_offset": request.Offset}}
-	if response != nil && response.PreviousStartOffset != nil {
-		entry.oldValues = auditValues{"start_offset": *response.PreviousStartOffset}
-	}
+	entry := describeTrim(request, response)
 	if failure == nil {
 		entry.newValues["start_offset"] = response.StartOffset
 	}
