@@ -77,6 +77,8 @@ type Set struct {
 	questionNumber    uint64          // Of the last questions.
 	isAnswering       map[uint32]bool // By the ID of the node that asked.
 	nextLogTime       time.Duration   // 0 while there is no problem.
+
+	mayStartNewReplicas, haveEarlierReplicasWitnesses bool // See hasWitnesses.
 }
 
 // member is one replica of this node.

@@ -135,12 +135,30 @@ func TestMembersAnswerForVotersThatHaveBeenDeleted(t *testing.T) {
 	f.expectStarted(true)
 }
 
-func TestOnlyARegisteredLossExcusesAVoter(t *testing.T) {
+func (f *fixture) expectProblem(text string) {
+	f.t.Helper()
+	if problems := f.set.ListProblems(); len(problems) != 1 || !strings.Contains(problems[0].Message, text) {
+		f.t.Fatalf("problems = %v, expected one with %q", problems, text)
+	}
+}
+
+func TestVoterBesideALostDiskWaitsForTheOperator(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
 	f.testimonies[3] = witness.Testimony{DiskID: 2}
 	f.expectStarted(false)
+	f.expectProblem("an answer from node 3.")
 	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, DiskId: 2, FirstReplicaId: 1 << 16}
+	f.expectStarted(false)
+	f.expectProblem("the disk of node 3 is lost")
+	f.set.ConfirmDisk(f.now, false)
+	f.expectStarted(true)
+}
+
+func TestLearnerBesideALostDiskIsClearedByAnswers(t *testing.T) {
+	f := newFixture(t, 1, 2, 4, 3)
+	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
+	f.receiveAnswers(makeState(2, 10, 2, 3, 4), makeState(4, 10, 2, 3, 4))
 	f.expectStarted(true)
 }
 
@@ -163,8 +181,10 @@ func TestUnregisteredReplacementIsExcusedOnceItReportsNoNewerMetadata(t *testing
 	f.expectStarted(false)
 	f.testimonies[4], f.peerMetadataVersion = witness.Testimony{DiskID: 7}, 2
 	f.expectStarted(false) // The newer metadata can hold its registration.
+	f.expectProblem("an answer from node 4.")
 	f.peerMetadataVersion = 1
-	f.expectStarted(true)
+	f.expectStarted(false)
+	f.expectProblem("the disk of node 3 is lost")
 }
 
 func TestAnswerToAnEarlierBootIsIgnored(t *testing.T) {
@@ -210,13 +230,27 @@ func TestFloorDoesNotFallToTheFirstAnswerOfANewVoter(t *testing.T) {
 	}
 }
 
-func TestFloorFallsWhenItsOnlyLogIsLost(t *testing.T) {
+func TestFloorFallsWhenItsOnlyLogIsTruncated(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3), makeState(3, 11, 1, 2, 3))
+	f.expectStarted(true)
+	f.receiveAnswers(makeState(3, 10, 1, 2, 3))
+	if f.expectStarted(true); f.replica.GetFloor().Index != 10 || f.set.AreAllCleared() {
+		t.Fatalf("floor = %v, expected index 10 and a replica that is still catching up", f.replica.GetFloor())
+	}
+}
+
+func TestFloorStaysWhenItsOnlyLogIsLost(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3), makeState(3, 11, 1, 2, 3))
 	f.expectStarted(true)
 	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
-	if f.expectStarted(true); f.replica.GetFloor().Index != 10 || f.set.AreAllCleared() {
-		t.Fatalf("floor = %v, expected index 10 and a replica that is still catching up", f.replica.GetFloor())
+	if f.expectStarted(true); f.replica.GetFloor().Index != 11 {
+		t.Fatalf("floor = %v, expected index 11", f.replica.GetFloor())
+	}
+	f.expectProblem("the disk of node 3 is lost")
+	if f.set.ConfirmDisk(f.now, false); f.replica.IsBelowFloor() {
+		t.Fatalf("floor after the confirmation = %v, expected none", f.replica.GetFloor())
 	}
 }
 
@@ -273,6 +307,14 @@ func TestMajoritySufficesOnlyWhileAMemberRunsFormatVersion1(t *testing.T) {
 	f.expectStarted(true)
 }
 
+func TestMemberOfFormatVersion1DoesNotExcuseASilentMember(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.cluster.FormatVersion = metadata.FormatVersion1
+	f.testimonies[3] = witness.Testimony{DiskID: 1, IsLegacy: true}
+	f.expectStarted(false)
+	f.expectProblem("node 2")
+}
+
 func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
 	for term, expected := range map[uint64]bool{1: true, 2: false} {
 		f := newFixture(t, 1, 2, 3)
@@ -314,6 +356,35 @@ func TestMemberThatTheDiskDoesNotKnowIsNoWitnessOfItsContinuity(t *testing.T) {
 	f.expectStarted(false)
 	f.testimonies[2] = witness.Testimony{DiskID: 1}
 	f.expectStarted(true)
+}
+
+// addGroup gives the node a replica with ID 1<<16 + 1 in group 1, whose other voters are on nodes 2 and 4.
+func (f *fixture) addGroup() *replica.Replica {
+	voters := []uint64{1<<16 + 1, 2<<16 + 2, 3<<16 + 4}
+	f.cluster.Groups = append(f.cluster.Groups, &metadatapb.Group{Id: 1, DesiredReplicas: voters, MemberReplicas: voters})
+	added := replica.New(replica.Options{GroupID: 1, Host: f, Random: rand.New(rand.NewPCG(1, 1))}, voters[0], voters)
+	f.set.AddReplica(1, added)
+	return added
+}
+
+// In an earlier boot, the disk can be the original of a copy that ran with node 2. In this boot, it can be that copy.
+func TestAddedReplicaStartsBesideAMajorityOnlyAfterTheEarlierReplicas(t *testing.T) {
+	for _, isAllocatedInThisBoot := range []bool{false, true} {
+		f := newFixture(t, 1, 2, 3)
+		f.replica.AbstainThrough(5)
+		f.set.Mark.SetVerdict(0, 1, continuity.Current)
+		if f.set.Mark.CoverNewReplicas(1 << 16); isAllocatedInThisBoot {
+			f.set.setFirstNewReplica(1 << 16)
+		}
+		added := f.addGroup()
+		for _, nodeID := range []uint32{4, 3} {
+			f.testimonies[nodeID] = witness.Testimony{DiskID: 1}
+			f.expectStarted(nodeID == 3)
+			if f.runRound(); added.IsStarted() != f.replica.IsStarted() {
+				t.Fatalf("with isAllocatedInThisBoot=%t and the mark of node %d, IsStarted = %t", isAllocatedInThisBoot, nodeID, added.IsStarted())
+			}
+		}
+	}
 }
 
 func TestPendingVoterMustAnswerButSetsNoFloor(t *testing.T) {

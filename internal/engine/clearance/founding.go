@@ -42,7 +42,7 @@ func (s *Set) hasOtherNodes() bool {
 	})
 }
 
-// CheckNodeAddition refuses a second node while an earlier copy of this disk would still count as standalone.
+// CheckNodeAddition refuses a second node while an unused copy of this disk would still found a one-node cluster.
 func (s *Set) CheckNodeAddition() *fairlogv1.Failure {
 	if !s.isStandalone() || s.AssumeNoRollback {
 		return nil

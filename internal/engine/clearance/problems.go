@@ -80,6 +80,8 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 		obstacle = "it waits for an answer from " + formatNodes(missing)
 	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && verdict == continuity.RolledBack {
 		obstacle = fmt.Sprintf("node %d has lost writes too", nodeID)
+	} else if nodeID := s.findLostVoterNode(m); nodeID != 0 {
+		obstacle = fmt.Sprintf("the disk of node %d is lost, so no answer covers what the two have committed", nodeID)
 	} else if m.stage == waiting && m.isSoleVoter() {
 		obstacle = "it knows of no other voter"
 	}
@@ -88,7 +90,8 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 			"If no current disk can return, run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
 	}
 	return KindUnconfirmed, fmt.Sprintf("it cannot prove that its disk is current, and %s. "+
-		"Start the nodes that are down or, if this disk was not restored from a copy, run 'fairlog node confirm-disk %d'",
+		"Start the nodes that are down or, if this disk was not restored from a copy, run 'fairlog node confirm-disk %d'. "+
+		"Confirming a restored disk loses acknowledged appends",
 		obstacle, s.NodeID)
 }
 

@@ -10,16 +10,14 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 )
 
-const (
-	// minorityTimeout is how long a replica for which a majority suffices waits for the other members nevertheless.
-	minorityTimeout = 300 * time.Millisecond
-	// standaloneDelay is how long a standalone node listens for other nodes nevertheless. They redial several times
-	// in it, which reveals a copy whose configuration was restored with it.
-	standaloneDelay = time.Second
-)
+// minorityTimeout is how long a replica for which a majority suffices waits for the other members nevertheless.
+const minorityTimeout = 300 * time.Millisecond
 
 // AdvanceReplicas starts the replicas that may start, and extends the continuity mark to those that have caught up.
 func (s *Set) AdvanceReplicas(now time.Duration) {
+	if slices.ContainsFunc(s.members, func(m *member) bool { return m.stage == waiting }) {
+		s.assessEarlierReplicas()
+	}
 	for _, m := range s.members {
 		if m.stage == waiting && s.Host.IsMetadataCurrent() {
 			s.startIfCleared(now, m)
@@ -49,9 +47,8 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isVouchedFor(m):
 		m.replica.SkipTerms()
-	case verdict == continuity.Unknown && hasMajority && now-m.quorumSince >= standaloneDelay && s.isStandalone():
-		m.replica.SkipTerms()
-	case !verdict.IsOld() && (hasAllMarks || hasWaited) && (s.hasLegacyMember(m) || s.isFounding(m)):
+	case !verdict.IsOld() && hasAllMarks && s.hasLegacyMember(m):
+	case !verdict.IsOld() && (hasAllMarks || hasWaited) && s.isFounding(m):
 	default:
 		return
 	}
@@ -115,10 +112,40 @@ func (s *Set) isNew(m *member) bool {
 
 // hasWitnesses reports whether the returned marks would show the use of a copy of this disk on another machine.
 // That copy needed the answers of the voters that this disk knows, and not those of members that joined later.
+//
+// A replica that knows no election can have been new to the copy. The copy therefore starts a new replica beside a
+// majority only after an earlier one, and the original only if all its earlier ones have witnesses.
 func (s *Set) hasWitnesses(m *member) bool {
-	applied := m.replica.GetConfiguration()
-	knowsVoters := m.replica.GetTerm() > 1 && len(applied.Voters) > 0
-	return s.isNew(m) || knowsVoters && applied.HasQuorum(s.hasReturnedMark)
+	switch {
+	case s.isNew(m):
+		return s.mayStartNewReplicas || m.isSoleVoter()
+	case m.knowsVoters():
+		return m.replica.GetConfiguration().HasQuorum(s.hasReturnedMark)
+	default:
+		return s.haveEarlierReplicasWitnesses
+	}
+}
+
+func (m *member) knowsVoters() bool {
+	return m.replica.GetTerm() > 1 && len(m.replica.GetConfiguration().Voters) > 0
+}
+
+// assessEarlierReplicas describes the replicas from before this boot that know their voters.
+func (s *Set) assessEarlierReplicas() {
+	var earlierCount, startedCount, witnessedCount int
+	for _, m := range s.members {
+		if s.isNew(m) || !m.knowsVoters() {
+			continue
+		}
+		if earlierCount++; m.stage != waiting {
+			startedCount++
+		}
+		if m.stage != waiting || s.hasWitnesses(m) {
+			witnessedCount++
+		}
+	}
+	s.mayStartNewReplicas = earlierCount == 0 || startedCount > 0
+	s.haveEarlierReplicasWitnesses = earlierCount > 0 && witnessedCount == earlierCount
 }
 
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
@@ -126,7 +153,22 @@ func (s *Set) hasAllAnswers(m *member) bool {
 	// An entry that only failed disks have committed is in no answer.
 	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0
 	hasSoleVoterFailed := s.getVerdict(m).IsOld() && m.isSoleVoter()
-	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed
+	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && s.findLostVoterNode(m) == 0
+}
+
+// findLostVoterNode returns another node whose lost voter can have been a quorum with m, or 0. What the two have
+// committed is in no answer, so it is lost if the disk of m is an old copy.
+func (s *Set) findLostVoterNode(m *member) uint32 {
+	voters := m.listVoters()
+	if !slices.Contains(voters, m.replica.GetID()) {
+		return 0
+	}
+	for _, replicaID := range voters {
+		if nodeID := metadata.GetNodeID(replicaID); nodeID != s.NodeID && s.isLost(replicaID) {
+			return nodeID
+		}
+	}
+	return 0
 }
 
 // listMissingAnswers returns the replicas that must answer and have not or, once all have, those that must answer again.

@@ -44,6 +44,8 @@ type Member interface {
 	GetState() *groupstate.State
 	// IsStartedAs reports whether the replica has replicaID and may serve its data.
 	IsStartedAs(replicaID uint64) bool
+	// RequestSnapshotCheckpoint calls done once a checkpoint holds all that has been copied for a snapshot.
+	RequestSnapshotCheckpoint(done func())
 	// StepCopiedSnapshot passes Raft a snapshot whose records, keys and chunks are durable here.
 	StepCopiedSnapshot(snapshot *replica.Snapshot)
 	// ReadRecords is as in replica.Host.

@@ -16,7 +16,7 @@ const fetchChunkCount = 8
 func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 	g := s.group
 	if len(chunks) == 0 {
-		g.Store.RequestCheckpoint(s.install)
+		g.member.RequestSnapshotCheckpoint(s.install)
 		return
 	}
 	requested, sizeBytes := chunks[:min(len(chunks), fetchChunkCount)], 0

@@ -109,6 +109,7 @@ func (n *mockNode) CheckStorageError(err error) error             { return err }
 func (n *mockNode) GetState() *groupstate.State                   { return n.state }
 func (n *mockNode) IsStartedAs(replicaID uint64) bool             { return replicaID == sourceReplicaID }
 func (n *mockNode) StepCopiedSnapshot(snapshot *replica.Snapshot) { n.installed = snapshot }
+func (n *mockNode) RequestSnapshotCheckpoint(done func())         { n.Store.RequestCheckpoint(done) }
 
 func (n *mockNode) Call(_ uint32, request *peerpb.Request, _ time.Duration, done func(*peerpb.Response)) {
 	n.source.group.service.ServeFetch(0, request, func(response *peerpb.Response, failure *fairlogv1.Failure) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -59,7 +60,24 @@ func NewCluster(spec Spec) (*metadatapb.Cluster, error) {
 		return nil, fmt.Errorf("cluster spec: %s", failure.Message)
 	}
 	s.foundingGroupCount = uint32(len(s.groups))
+	for _, group := range s.groups {
+		s.numberReplicasByZone(group)
+	}
 	return s.Snapshot(), nil
+}
+
+// numberReplicasByZone gives a founding group's lowest replica IDs, whose holders must found it, to its first zones by name.
+func (s *State) numberReplicasByZone(group *metadatapb.Group) {
+	sortedIDs := slices.Sorted(slices.Values(group.DesiredReplicas))
+	byZone := slices.SortedFunc(slices.Values(sortedIDs), func(a, b uint64) int {
+		first, second := findNode(s.nodes, GetNodeID(a)), findNode(s.nodes, GetNodeID(b))
+		return cmp.Or(cmp.Compare(first.Zone, second.Zone), cmp.Compare(first.Id, second.Id))
+	})
+	var replicaIDs []uint64
+	for _, replicaID := range group.DesiredReplicas {
+		replicaIDs = append(replicaIDs, sortedIDs[slices.Index(byZone, replicaID)]>>nodeIDBits<<nodeIDBits|uint64(GetNodeID(replicaID)))
+	}
+	group.InitialReplicas, group.DesiredReplicas, group.MemberReplicas = replicaIDs, replicaIDs, replicaIDs
 }
 
 // IsFoundingGroup reports whether the cluster's spec created a group.

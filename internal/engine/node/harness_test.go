@@ -71,7 +71,8 @@ func openHarness(t *testing.T, directory string, startTime time.Duration) *harne
 	engine, err := node.New(node.Config{
 		NodeID: 1, Loop: h.loop, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
 		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
-		Continuity: continuity.Resume(make([]uint64, continuity.WordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
+		Continuity:       continuity.Resume(make([]uint64, continuity.WordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
+		AssumeNoRollback: true, // No continuity mark outlives a harness.
 	})
 	requireNoError(t, err)
 	engine.SetSeeds(nil)

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -20,11 +21,12 @@ const stateVersion = 1
 
 // The first field of a WAL record. All fields are unsigned varints.
 const (
-	recordReplica       = 1 // group ID, then a record of package replica
-	recordCreateReplica = 2 // group ID, metadata version, replica ID, list of founding voters
-	recordDeleteReplica = 3 // group ID, metadata version
-	recordMarks         = 4 // marks of other nodes
-	recordCopiedData    = 5 // a staged chunk of a snapshot, which only a checkpoint makes reachable
+	recordReplica        = 1 // group ID, then a record of package replica
+	recordCreateReplica  = 2 // group ID, metadata version, replica ID, list of founding voters
+	recordDeleteReplica  = 3 // group ID, metadata version
+	recordMarks          = 4 // marks of other nodes
+	recordCopiedData     = 5 // a staged chunk of a snapshot, which only a checkpoint makes reachable
+	recordSnapshotCopied = 6 // group ID; the group's next snapshot needs a checkpoint after this record
 )
 
 // maxPinnedBytes bounds the WAL that is kept for lagging followers. One that lags more gets a snapshot.
@@ -37,7 +39,9 @@ type persistence struct {
 	metadataVersion      uint64        // Of the last checkpoint.
 	savedMetadataVersion atomic.Uint64 // A durable checkpoint holds at least this version.
 	isSavingMetadata     bool
-	prefix               []byte // Scratch space of encodePrefix.
+	// unsavedSnapshots has the groups whose recordSnapshotCopied the replay has met after its checkpoint.
+	unsavedSnapshots []uint32
+	prefix           []byte // Scratch space of encodePrefix.
 }
 
 // appendRecord writes a WAL record that consists of fields, header and payload.
@@ -181,9 +185,15 @@ func (n *Node) replayRecord(record []byte, location wal.Location) error {
 	switch kind := reader.ReadUvarint(); {
 	case kind == recordReplica:
 		if g := n.groupsByID[uint32(reader.ReadUvarint())]; g != nil {
+			if slices.Contains(n.persistence.unsavedSnapshots, g.id) && replica.IsSnapshotRecord(reader.PeekRest()) {
+				return fmt.Errorf("%w: group %d: the snapshot at WAL position %d needs a later checkpoint than that at %d: "+
+					"the files were copied at different times", vfs.ErrCorrupt, g.id, location.Position, n.persistence.checkpointPosition)
+			}
 			return g.replica.Replay(reader.PeekRest(), location)
 		}
 	case kind == recordCopiedData || location.Position < n.persistence.checkpointPosition:
+	case kind == recordSnapshotCopied:
+		n.persistence.unsavedSnapshots = append(n.persistence.unsavedSnapshots, uint32(reader.ReadUvarint()))
 	case kind == recordMarks:
 		n.marks.Merge(&reader)
 	case kind == recordCreateReplica:

@@ -31,6 +31,15 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 	}
 }
 
+// RequestSnapshotCheckpoint implements logcopy.Member. The record shows a replay whether it starts from that checkpoint:
+// a copy of the running node's files can combine an earlier one with the WAL that has the snapshot.
+func (g *group) RequestSnapshotCheckpoint(done func()) {
+	if g.node.metadata.HasFormatVersion(metadata.FormatVersion3) {
+		g.node.appendRecord(nil, nil, recordSnapshotCopied, uint64(g.id))
+	}
+	g.node.store.RequestCheckpoint(done)
+}
+
 // StepCopiedSnapshot implements logcopy.Member. The snapshot is committed, so it is valid under a later leader too.
 func (g *group) StepCopiedSnapshot(snapshot *replica.Snapshot) {
 	if leaderID := g.replica.GetLeaderID(); leaderID != 0 && !g.replica.IsLeader() && g.replica.GetTerm() >= snapshot.Term {

@@ -54,6 +54,9 @@ func (r *Replica) writeToLog(message *raftpb.Message) {
 	}
 }
 
+// IsSnapshotRecord reports whether Replay of record would install a snapshot.
+func IsSnapshotRecord(record []byte) bool { return len(record) > 0 && record[0] == recordSnapshot }
+
 // Replay applies a WAL record that the replica wrote before a restart. record is what follows the
 // host's own prefix, and location is that of the whole record.
 func (r *Replica) Replay(record []byte, location wal.Location) error {

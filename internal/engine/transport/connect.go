@@ -140,28 +140,45 @@ func (t *TCP) openConnection(socket net.Conn, target *dialTarget) (c *connection
 	return c, remote, err
 }
 
-// dialSeeds connects a node without connections to a few others. Its metadata may be missing, or have only old addresses.
+// dialSeeds dials a few seeds in turn while the node has no connection, or a peer does not answer at its address.
+// The node's metadata may be missing, or have old addresses.
 func (t *TCP) dialSeeds() {
 	seeds := slices.Clone(t.options.Seeds)
+	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	for len(seeds) > 0 {
 		if t.hasAddress.Load() && !t.sleepFor(connectTimeout) {
 			return
 		}
-		t.mutex.Lock()
-		isConnected := len(t.connections) > 0
-		t.mutex.Unlock()
-		if !isConnected {
-			rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
-			var dials sync.WaitGroup
-			for _, address := range seeds[:min(len(seeds), seedsPerRound)] {
-				dials.Go(func() { t.dialSeed(address) })
-			}
-			dials.Wait()
+		var dials sync.WaitGroup
+		for _, address := range t.chooseSeeds(seeds) {
+			seeds = append(slices.DeleteFunc(seeds, func(other string) bool { return other == address }), address)
+			dials.Go(func() { t.dialSeed(address) })
 		}
+		dials.Wait()
 		if !t.sleepFor(maxRedialDelay) {
 			return
 		}
 	}
+}
+
+// chooseSeeds returns the first of seeds that can lead to a missing peer.
+func (t *TCP) chooseSeeds(seeds []string) []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isPeerMissing, connectedAddresses := len(t.connections) == 0, map[string]bool{}
+	for _, p := range t.peers {
+		if !p.isConnected() {
+			isPeerMissing = isPeerMissing || p.dialError != nil
+			continue
+		}
+		connectedAddresses[p.process.advertisedAddress], connectedAddresses[p.process.seedAddress] = true, true
+		connectedAddresses[p.address] = connectedAddresses[p.address] || p.process.verifiedAddress != ""
+	}
+	if !isPeerMissing {
+		return nil
+	}
+	seeds = slices.DeleteFunc(slices.Clone(seeds), func(address string) bool { return connectedAddresses[address] })
+	return seeds[:min(len(seeds), seedsPerRound)]
 }
 
 func (t *TCP) dialSeed(address string) {

@@ -31,7 +31,7 @@ type Options struct {
 	// AdvertiseAddress is dialed by peers that have no address for this node. They replace an
 	// unspecified host with the connection's source address. Default: the Listener's address.
 	AdvertiseAddress string
-	// Seeds are dialed while no address has been set and no peer is connected.
+	// Seeds are dialed while no peer is connected, or one does not answer at its address.
 	Seeds []string
 	// ServerTLS and ClientTLS enable mutual TLS. ServerTLS must request and verify client certificates.
 	ServerTLS, ClientTLS *tls.Config

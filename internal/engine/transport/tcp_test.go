@@ -191,6 +191,25 @@ func TestSeedsAreDialedAFewAtATime(t *testing.T) {
 	}
 }
 
+func TestSeedsAreDialedWhileAPeerDoesNotAnswerAtItsAddress(t *testing.T) {
+	var seeds []string
+	for id := range uint32(2 * seedsPerRound) {
+		seeds = append(seeds, startNode(t, id+2).address)
+	}
+	moved := startNode(t, 1, func(options *Options) { options.Seeds = seeds })
+	closed := listenOnLoopback(t, "127.0.0.1:0")
+	_ = closed.Close()
+	for id := range uint32(len(seeds)) {
+		moved.SetAddress(id+2, closed.Addr().String())
+	}
+	for id := range uint32(len(seeds)) {
+		moved.sendText(id+2, Control, "status")
+	}
+	for id := range uint32(len(seeds)) {
+		moved.waitUntil(t, "a connection to a seed", func() bool { return slices.Contains(moved.connects, id+2) })
+	}
+}
+
 func TestHandshakeFailureNamesItsCause(t *testing.T) {
 	withTLS := newTLSModifier(t)
 	for name, test := range map[string]struct {

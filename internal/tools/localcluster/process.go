@@ -93,6 +93,7 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	model := c.options.Model
 	addIf(c.clientTLS != nil, "--tls-dir", c.getPath(tlsDirectoryName))
 	addIf(c.options.Admission != "", "--admission", c.options.Admission)
+	addIf(len(c.spec.Nodes) == 1, "--assume-no-rollback") // No other node can clear its disk after Stop has deleted its mark.
 	addIf(c.options.EnableFaultInjection, "--enable-fault-injection")
 	addIf(model.FsyncLatency > 0, "--model-fsync-latency", model.FsyncLatency.String())
 	addIf(model.BandwidthBytes > 0, "--model-disk-bandwidth", strconv.FormatUint(model.BandwidthBytes, 10))

@@ -203,7 +203,7 @@ func (s *simulation) rollBackDuringMove(m *machine) bool {
 }
 
 // rollBackWithEntriesInFlight restores m while a leader's stalled disk and slow links keep the entries that m has
-// acknowledged from the other disks. While m asks for clearance, links to it fail and the leader is killed, at random times.
+// acknowledged from the other disks. While m asks for clearance, links to it fail and other nodes are killed, at random times.
 func (s *simulation) rollBackWithEntriesInFlight(m *machine) bool {
 	leader := s.findLeader(s.drawGroupID())
 	if leader == nil || leader == m {
@@ -231,8 +231,10 @@ func (s *simulation) rollBackWithEntriesInFlight(m *machine) bool {
 	}
 	scheduleStep(0, window/2, func() { s.restoreBackup(m, b) })
 	scheduleStep(0, 3*window, func() {
-		if s.drawChance(0.8) {
-			s.crashNode(leader, s.drawChance(0.2))
+		for _, other := range s.listMachines() {
+			if other != m && s.drawChance(0.8) {
+				s.crashNode(other, s.drawChance(0.1))
+			}
 		}
 		leader.disk.isStalled = false
 	})
@@ -287,9 +289,10 @@ func (s *simulation) confirmDisk(m *machine) bool {
 	return true
 }
 
-// confirmWaitingDisks follows the runbook while a disk is lost. An old disk must heal without the operator.
+// confirmWaitingDisks follows the runbook while a disk is lost, or the cluster has one node. An old disk must heal
+// without the operator.
 func (s *simulation) confirmWaitingDisks() {
-	if !slices.ContainsFunc(s.machines, (*machine).hasLostDisk) {
+	if len(s.metadata.GetNodes()) > 1 && !slices.ContainsFunc(s.machines, (*machine).hasLostDisk) {
 		return
 	}
 	for _, m := range s.listMachines() {

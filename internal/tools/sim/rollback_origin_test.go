@@ -96,10 +96,12 @@ func TestCopyOfAOneNodeClusterDoesNotLeadAfterTheClusterHasGrown(t *testing.T) {
 		s.advance(5 * time.Second)
 		s.assertTrue(s.a.getReplicaReport().Role == "unconfirmed", "the old disk has started alone")
 
-		s.a.seeds = nil // A machine image restores the configuration too. Only the other nodes can show that they exist.
+		s.a.seeds = nil // A machine image restores the configuration too.
 		s.a.rollBackDisk(b, true)
-		s.a.setIsolated(false)
 		s.a.restartNode()
+		s.advance(5 * time.Second)
+		s.assertTrue(s.a.getReplicaReport().Role == "unconfirmed", "the old machine image has started alone")
+		s.a.setIsolated(false)
 		for end := s.now + 3*time.Second; s.now < end; s.advance(time.Millisecond) {
 			report := s.a.getReplicaReport()
 			s.assertTrue(report.Role != "leader" || len(report.Voters) > 1, "the old disk leads alone")
@@ -107,13 +109,29 @@ func TestCopyOfAOneNodeClusterDoesNotLeadAfterTheClusterHasGrown(t *testing.T) {
 	})
 }
 
-func TestOneNodeClusterResumesAfterAReboot(t *testing.T) {
+func TestOneNodeClusterResumesAfterARebootOnceItsDiskIsConfirmed(t *testing.T) {
 	runFromFirstBoot(t, 1, func(s *script, isReboot bool) {
 		s.a, s.tenant = s.machines[0], s.addTenant(&fairlogv1.CreateTenantRequest{})
 		s.appendRecords(3)
 		s.a.seeds = []string{s.a.getAddress()}
-		s.a.process.crash(isReboot)
+		if s.a.process.crash(isReboot); isReboot {
+			s.expectNoLeader(5 * time.Second)
+			s.expectProblem(s.a, clearance.KindUnconfirmed, "fairlog node confirm-disk 1")
+			s.requestConfirmation(s.a, false).expectSuccess()
+		}
 		s.appendRecords(3)
+	})
+}
+
+func TestFirstTwoZonesFoundEveryGroup(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 8
+	runBareScript(t, sizes, func(s *script) {
+		s.getMachine(3).stopNode(false)
+		s.getMachine(6).stopNode(false)
+		for groupID := range uint32(sizes.groupCount + 1) {
+			s.waitFor(fmt.Sprint("a leader of group ", groupID), func() bool { return s.findLeader(groupID) != nil })
+		}
 	})
 }
 

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // runWithRolledBackSource stores a key whose record is trimmed, and calls startCopy. After the copy has fetched its
@@ -61,5 +64,33 @@ func TestSnapshotCopiesNoKeysFromARolledBackSource(t *testing.T) {
 	runWithRolledBackSource(t, func(s *script) {
 		s.addNode(s.c.zone)
 		s.after(3*time.Second, func() { s.drainNode(s.c) })
+	})
+}
+
+// The WAL of the running node c is copied after it has installed a snapshot, and its other files before.
+func TestCopyWithASnapshotButWithoutItsCheckpointIsQuarantined(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.setIsolated(true)
+		s.appendRecords(5)
+		s.advance(3 * time.Second)
+		for _, m := range []*machine{s.a, s.b} {
+			m.process.crash(false) // Its next boot has no entry from before its checkpoint.
+			s.waitFor("the restart", m.isReadyInAllGroups)
+		}
+		b := s.c.takeBackup()
+		s.c.setIsolated(false)
+		s.waitFor("the snapshot", func() bool { return s.counts["log: copied a snapshot"] > 0 && s.c.isReadyInAllGroups() })
+		s.advance(20 * time.Millisecond)
+		later := s.c.takeBackup().memory
+		for _, path := range later.ListFiles(dataDirectory) {
+			if strings.HasPrefix(path, walDirectory) {
+				content, err := vfs.ReadFile(later, path)
+				mustSucceed(errors.Join(err, vfs.WriteFileAtomically(b.memory, path, content)))
+			}
+		}
+		s.c.rollBackDisk(b, true)
+		s.c.isDamaged = true
+		s.c.restartNode()
+		s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
 	})
 }

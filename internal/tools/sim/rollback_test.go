@@ -258,3 +258,17 @@ func TestOldDiskDoesNotCombineAnswersFromBeforeAndAfterACommit(t *testing.T) {
 		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
 	})
 }
+
+func TestNodeThatMissedTheAdditionOfAGroupVotesBesideAMajority(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.stopNode(false)
+		s.advance(2 * time.Second)
+		s.addGroup()
+		s.waitFor("a leader of the new group", func() bool { return s.findLeader(2) != nil })
+		added := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+		s.store(s.newWrite(added, 1, 100))
+		s.a.stopNode(false)
+		s.c.restartNode()
+		s.store(s.newWrite(added, 1, 100))
+	})
+}

@@ -56,7 +56,7 @@ func TestSmallClustersGrowToThreeReplicas(t *testing.T) {
 				s.crashAllNodes()
 				s.advance(2 * time.Second)
 				if first, added := s.machines[0], s.addNode(zone); len(s.machines) == 2 {
-					(&script{simulation: s}).waitFor("the first node", first.isReadyInAllGroups)
+					(&script{simulation: s}).waitFor("the first node", func() bool { return s.confirmDisk(first) && first.isReadyInAllGroups() })
 					first.seeds = []string{added.getAddress()}
 					first.process.crash(false)
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -152,6 +153,7 @@ func TestGroupRecoversWhenTwoNodesStartOnEmptyDirectoriesByMistake(t *testing.T)
 		s.waitFor("the tenant", func() bool { return len(s.model.tenants) == 2 })
 		s.tenant = s.model.tenants[1]
 		s.appendRecords(3)
+		var machines []*machine
 		var mountVolumes []func()
 		for _, replicaID := range s.metadata.GetGroup(groupID).DesiredReplicas[:2] {
 			m := s.machines[metadata.GetNodeID(replicaID)-1]
@@ -159,12 +161,16 @@ func TestGroupRecoversWhenTwoNodesStartOnEmptyDirectoriesByMistake(t *testing.T)
 			volume := m.takeBackup()
 			m.eraseDisk()
 			m.restartNode()
+			machines = append(machines, m)
 			mountVolumes = append(mountVolumes, func() { m.rollBackDisk(volume, true); m.restartNode() })
 		}
 		for _, mountVolume := range mountVolumes {
 			s.advance(5 * time.Second)
 			mountVolume()
 		}
+		s.advance(time.Second)
+		s.expectProblem(machines[1], clearance.KindUnconfirmed, fmt.Sprintf("the disk of node %d is lost", machines[0].id))
+		s.requestConfirmation(machines[1], false).expectSuccess()
 		s.appendRecords(1)
 	})
 }
