@@ -811,7 +811,10 @@ type ReadRequest struct {
 	TenantId uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	LogEpoch uint64 `protobuf:"varint,5,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// If set, offset must be 0, and the read starts at the first retained record with this commit time or a later one.
-	Since         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	Since *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	// Set by a node that forwards the read: the memory that it has for the response. Ignored from other callers.
+	// A record of the response then has only its offset and data if its other fields equal those of the previous one.
+	ReservedBytes uint32 `protobuf:"varint,7,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +891,13 @@ func (x *ReadRequest) GetSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ReadRequest) GetReservedBytes() uint32 {
+	if x != nil {
+		return x.ReservedBytes
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Records     []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -895,8 +905,10 @@ type ReadResponse struct {
 	EndOffset   uint64                 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	StartOffset uint64                 `protobuf:"varint,4,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	// With next_offset, the position of the next read.
-	TenantId      uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	LogEpoch      uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	TenantId uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// Set instead of every other field if the response needs more than the request's reserved_bytes.
+	RequiredBytes uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +981,13 @@ func (x *ReadResponse) GetTenantId() uint64 {
 func (x *ReadResponse) GetLogEpoch() uint64 {
 	if x != nil {
 		return x.LogEpoch
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetRequiredBytes() uint32 {
+	if x != nil {
+		return x.RequiredBytes
 	}
 	return 0
 }
@@ -1520,14 +1539,15 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\x16binary_idempotency_key\x18\b \x01(\fR\x14binaryIdempotencyKey\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\x120\n" +
-	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xd9\x01\n" +
+	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12%\n" +
+	"\x0ereserved_bytes\x18\a \x01(\rR\rreservedBytes\"\x80\x02\n" +
 	"\fReadResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -1536,7 +1556,8 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12!\n" +
 	"\fstart_offset\x18\x04 \x01(\x04R\vstartOffset\x12\x1b\n" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
-	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\"x\n" +
+	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\x12%\n" +
+	"\x0erequired_bytes\x18\a \x01(\rR\rrequiredBytes\"x\n" +
 	"\fTailPosition\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
