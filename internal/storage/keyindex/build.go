@@ -12,6 +12,8 @@ type build struct {
 	writer    runWriter
 	priority  pacer.Priority
 	costBytes int // Disk bytes per step.
+	// mergedKeyCount is the number of live keys in a merge's inputs at its start. It is 0 for a flush.
+	mergedKeyCount uint64
 	// scheduleStep, if set, decides when the next step is submitted to the pacer.
 	scheduleStep func(step func())
 	// done receives the durable run, or nil if there were no entries or an error.

@@ -58,6 +58,10 @@ func (f *flushSource) planSections() ([]section, error) {
 	return sections, nil
 }
 
+func (f *flushSource) getDistribution(sectionIndex int) distribution {
+	return measureDistribution(f.grouped[f.sectionStarts[sectionIndex]:f.sectionStarts[sectionIndex+1]])
+}
+
 func accumulateCounts(counts []uint32) {
 	for index := 1; index < len(counts); index++ {
 		counts[index] += counts[index-1]
@@ -92,7 +96,7 @@ func (f *flushSource) listSections() ([]section, [][]int) {
 	return sections, sectionIndexes
 }
 
-// startSection sorts by counting. Hashes are uniform, so with one bucket for each key, few share a bucket.
+// startSection sorts by counting. With one bucket for each key, few share a bucket unless they are copied keys.
 func (f *flushSource) startSection(index int) error {
 	entries := f.grouped[f.sectionStarts[index]:f.sectionStarts[index+1]]
 	count := len(entries)
@@ -107,10 +111,12 @@ func (f *flushSource) startSection(index int) error {
 		order[*position] = uint32(index)
 		*position++
 	}
-	for sortedCount := 1; sortedCount < count; sortedCount++ { // An insertion sort within the buckets.
-		for index := sortedCount; index > 0 && compareHashes(entries[order[index]].hash, entries[order[index-1]].hash) < 0; index-- {
-			order[index], order[index-1] = order[index-1], order[index]
+	bucketStart := uint32(0)
+	for _, bucketEnd := range starts[:count] {
+		if bucketEnd-bucketStart > 1 {
+			slices.SortStableFunc(order[bucketStart:bucketEnd], func(a, b uint32) int { return compareHashes(entries[a].hash, entries[b].hash) })
 		}
+		bucketStart = bucketEnd
 	}
 	f.entries, f.order, f.bucketStarts, f.readCount = entries, order, starts, 0
 	return nil

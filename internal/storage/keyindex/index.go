@@ -4,7 +4,7 @@
 // (log, hash). Runs of similar size and adjacent age are merged in the background. The filters that lookups
 // need are cached within a memory budget, so a lookup of a new key seldom reads the disk.
 //
-// A run in format version 2 is a list of partitions, and then its metadata:
+// A run in format version 2 or 3 is a list of partitions, and then its metadata:
 //
 //	entry blocks   4 KiB each: CRC-32C, then for each log a section index, an entry count and entries
 //	filter blocks  4 KiB each: CRC-32C, 5 zero bytes, then bytes of the partition's ribbon filter

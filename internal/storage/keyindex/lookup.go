@@ -99,15 +99,15 @@ func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
 }
 
 // selectProbes appends the sections that a lookup of key must check to selected, and prefetches their filters.
-func selectProbes(selected []selectedProbe, probes []probe, key *Key, getFilter func(probeIndex int, slot uint32) *filter) []selectedProbe {
+func selectProbes(selected []selectedProbe, probes []probe, key *Key, findFilter func(probeIndex int) (_ *filter, slot uint32)) []selectedProbe {
 	first := len(probes)
 	for first > 0 && !probes[first-1].greatestPrefix.isBelow(key.Prefix) {
 		first--
 	}
 	for index := first; index < len(probes); index++ {
 		if p := &probes[index]; p.prefixes.overlaps(prefixRange{key.Prefix, key.Prefix}) {
-			slot := getSlot(p.firstSlot, p.slotCount, key.Hash)
-			selected = append(selected, selectedProbe{p, getFilter(index, slot), getRowGroup(slot)})
+			found, slot := findFilter(index)
+			selected = append(selected, selectedProbe{p, found, getRowGroup(slot)})
 		}
 	}
 	for _, s := range selected {
@@ -142,8 +142,11 @@ func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value,
 	}
 	probes := x.getProbes(logID, log)
 	x.countRunSearch(log)
-	x.selectedProbes = selectProbes(x.selectedProbes[:0], probes, &key, func(probeIndex int, slot uint32) *filter {
-		return x.runs[probes[probeIndex].runIndex].getFilter(slot)
+	x.selectedProbes = selectProbes(x.selectedProbes[:0], probes, &key, func(probeIndex int) (*filter, uint32) {
+		p := &probes[probeIndex]
+		r := x.runs[p.runIndex]
+		slot := getSpanSlot(r.spans[p.sectionIndex], p.firstSlot, p.slotCount, key.Hash)
+		return r.getFilter(slot), slot
 	})
 	for _, s := range keepMatches(x.selectedProbes, key.Hash) {
 		if !found || s.probe.maxTime >= value.CommitTime {

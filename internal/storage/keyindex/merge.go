@@ -13,7 +13,10 @@ import (
 
 const (
 	maxConcurrentMerges = 6
-	maxMergeInputs      = 64
+	// At most maxSimilarMerges run at a time within similarSizeFactor of one size, so that long merges leave room for short ones.
+	maxSimilarMerges  = 2
+	similarSizeFactor = 8
+	maxMergeInputs    = 64
 	// mergeBufferBlocks is the size of one read from an input.
 	mergeBufferBlocks = 32
 	// A merge may process mergeKeysPerPut keys for each Put, or else minMergeKeysPerSecond. It then ends just
@@ -63,11 +66,28 @@ func (x *Index) planMerges() {
 		if x.isMemoryShort && x.runs[start].liveKeyCount >= totalKeyCount/largeRunDivisor {
 			options.MergeFanout = 2
 		}
-		if inputCount := chooseMergeInputCount(x.runs[start:], options); inputCount > 0 {
+		if inputCount := chooseMergeInputCount(x.runs[start:], options); inputCount > 0 && x.hasRoomForMerge(x.runs[start:start+inputCount]) {
 			x.startMerge(slices.Clone(x.runs[start : start+inputCount]))
 		}
 	}
 	x.planErasure()
+}
+
+func countLiveKeys(runs []*run) (keyCount uint64) {
+	for _, r := range runs {
+		keyCount += r.liveKeyCount
+	}
+	return keyCount
+}
+
+func (x *Index) hasRoomForMerge(inputs []*run) bool {
+	keyCount, similarCount := countLiveKeys(inputs), 0
+	for _, b := range x.builds {
+		if b.mergedKeyCount*similarSizeFactor >= keyCount && b.mergedKeyCount <= keyCount*similarSizeFactor {
+			similarCount++
+		}
+	}
+	return similarCount < maxSimilarMerges
 }
 
 // chooseMergeInputCount returns how many of the first runs to merge, or 0.
@@ -106,7 +126,7 @@ func (x *Index) startMerge(inputs []*run) {
 		source.deadSections = append(source.deadSections, slices.Clone(r.deadSections))
 	}
 	x.mergeCount++
-	b := &build{priority: pacer.Maintenance, costBytes: 2 * stepBytes}
+	b := &build{priority: pacer.Maintenance, costBytes: 2 * stepBytes, mergedKeyCount: countLiveKeys(inputs)}
 	lastTime, lastPutCount, allowedKeyCount := x.loop.Now(), x.putCount, 0.0
 	b.scheduleStep = func(step func()) {
 		now, urgency := x.loop.Now(), max(1, float64(len(x.runs))/relaxedRunCount)
@@ -196,6 +216,18 @@ func (m *mergeSource) planSections() ([]section, error) {
 		sections, m.sectionInputs = append(sections, merged), append(m.sectionInputs, inputsByLog[logID])
 	}
 	return sections, m.checkFreeSpace(outputBytes)
+}
+
+func (m *mergeSource) getDistribution(sectionIndex int) distribution {
+	inputs := m.sectionInputs[sectionIndex]
+	if !slices.ContainsFunc(inputs, func(input mergeInput) bool { return input.reader.run.spans[uint32(input.sectionIndex)] != nil }) {
+		return nil
+	}
+	parts := make([]distribution, len(inputs))
+	for index, input := range inputs {
+		parts[index] = input.reader.run.getDistribution(input.sectionIndex)
+	}
+	return sumDistributions(parts)
 }
 
 // checkFreeSpace refuses a merge that could take over half of the free space from the WAL.

@@ -57,7 +57,8 @@ type run struct {
 	runReference
 	path        string
 	file        vfs.File
-	sections    []section // Sorted by logID.
+	sections    []section             // Sorted by logID.
+	spans       map[uint32][]hashSpan // By section index, of the sections whose hashes are not uniform. Usually nil.
 	slotCount   uint32
 	partitions  []partition
 	blockCount  int
@@ -87,8 +88,22 @@ func (r *run) getFileBytes() uint64 { return vfs.AlignUp(r.metadataOffset + r.me
 
 // getMetadataMemoryBytes returns the run's memory without the content of its filters.
 func (r *run) getMetadataMemoryBytes() int {
-	return len(r.sections)*int(unsafe.Sizeof(section{})+unsafe.Sizeof(probe{})+1) +
+	spanCount := 0
+	for _, spans := range r.spans {
+		spanCount += len(spans)
+	}
+	return spanCount*int(unsafe.Sizeof(hashSpan{})) + len(r.sections)*int(unsafe.Sizeof(section{})+unsafe.Sizeof(probe{})+1) +
 		len(r.partitions)*int(unsafe.Sizeof(partition{})) + len(r.filters)*int(unsafe.Sizeof(filter{}))
+}
+
+func (r *run) setSpans(sectionIndex int, spans []hashSpan) {
+	if spans == nil {
+		return
+	}
+	if r.spans == nil {
+		r.spans = map[uint32][]hashSpan{}
+	}
+	r.spans[uint32(sectionIndex)] = spans
 }
 
 func (r *run) getPartitionCount() int { return int((r.slotCount-1)/partitionSlots) + 1 }

@@ -7,20 +7,31 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
-// The format versions of a run. Version 1 is only read.
+// The format versions of a run. Version 1 is only read, and version 3 is written only for a run with spans.
 const (
 	runVersion1 = 1
 	runVersion2 = 2
+	runVersion3 = 3
 )
 
 func (r *run) encodeMetadata() []byte {
 	buffer := make([]byte, 0, 128+80*len(r.sections)+2*len(r.partitions))
-	buffer = codec.AppendUvarints(buffer, runVersion2, r.id,
+	version := uint64(runVersion2)
+	if r.spans != nil {
+		version = runVersion3
+	}
+	buffer = codec.AppendUvarints(buffer, version, r.id,
 		uint64(len(r.sections)), uint64(r.blockCount), uint64(r.columnCount))
 	for index := range r.sections {
 		s := &r.sections[index]
 		buffer = s.appendEncoded(codec.AppendUvarints(buffer, s.logID, uint64(s.keyCount), uint64(s.slotCount)))
 		buffer = codec.AppendUvarints(buffer, s.prefixes.first.low, s.prefixes.last.low)
+		if spans := r.spans[uint32(index)]; version == runVersion3 {
+			buffer = codec.AppendUvarints(buffer, uint64(len(spans)))
+			for _, span := range spans {
+				buffer = codec.AppendUvarints(buffer, span.firstHash, uint64(span.firstSlot))
+			}
+		}
 	}
 	for _, p := range r.partitions {
 		buffer = codec.AppendUvarints(buffer, uint64(p.endBlock-p.firstBlock))
@@ -31,8 +42,8 @@ func (r *run) encodeMetadata() []byte {
 func (r *run) decodeMetadata(data []byte) error {
 	reader := codec.NewReader(data)
 	version, id := reader.ReadUvarint(), reader.ReadUvarint()
-	if version != runVersion1 && version != runVersion2 || id != r.id {
-		return r.newCorruptionError("metadata has version %d and ID %d, expected at most %d and %d", version, id, runVersion2, r.id)
+	if version < runVersion1 || version > runVersion3 || id != r.id {
+		return r.newCorruptionError("metadata has version %d and ID %d, expected at most %d and %d", version, id, runVersion3, r.id)
 	}
 	sectionCount, blockCount, columnCount := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	hasValidSectionCount := sectionCount > 0 && sectionCount <= uint64(len(data)/8)
@@ -46,8 +57,18 @@ func (r *run) decodeMetadata(data []byte) error {
 			return r.newCorruptionError("section %d (log %d, %d keys, %d slots) is invalid", index, logID, keyCount, slotCount)
 		}
 		s := section{readBounds(&reader), logID, uint32(keyCount), r.slotCount, uint32(slotCount)}
-		if version == runVersion2 {
+		if version >= runVersion2 {
 			s.prefixes.first.low, s.prefixes.last.low = reader.ReadUvarint(), reader.ReadUvarint()
+		}
+		if version == runVersion3 {
+			var spans []hashSpan
+			for range reader.ReadCount() {
+				spans = append(spans, hashSpan{reader.ReadUvarint(), uint32(reader.ReadUvarint())})
+			}
+			if spans != nil && !areSpansValid(spans, s.slotCount) {
+				return r.newCorruptionError("the %d spans of section %d are invalid", len(spans), index)
+			}
+			r.setSpans(index, spans)
 		}
 		r.sections[index], r.slotCount = s, r.slotCount+s.slotCount
 	}

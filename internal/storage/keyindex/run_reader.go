@@ -62,7 +62,7 @@ func (k sortKey) isBelow(other sortKey) bool {
 
 func (r *run) findSlot(key sortKey) int {
 	s := &r.sections[key.sectionIndex]
-	return int(getSlot(s.firstSlot, s.slotCount, key.hash))
+	return int(getSpanSlot(r.spans[key.sectionIndex], s.firstSlot, s.slotCount, key.hash))
 }
 
 // searchBlock returns the first block of target's partition that has an entry at or after target, or else the

@@ -32,9 +32,13 @@ type runWriter struct {
 	filterBuilder *filterBuilder
 	sectionIndex  int // The section being copied; len(run.sections) once all are.
 	codec         entryCodec
-	readKeyCount  uint64
-	firstBlock    int      // Of the open partition.
-	builtFilters  []filter // Of the partitions that the last step finished.
+	spans         []hashSpan // Of that section.
+	// pending has been read and not added, if isPending.
+	pending      entry
+	isPending    bool
+	readKeyCount uint64
+	firstBlock   int      // Of the open partition.
+	builtFilters []filter // Of the partitions that the last step finished.
 
 	buffer       []byte
 	fileOffset   uint64 // Offset of buffer in the file.
@@ -50,7 +54,7 @@ func (w *runWriter) writeStep() (finished bool, err error) {
 			return true, err
 		}
 	}
-	if err := w.copyEntries(); err != nil || w.sectionIndex < len(w.run.sections) {
+	if err := w.copyEntries(); err != nil || len(w.run.partitions) < w.run.getPartitionCount() {
 		return false, err
 	}
 	return true, w.finishFile()
@@ -66,8 +70,14 @@ func (w *runWriter) createFile() (err error) {
 		s := &r.sections[index]
 		keyCount += uint64(s.keyCount)
 		dataBytes += groupHeaderBytes + uint64(s.keyCount)*uint64(newEntryCodec(&s.bounds).entryBytes)
-		s.firstSlot, s.slotCount, s.keyCount = uint32(slotCount), uint32(getSlotCount(uint64(s.keyCount))), 0
-		slotCount += uint64(s.slotCount)
+		var hashes distribution
+		if source, isSkewed := w.source.(skewedSource); isSkewed {
+			hashes = source.getDistribution(index)
+		}
+		spans, sectionSlotCount := hashes.planSpans(uint64(s.keyCount))
+		r.setSpans(index, spans)
+		s.firstSlot, s.slotCount, s.keyCount = uint32(slotCount), uint32(sectionSlotCount), 0
+		slotCount += sectionSlotCount
 	}
 	if slotCount > math.MaxUint32 {
 		panic(fmt.Sprintf("key index run %d: slotCount=%d exceeds 32 bits", r.id, slotCount))
@@ -91,30 +101,30 @@ func (w *runWriter) startSection() error {
 	if w.sectionIndex == len(w.run.sections) {
 		return nil
 	}
-	w.codec = newEntryCodec(&w.run.sections[w.sectionIndex].bounds)
+	w.codec, w.spans = newEntryCodec(&w.run.sections[w.sectionIndex].bounds), w.run.spans[uint32(w.sectionIndex)]
 	return w.source.startSection(w.sectionIndex)
 }
 
-// copyEntries copies entries until it has written the buffer once or has read a step's worth.
-func (w *runWriter) copyEntries() error {
-	var current entry
-	startOffset, endKeyCount := w.fileOffset, w.readKeyCount+stepBytes/minEntryBytes
-	for w.sectionIndex < len(w.run.sections) && w.fileOffset == startOffset && w.readKeyCount < endKeyCount {
-		found, err := w.source.readEntry(&current)
+// copyEntries copies entries and finishes partitions until it has written the buffer once or has read a step's worth.
+// Any number of partitions can lie between two entries.
+func (w *runWriter) copyEntries() (err error) {
+	r, startOffset, endKeyCount := w.run, w.fileOffset, w.readKeyCount+stepBytes/minEntryBytes
+	for err == nil && len(r.partitions) < r.getPartitionCount() && w.fileOffset == startOffset && w.readKeyCount < endKeyCount {
 		switch {
-		case err != nil:
-		case !found:
-			w.sectionIndex++
-			err = w.startSection()
+		case w.sectionIndex == len(r.sections):
+			err = w.finishPartition()
+		case w.isPending:
+			err = w.addPendingEntry()
 		default:
-			w.readKeyCount++
-			err = w.addEntry(&w.run.sections[w.sectionIndex], &current)
-		}
-		if err != nil {
-			return err
+			if w.isPending, err = w.source.readEntry(&w.pending); w.isPending {
+				w.readKeyCount++
+			} else if err == nil {
+				w.sectionIndex++
+				err = w.startSection()
+			}
 		}
 	}
-	return nil
+	return err
 }
 
 // openBlock closes the open block, if there is one, and starts the next.
@@ -129,34 +139,34 @@ func (w *runWriter) openBlock() error {
 	return nil
 }
 
-// finishPartitions ends the partitions before the one at endIndex, each with its filter.
-func (w *runWriter) finishPartitions(endIndex int) error {
-	for r := w.run; len(r.partitions) < endIndex; w.firstBlock = r.blockCount {
-		w.closeBlock()
-		built := w.filterBuilder.solveFilter(r.getGroupCount(len(r.partitions)), r.columnCount)
-		r.partitions = append(r.partitions, partition{uint32(w.firstBlock), uint32(r.blockCount)})
-		w.builtFilters = append(w.builtFilters, built)
-		for payload := range slices.Chunk(built.data, filterBlockPayloadBytes) {
-			if err := w.openBlock(); err != nil {
-				return err
-			}
-			clear(w.buffer[w.position:][:groupHeaderBytes])
-			w.position += groupHeaderBytes + copy(w.buffer[w.position+groupHeaderBytes:], payload)
+// finishPartition ends the open partition with its filter.
+func (w *runWriter) finishPartition() error {
+	r := w.run
+	w.closeBlock()
+	built := w.filterBuilder.solveFilter(r.getGroupCount(len(r.partitions)), r.columnCount)
+	r.partitions = append(r.partitions, partition{uint32(w.firstBlock), uint32(r.blockCount)})
+	w.builtFilters = append(w.builtFilters, built)
+	for payload := range slices.Chunk(built.data, filterBlockPayloadBytes) {
+		if err := w.openBlock(); err != nil {
+			return err
 		}
-		w.closeBlock()
+		clear(w.buffer[w.position:][:groupHeaderBytes])
+		w.position += groupHeaderBytes + copy(w.buffer[w.position+groupHeaderBytes:], payload)
 	}
+	w.closeBlock()
+	w.firstBlock = r.blockCount
 	return nil
 }
 
-// addEntry discards an entry below the section's minTime.
-func (w *runWriter) addEntry(s *section, added *entry) error {
-	slot := getSlot(s.firstSlot, s.slotCount, added.hash)
-	if partitionIndex := int(slot / partitionSlots); partitionIndex > len(w.run.partitions) {
-		if err := w.finishPartitions(partitionIndex); err != nil {
-			return err
-		}
+// addPendingEntry finishes a partition instead if the entry belongs to a later one. It discards an entry below
+// the section's minTime.
+func (w *runWriter) addPendingEntry() error {
+	s, added := &w.run.sections[w.sectionIndex], &w.pending
+	slot := getSpanSlot(w.spans, s.firstSlot, s.slotCount, added.hash)
+	if int(slot/partitionSlots) > len(w.run.partitions) {
+		return w.finishPartition()
 	}
-	if added.value.CommitTime < s.minTime {
+	if w.isPending = false; added.value.CommitTime < s.minTime {
 		return nil
 	}
 	if w.position == w.blockStart || w.position+groupHeaderBytes+w.codec.entryBytes > w.blockStart+blockBytes {
@@ -201,12 +211,9 @@ func (w *runWriter) writeBuffer() error {
 	return nil
 }
 
-// finishFile writes the last partitions and the metadata, and makes the run durable.
+// finishFile writes the metadata, and makes the run durable.
 func (w *runWriter) finishFile() error {
 	r := w.run
-	if err := w.finishPartitions(r.getPartitionCount()); err != nil {
-		return err
-	}
 	metadata := r.encodeMetadata()
 	r.metadataOffset, r.metadataBytes = uint64(r.blockCount)*blockBytes, uint64(len(metadata))
 	r.metadataChecksum = crc32.Checksum(metadata, castagnoli)

@@ -16,8 +16,16 @@ type Screen struct {
 
 // runSummary is an immutable copy of what a lookup needs from a log's sections.
 type runSummary struct {
-	probes  []probe
-	filters [][]filter // For each probe, those of the partitions that its section spans.
+	// omitted is the newest of the log's first sections whose runs have no filters in memory, or nil. They are most
+	// of the history of time-ordered keys, and the summary says nothing about a key that they can hold.
+	omitted  *probe
+	probes   []probe
+	sections []sectionSummary // For each probe.
+}
+
+type sectionSummary struct {
+	filters []filter // Of the partitions that the section spans. Nil if its run has none in memory.
+	spans   []hashSpan
 }
 
 // GetScreen returns the Screen of a log. It has no effect after the log has been dropped.
@@ -27,12 +35,17 @@ func (x *Index) GetScreen(logID uint64) *Screen { return &x.getLog(logID).screen
 // have changed meanwhile. No result of Get depends on this call.
 func (s *Screen) MarkIfAbsent(key *Key) {
 	summary := s.summary.Load()
-	if summary == nil {
+	if summary == nil || summary.omitted != nil && !summary.omitted.greatestPrefix.isBelow(key.Prefix) {
 		return
 	}
 	var buffer [16]selectedProbe
-	selected := selectProbes(buffer[:0], summary.probes, key, func(probeIndex int, slot uint32) *filter {
-		return &summary.filters[probeIndex][slot/partitionSlots-summary.probes[probeIndex].firstSlot/partitionSlots]
+	selected := selectProbes(buffer[:0], summary.probes, key, func(probeIndex int) (*filter, uint32) {
+		p, section := &summary.probes[probeIndex], &summary.sections[probeIndex]
+		slot := getSpanSlot(section.spans, p.firstSlot, p.slotCount, key.Hash)
+		if section.filters == nil {
+			return &absentFilter, slot
+		}
+		return &section.filters[slot/partitionSlots-p.firstSlot/partitionSlots], slot
 	})
 	if len(keepMatches(selected, key.Hash)) == 0 {
 		key.absentFrom = summary
@@ -47,14 +60,21 @@ func (x *Index) countRunSearch(log *logState) {
 	if log.runSearchCount != minScreenedLookups {
 		return
 	}
-	summary := &runSummary{probes: slices.Clone(log.probes), filters: make([][]filter, len(log.probes))}
-	filters := make([]filter, 0, len(log.probes))
-	for index, p := range log.probes {
-		start := len(filters)
-		for partition := p.firstSlot / partitionSlots; partition <= (p.firstSlot+p.slotCount-1)/partitionSlots; partition++ {
-			filters = append(filters, *x.runs[p.runIndex].getFilter(partition * partitionSlots))
+	omittedCount := 0
+	for omittedCount < len(log.probes) && x.runs[log.probes[omittedCount].runIndex].filters == nil {
+		omittedCount++
+	}
+	summary := &runSummary{probes: slices.Clone(log.probes[omittedCount:]), sections: make([]sectionSummary, len(log.probes)-omittedCount)}
+	if omittedCount > 0 {
+		summary.omitted = new(log.probes[omittedCount-1])
+	}
+	filters := make([]filter, 0, len(summary.probes))
+	for index, p := range summary.probes {
+		r, start := x.runs[p.runIndex], len(filters)
+		if summary.sections[index].spans = r.spans[p.sectionIndex]; r.filters != nil {
+			filters = append(filters, r.filters[p.firstSlot/partitionSlots:(p.firstSlot+p.slotCount-1)/partitionSlots+1]...)
+			summary.sections[index].filters = filters[start:]
 		}
-		summary.filters[index] = filters[start:]
 	}
 	log.screen.summary.Store(summary)
 }
