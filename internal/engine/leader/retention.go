@@ -84,7 +84,7 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 			continue
 		}
 		if t := term.getTenant(record, logID); t.closed == nil {
-			t.isLargest = log.EndByte-log.Start.Byte >= largeLogBytes
+			t.isLargest = log.GetLocalBytes() >= largeLogBytes
 			t.cutFutureTimes(log)
 			t.expireKeys(log)
 			t.applyRetention(log)

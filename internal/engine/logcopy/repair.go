@@ -16,7 +16,8 @@ type appendRepair struct {
 	damage    logstore.Damage
 	groupID   uint32
 	sourceIDs []uint64 // The replicas that have not been asked.
-	err       error    // The failures of those that have.
+	askedIDs  []uint64
+	err       error // The failures of those that have.
 }
 
 // startNextRepair starts the most overdue repair, unless one is running.
@@ -52,18 +53,26 @@ func (r *appendRepair) findSources() {
 	}
 }
 
+func (r *appendRepair) makeRequest(replicaID uint64) *peerpb.Request {
+	return &peerpb.Request{
+		Method: peerpb.Request_FETCH_RECORDS, GroupId: r.groupID, ReplicaId: replicaID,
+		LogId: r.damage.LogID, Offset: r.damage.Start.Offset, EndOffset: r.damage.End.Offset,
+	}
+}
+
 func (r *appendRepair) fetchFromNextSource() {
 	damage := r.damage
 	if len(r.sourceIDs) == 0 {
-		r.finishRepair(r.err)
+		if len(r.askedIDs) > 0 && damage.RetryDelay > 0 { // A first failure is usually that of a request.
+			r.combineDamagedCopies(r.askedIDs)
+		} else {
+			r.finishRepair(r.err)
+		}
 		return
 	}
-	request := &peerpb.Request{
-		Method: peerpb.Request_FETCH_RECORDS, GroupId: r.groupID, ReplicaId: r.sourceIDs[0],
-		LogId: damage.LogID, Offset: damage.Start.Offset, EndOffset: damage.End.Offset,
-	}
+	request := r.makeRequest(r.sourceIDs[0])
 	nodeID := metadata.GetNodeID(request.ReplicaId)
-	r.sourceIDs = r.sourceIDs[1:]
+	r.sourceIDs, r.askedIDs = r.sourceIDs[1:], append(r.askedIDs, request.ReplicaId)
 	handleResult := func(err error) {
 		if err == nil {
 			r.finishRepair(nil)

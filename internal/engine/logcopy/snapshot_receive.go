@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -18,6 +19,8 @@ const (
 	// A snapshot within repeatWindow of its group's previous one may use as many further slots. Were it to
 	// queue behind the other groups, a rebuild would have to outrun the writes of all groups together.
 	repeatWindow = 30 * time.Second
+	// The pages of the running copies can take copyMemoryFactor times the size of the caches: a quarter of a small memory limit.
+	copyMemoryFactor = 2
 )
 
 // incomingSnapshot is a snapshot whose records and keys are being copied. Only what this replica
@@ -28,6 +31,8 @@ type incomingSnapshot struct {
 	state    *groupstate.State
 	sourceID uint64
 	bootID   uint64 // Of the source.
+	// missingBytes is the size of the records and chunks that this replica lacked when the snapshot was offered.
+	missingBytes uint64
 
 	isStarted     bool
 	hasKeys       bool     // The keys of all logs precede the first record; see CopyLog.
@@ -44,6 +49,7 @@ func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.Stat
 	}
 	g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: sourceID, bootID: bootID}
 	g.incoming.freeTrimmed()
+	g.incoming.missingBytes = g.incoming.countMissingBytes()
 	g.service.startSnapshotCopies()
 	return true
 }
@@ -74,15 +80,33 @@ func (s *incomingSnapshot) freeTrimmed() {
 			offset = min(offset, log.GetLocalStart().Offset)
 		}
 		logs.Trim(logID, offset)
+		if log := s.state.Logs[logID]; log != nil {
+			logs.SetStartBoundary(logID, log.GetLocalStart())
+		}
 	}
+}
+
+func (s *incomingSnapshot) countMissingBytes() (missingBytes uint64) {
+	for logID, log := range s.state.Logs {
+		missingBytes += log.EndByte - min(log.EndByte, max(log.GetLocalStart().Byte, s.group.Store.Logs.GetEndByte(logID)))
+	}
+	for _, chunk := range s.state.ListStagedChunks() {
+		missingBytes += uint64(chunk.Length)
+	}
+	return missingBytes
+}
+
+// getMemoryBytes returns the most that the copy's two pages can take. A page is at least one whole append.
+func (s *incomingSnapshot) getMemoryBytes() uint64 {
+	return min(s.missingBytes, 2*fairlogv1.MaxPayloadBytes)
 }
 
 // startSnapshotCopies starts the waiting snapshots that the node has room for.
 func (s *Service) startSnapshotCopies() {
-	runningCount, countsBySource := 0, map[uint32]int{}
+	runningCount, memoryBytes, countsBySource := 0, uint64(0), map[uint32]int{}
 	for _, g := range s.groups {
 		if g.incoming != nil && g.incoming.isStarted {
-			runningCount++
+			runningCount, memoryBytes = runningCount+1, memoryBytes+g.incoming.getMemoryBytes()
 			countsBySource[metadata.GetNodeID(g.incoming.sourceID)]++
 		}
 	}
@@ -92,10 +116,11 @@ func (s *Service) startSnapshotCopies() {
 			continue
 		}
 		sourceNodeID := metadata.GetNodeID(next.sourceID)
-		if countsBySource[sourceNodeID] >= limit/2 {
+		lacksMemory := memoryBytes > 0 && next.missingBytes > 0 && memoryBytes+next.getMemoryBytes() > copyMemoryFactor*uint64(g.Store.Logs.GetCacheBytes())
+		if countsBySource[sourceNodeID] >= limit/2 || lacksMemory {
 			continue
 		}
-		runningCount++
+		runningCount, memoryBytes = runningCount+1, memoryBytes+next.getMemoryBytes()
 		countsBySource[sourceNodeID]++
 		g.Logger.Info("copying a snapshot", "group", g.id, "index", next.snapshot.Index, "from", sourceNodeID)
 		next.isStarted = true
@@ -124,7 +149,15 @@ func (s *incomingSnapshot) isReady() bool {
 func (s *incomingSnapshot) isCurrent() bool { return s.group.incoming == s }
 
 func (s *incomingSnapshot) canContinue() bool {
-	return s.isCurrent() && s.group.Host.GetNodeSpaceLevel(s.group.NodeID) != storage.SpaceFull
+	g := s.group
+	if !s.isCurrent() || g.Host.GetNodeSpaceLevel(g.NodeID) != storage.SpaceFull {
+		return s.isCurrent()
+	}
+	// The trim that would free a full disk can need this replica's acknowledgment.
+	return s.missingBytes <= g.Store.GetSpace().FreeBytes/2 && !s.snapshot.Configuration.HasQuorum(func(replicaID uint64) bool {
+		nodeID := metadata.GetNodeID(replicaID)
+		return nodeID != g.NodeID && g.Host.IsNodeInContact(nodeID) && g.Host.GetNodeSpaceLevel(nodeID) != storage.SpaceFull
+	})
 }
 
 // abandon ends the copy. The leader repeats its offer.

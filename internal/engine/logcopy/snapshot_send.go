@@ -26,6 +26,8 @@ type outgoingSnapshot struct {
 	offeredAt  time.Duration
 	// abandonedEntryCounts has, by replica ID, the last scattered replay of each follower that has not caught up since.
 	abandonedEntryCounts map[uint64]int
+	// suspendedIDs lists the followers that RefreshFullFollowers has given a snapshot instead of entries.
+	suspendedIDs []uint64
 }
 
 // AbandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries are
@@ -82,8 +84,24 @@ func (g *Group) RefreshFullFollowers(now time.Duration) {
 	for _, follower := range leader.GetFollowers() {
 		if follower.IsReachable() && !follower.IsLive() && g.Host.GetNodeSpaceLevel(metadata.GetNodeID(follower.ID)) == storage.SpaceFull {
 			leader.RequireSnapshot(follower)
+			if !slices.Contains(g.outgoing.suspendedIDs, follower.ID) {
+				g.outgoing.suspendedIDs = append(g.outgoing.suspendedIDs, follower.ID)
+			}
 		}
 	}
+}
+
+// ResumeFullFollowers undoes RefreshFullFollowers, because the group has no quorum without them. A replay of up to
+// one segment fits into the WAL that a full disk has already allocated. A longer one stays a snapshot.
+func (g *Group) ResumeFullFollowers() {
+	leader := g.member.GetReplica()
+	for _, follower := range leader.GetFollowers() {
+		if slices.Contains(g.outgoing.suspendedIDs, follower.ID) &&
+			uint64(leader.CountBytesAfter(follower.GetDurableIndex())) <= g.Store.WAL.GetSegmentBytes() {
+			leader.ResumeReplay(follower)
+		}
+	}
+	g.outgoing.suspendedIDs = nil
 }
 
 // PrepareSnapshot captures and offers a snapshot if a follower needs one.

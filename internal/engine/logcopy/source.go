@@ -66,6 +66,8 @@ func (g *Group) serveLog(request *peerpb.Request, respond Responder) {
 		})
 	case request.Offset >= min(request.EndOffset, g.Store.Logs.GetEndOffset(request.LogId)):
 		finish(&peerpb.Response{}, nil)
+	case string(request.Data) == unverifiedRequest:
+		g.Store.Logs.ReadUnverified(request.LogId, request.Offset, func(data []byte, err error) { finish(&peerpb.Response{Data: data}, err) })
 	default:
 		g.Store.Logs.ReadForCopy(request.LogId, request.Offset, request.EndOffset, fetchRecordBytes, func(data []byte, err error) {
 			finish(&peerpb.Response{Data: data}, err)

@@ -110,6 +110,8 @@ func (l *leadership) tick(now time.Duration) {
 	}
 	if l.group.hasQuorumWithSpace(storage.SpaceFull) {
 		l.group.copies.RefreshFullFollowers(n.loop.Now())
+	} else {
+		l.group.copies.ResumeFullFollowers()
 	}
 }
 

@@ -72,6 +72,15 @@ func (r *Replica) OfferSnapshot(snapshot *Snapshot) {
 // RequireSnapshot stops sending entries to follower, and sends it a new snapshot instead.
 func (r *Replica) RequireSnapshot(follower *Follower) { follower.changeState(awaitingSnapshot) }
 
+// ResumeReplay undoes RequireSnapshot, if the log still has the entries that follower lacks.
+func (r *Replica) ResumeReplay(follower *Follower) {
+	if follower.state == awaitingSnapshot && follower.matchIndex >= r.log.baseIndex {
+		follower.changeState(probing)
+		follower.nextIndex = follower.matchIndex + 1
+		r.sendProbe(follower)
+	}
+}
+
 // AbandonLongReplay calls RequireSnapshot, and returns true, if follower's unsent payload exceeds maxBytes and has grown
 // since the previous call. A replay that gains on the log is never abandoned, so snapshots cannot prevent its end.
 func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {

@@ -33,6 +33,7 @@ type readRequest struct {
 	destination       []byte // Has data if that fits.
 	weight            uint32
 	isScrub           bool // The read bypasses the caches.
+	isUnverified      bool // Of a ReadUnverified.
 	done              func([]byte, error)
 	onPlanned         func() // If set, it is called once plan is final and the read is active.
 
@@ -76,6 +77,12 @@ func (s *Store) Read(logID, offset, endOffset uint64, maxBytes int, weight uint3
 // ReadForCopy is Read for another replica or a move. It does not queue behind the reads of tenants.
 func (s *Store) ReadForCopy(logID, offset, endOffset uint64, maxBytes int, done func(data []byte, err error)) {
 	s.copies.startRead(&readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: maxBytes, done: done})
+}
+
+// ReadUnverified passes done the bytes on disk of the append at offset, with zeros for unreadable blocks. They
+// may be damaged, and serve only to reconstruct the append.
+func (s *Store) ReadUnverified(logID, offset uint64, done func(data []byte, err error)) {
+	s.copies.startRead(&readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: offset + 1, isUnverified: true, done: done})
 }
 
 // ReadForUpload is ReadForCopy with a maxBytes of len(destination). data is in destination unless it is one larger append.
@@ -215,7 +222,7 @@ func (r *readRequest) prepareData(files *fileCache) (batches []batch) {
 // verifyData checks the complete data of the read, and applies patches. It runs in a job.
 func (r *readRequest) verifyData(directory storeDirectory) {
 	switch {
-	case r.err != nil:
+	case r.err != nil || r.isUnverified:
 	case r.ranges != nil:
 		r.err = r.verifyRanges()
 	case verifyAppends(r.data, r.plan.start, r.plan.end) != nil:

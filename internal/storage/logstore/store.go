@@ -220,6 +220,17 @@ func (s *Store) GetEndOffset(logID uint64) uint64 {
 	return 0
 }
 
+// GetEndByte returns the byte after the last append that was added to the log, or 0 for an unknown log.
+func (s *Store) GetEndByte(logID uint64) uint64 {
+	if log := s.logsByID.Get(logID); log != nil {
+		return log.end.Byte
+	}
+	return 0
+}
+
+// GetCacheBytes returns Options.CacheBytes, or its default.
+func (s *Store) GetCacheBytes() int { return s.options.CacheBytes }
+
 // Trim drops the appends below offset, which must be an append boundary. Above the end offset, it
 // makes the log empty at offset.
 func (s *Store) Trim(logID, offset uint64) {

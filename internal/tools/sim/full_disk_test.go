@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// keepFreeBytes lets another program hold the free space of m at freeBytes for a second.
+func (s *script) keepFreeBytes(m *machine, freeBytes int64) {
+	for range 100 {
+		m.disk.setFreeBytes(freeBytes)
+		s.advance(10 * time.Millisecond)
+	}
+}
+
+func TestFullFollowerRejoinsTheQuorumWhenAnotherNodeDies(t *testing.T) {
+	// Without free space only a replay is possible, and after the leader has reclaimed the entries only a snapshot.
+	for name, freeBytes := range map[string]int64{"replay": 0, "snapshot": 900 << 10} {
+		t.Run(name, func(t *testing.T) {
+			runTwoGroupScript(t, func(s *script) {
+				other := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+				s.keepFreeBytes(s.c, freeBytes)
+				s.assertTrue(s.c.process.store.GetSpace().Level == storage.SpaceFull, "space = %+v, expected a full disk", s.c.process.store.GetSpace())
+				for range 6 {
+					s.appendRecords(2)
+					if name == "snapshot" {
+						s.store(s.newWrite(other, 20, 60000))
+					}
+					s.keepFreeBytes(s.c, freeBytes)
+				}
+				s.moveLeader(s.a)
+				s.b.stopNode(false)
+				s.keepFreeBytes(s.c, freeBytes)
+				s.trimAt(s.a, s.tenant.endOffset/2).expectSuccess()
+			})
+		})
+	}
+}
+
+func TestLowSpaceDoesNotCountArchivedBytes(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		importer := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.archiveSegments(3)
+		s.bucket.isDown = true
+		s.store(s.newWrite(importer, 1, 5000))
+		s.lowerSpace()
+		s.submitTo(s.getTenantLeader(), s.newWrite(importer, 1, 10)).expectReason(fairlogv1.Reason_DISK_FULL)
+		s.submitTo(s.getTenantLeader(), s.newPayment()).expectSuccess()
+		s.bucket.isDown = false
+	})
+}
