@@ -16,6 +16,8 @@ import (
 const (
 	// readTimeout bounds a read, and is the time after which an idle reader's blocks are freed.
 	readTimeout = 5 * time.Second
+	// stalledReadInterval separates the reads that try a bucket which has stopped answering.
+	stalledReadInterval = time.Second
 	// maxTenantReadCount bounds a tenant's unanswered reads.
 	maxTenantReadCount = 256
 	// A read of at least minReadAheadBytes loads the next readAheadBytes, if there is room.
@@ -103,9 +105,14 @@ func (s *Service) findBlock(log *groupstate.Log, limit logstore.BoundaryLimit, d
 		loop.Post(func() { done(r, nil, err) })
 		return
 	}
+	block := r.findCached(limit)
+	if (block == nil || block.appends == nil) && !s.reads.admitRead(loop.Now()) {
+		loop.Post(func() { done(r, nil, errTimeout) })
+		return
+	}
 	request := &readRequest{deadline: loop.Now() + readTimeout, done: done}
 	r.requests = append(r.requests, request)
-	if block := r.findCached(limit); block != nil {
+	if block != nil {
 		r.awaitBlock(request, block)
 		return
 	}

@@ -21,6 +21,22 @@ type readSet struct {
 	readers      []*reader // In the order of their turns.
 	runningCount int
 	blockBytes   int // Of the cached blocks, and of those on their way.
+
+	jobEndedAt time.Duration
+	// nextStalledReadAt is 0 unless a read has timed out while no job ended. The reads that would wait for the bucket
+	// are then refused at once, because they hold the node's read slots. One is let through at this time.
+	nextStalledReadAt time.Duration
+}
+
+// admitRead reports whether a read may wait for the bucket.
+func (set *readSet) admitRead(now time.Duration) bool {
+	if now < set.nextStalledReadAt {
+		return false
+	}
+	if set.nextStalledReadAt != 0 {
+		set.nextStalledReadAt = now + stalledReadInterval
+	}
+	return true
 }
 
 // reader has the archived reads of one log.
@@ -134,7 +150,7 @@ func (s *Service) startReadJobs() {
 		var err error
 		s.config.Loop.Go(func() { err = job.work() }, func() {
 			r.runningCount, set.runningCount, r.usedAt = r.runningCount-weight, set.runningCount-weight, s.config.Loop.Now()
-			if err != nil {
+			if set.jobEndedAt, set.nextStalledReadAt = r.usedAt, 0; err != nil {
 				s.recordError(err)
 			}
 			job.done(err)
@@ -150,6 +166,9 @@ func (s *Service) expireReaders(now time.Duration) {
 	}
 	for _, r := range s.reads.readers {
 		for len(r.requests) > 0 && now >= r.requests[0].deadline {
+			if s.reads.nextStalledReadAt == 0 && now >= s.reads.jobEndedAt+readTimeout {
+				s.reads.nextStalledReadAt = now + stalledReadInterval
+			}
 			r.answerRequest(r.requests[0], nil, errTimeout)
 			r.jobs = slices.DeleteFunc(r.jobs, func(job readJob) bool { return job.request != nil && job.request.done == nil })
 		}

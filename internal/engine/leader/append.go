@@ -80,7 +80,10 @@ func (op *operation) reportResult(result nodeapi.AppendResult) {
 	if result.Failure != nil || result.Duplicate {
 		op.markIneffective()
 	}
-	result.QueueTime = op.queueTime
+	if result.Failure == nil {
+		result.LogEpoch = metadata.GetLogEpoch(op.tenant.record)
+	}
+	result.QueueTime = max(op.queueTime-op.set.rounds.maxWait, 0)
 	if op.upload == nil {
 		op.request = &answeredRequest
 	}
@@ -98,6 +101,10 @@ func refuseAsFenced() *fairlogv1.Failure {
 // throttling, so the retry of a stored append gets the original's result.
 func (op *operation) checkKey(value keyindex.Value, found bool) {
 	request := op.request
+	if failure := op.tenant.checkPosition(request.AfterLogEpoch, request.AfterOffset); failure != nil {
+		op.refuseConfirmed(failure)
+		return
+	}
 	switch isStored := found && value.RecordCount > 0; {
 	case isStored && value.Digest == request.Digest && value.RecordCount == request.RecordCount:
 		op.endIfLeading(func() {

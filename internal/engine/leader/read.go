@@ -60,7 +60,9 @@ func (t *tenant) checkStorageResult(err error) *fairlogv1.Failure {
 	case errors.Is(err, logstore.ErrBusy):
 		return t.refuseAsThrottled(50*time.Millisecond, "the tenant has too many disk reads waiting")
 	case errors.Is(err, logstore.ErrDamaged):
-		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d: %v", t.set.nodeID, err).WithRetryAfter(repairRetryDelay)
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d: %v", t.set.nodeID, err)
+		failure.LeaderNodeId = t.set.nodeID // So that a client keeps the route, which the group's other tenants share.
+		return failure.WithRetryAfter(repairRetryDelay)
 	default:
 		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d could not read its disk: %v", t.set.nodeID, err).WithRetryAfter(time.Second)
 	}
@@ -129,7 +131,11 @@ func (t *tenant) readLog(log *groupstate.Log, request nodeapi.ReadRequest, done 
 		return
 	}
 	if request.Offset < log.GetLocalStart().Offset {
-		t.readArchived(request, result, done)
+		if result.IsArchived = true; request.SkipsArchive {
+			done(result, nodeapi.ArchiveSkipped)
+		} else {
+			t.readArchived(request, result, done)
+		}
 		return
 	}
 	s.logs.ReadAppends(t.logID, request.Offset, log.EndOffset, request.MaxBytes, t.record.Weight, func(appends []record.Append, err error) {

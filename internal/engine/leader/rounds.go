@@ -15,6 +15,7 @@ const roundTimeoutDivisor = 20
 type roundClock struct {
 	startedCount, committedCount uint64 // Invariant: committedCount <= startedCount.
 	startedAt, deadline          time.Duration
+	maxWait                      time.Duration // Of a round for its predecessor.
 	hasTimer                     bool
 }
 
@@ -24,7 +25,8 @@ func (c *roundClock) canStart(now time.Duration) bool {
 
 func (c *roundClock) recordRound(now, latencyTarget time.Duration) {
 	c.startedCount++
-	c.deadline = now + latencyTarget/roundTimeoutDivisor
+	c.maxWait = latencyTarget / roundTimeoutDivisor
+	c.deadline = now + c.maxWait
 }
 
 func (c *roundClock) recordCommit(round uint64) {

@@ -101,6 +101,9 @@ type Append struct {
 	FirstSentTime     int64         // Unix nanoseconds; 0 if unknown.
 	Timeout           time.Duration // The append is not proposed later than this; 0 for the default.
 
+	// The position after an earlier append. The append is refused if records before it were discarded.
+	AfterLogEpoch, AfterOffset uint64
+
 	// AfterRequestID, if not 0, is the earlier append of Pipeline that must itself store AfterKey.
 	AfterRequestID uint64
 	Pipeline       *Pipeline // Required with AfterRequestID.
@@ -146,8 +149,9 @@ type AppendResult struct {
 	FirstOffset uint64
 	RecordCount uint32
 	Duplicate   bool
-	// QueueTime is the time from a point append's arrival to its proposal, including InboxTime.
-	// The client's window follows from it.
+	LogEpoch    uint64 // Of FirstOffset.
+	// QueueTime is the time from a point append's arrival to its proposal, including InboxTime, less the
+	// wait for a round that any append can have. The client's window follows from it.
 	QueueTime time.Duration
 	Failure   *fairlogv1.Failure
 }
@@ -169,8 +173,13 @@ type ReadRequest struct {
 	MaxBytes  int   // Of stored appends. Only the first append can exceed it.
 	// Tailing may skip the read barrier where the result has records. They are committed, but may not be the newest.
 	Tailing bool
-	Payer   Payer // May be nil.
+	// SkipsArchive makes a read that needs the archive fail at once with ArchiveSkipped.
+	SkipsArchive bool
+	Payer        Payer // May be nil.
 }
+
+// ArchiveSkipped is the refusal for ReadRequest.SkipsArchive. It is compared by identity, and never modified.
+var ArchiveSkipped = fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "the offset is only in the archive")
 
 // Payer is charged for a read by the callback, because only the result shows its size.
 type Payer interface {
@@ -186,6 +195,7 @@ type ReadResult struct {
 	EndOffset   uint64
 	LogEpoch    uint64
 	TimeCuts    groupstate.TimeCuts // Gives the dates of Appends.
+	IsArchived  bool                // Appends come from the archive.
 }
 
 // TrimRequest asks to drop the whole appends below Offset.

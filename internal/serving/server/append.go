@@ -116,6 +116,9 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	// The key makes it safe to repeat an attempt that a leader change interrupted.
 	var response *fairlogv1.AppendResponse
 	failure = result.Failure
+	if isTenantMissing(failure) {
+		return nil, s.convertLocalFailure(ctx, request.Tenant, failure)
+	}
 	for attemptCount := 0; attemptCount < maxForwardCount && shouldForward(ctx, failure); attemptCount++ {
 		var forwardedFailure *fairlogv1.Failure
 		response, forwardedFailure = forwardRequest(ctx, s, (*clientcore.Client).ForwardAppend, request)

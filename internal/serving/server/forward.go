@@ -22,6 +22,9 @@ import (
 // remoteWatchTimeout limits how long a forwarded Tail waits at a leader that has gone silent.
 const remoteWatchTimeout = 2 * time.Second
 
+// maxResponseMargin limits the part of a deadline that a forwarded request leaves for its response.
+const maxResponseMargin = 500 * time.Millisecond
+
 // peerClient calls other nodes with this node's credential. The calls have been
 // authorized here. The receiver checks the client's token for a revocation, and never forwards them again.
 type peerClient struct {
@@ -112,8 +115,40 @@ func forwardThrough[Request, Response any](
 		return nil, failure
 	}
 	s.counters.forwardedRequests.Inc()
-	response, err := method(core, ctx, request)
-	return response, s.convertRemoteFailure(ctx, clientcore.GetFailure(err))
+	// The attempts end before the deadline, so that a refusal still reaches a gRPC client.
+	attemptContext := ctx
+	deadline, hasDeadline := ctx.Deadline()
+	if hasDeadline {
+		var cancel context.CancelFunc
+		deadline = deadline.Add(-min(time.Until(deadline)/10, maxResponseMargin))
+		attemptContext, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	for {
+		startTime := time.Now()
+		response, err := method(core, attemptContext, request)
+		failure := clientcore.GetFailure(err)
+		if !isMisrouted(failure) || failure.Outcome != fairlogv1.Outcome_NOT_STORED {
+			return response, s.convertRemoteFailure(ctx, failure)
+		}
+		// The attempt has ended without a leader. Only a client that is closed returns at once.
+		if !hasDeadline || ctx.Err() != nil || min(time.Until(deadline), time.Since(startTime)) < unavailableRetryDelay {
+			return nil, failure.CloneVT().WithRetryAfter(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay))
+		}
+	}
+}
+
+// convertLocalFailure returns the failure for the client of a request that this node's engine has refused. The
+// name may have been resolved from stale metadata, so TENANT_NOT_FOUND is final only if no tenant has it now.
+func (s *Server) convertLocalFailure(ctx context.Context, name string, failure *fairlogv1.Failure) *fairlogv1.Failure {
+	c := getCaller(ctx)
+	if !isTenantMissing(failure) || failure.Outcome != fairlogv1.Outcome_NOT_STORED || c.NodeID != 0 || c.TenantID != 0 {
+		return failure
+	}
+	if syncFailure := s.syncMetadata(ctx); syncFailure != nil || s.metadata.GetTenantByName(name) == nil {
+		return cmp.Or(syncFailure, failure)
+	}
+	return newUnavailable("tenant %q was created again while node %d served the request", name, s.options.NodeID)
 }
 
 // convertRemoteFailure learns from the failure of a forwarded request, and returns the one for the client.

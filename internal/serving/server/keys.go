@@ -3,9 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"time"
-
-	"github.com/google/uuid"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -40,7 +37,7 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 	})
 	switch {
 	case !shouldForward(ctx, failure):
-		return response, failure
+		return response, s.convertLocalFailure(ctx, request.Tenant, failure)
 	case resolve:
 		// The local fence can still commit, so a refusal of the forwarded attempt is not the call's outcome.
 		response, forwardedFailure := forwardRequest(ctx, s, (*clientcore.Client).ForwardResolveKey, request)
@@ -52,10 +49,8 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 
 // findCreationTime returns the Unix nanoseconds of a key that is a UUIDv7, as the SDK's keys are, and otherwise 0.
 func findCreationTime(key []byte) int64 {
-	parsed, err := uuid.ParseBytes(key)
-	if err != nil || parsed.Version() != 7 {
-		return 0
+	if creationTime, ok := fairlogv1.FindKeyCreationTime(key); ok {
+		return creationTime.UnixNano()
 	}
-	seconds, _ := parsed.Time().UnixTime()
-	return min(seconds, maxUnixSeconds) * int64(time.Second)
+	return 0
 }

@@ -42,7 +42,11 @@ type page struct {
 	account       *gate.Account
 	reservedBytes int
 	isForwarded   bool
+	isArchived    bool
 }
+
+// readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
+type readMode struct{ isTailing, skipsArchive bool }
 
 func (p *page) release() {
 	if p.reservedBytes > 0 {
@@ -93,7 +97,8 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 	}
 	request.TenantId = tenant.Id
 	request.MaxBytes = limitReadBytes(request.MaxBytes)
-	return s.readPage(ctx, request, false)
+	result, failure := s.readPage(ctx, request, readMode{})
+	return result, s.convertLocalFailure(ctx, request.Tenant, failure)
 }
 
 func limitReadBytes(maxBytes uint32) uint32 {
@@ -103,13 +108,13 @@ func limitReadBytes(maxBytes uint32) uint32 {
 // readPage reads with the caller's part of the node's reads and response memory. The size of a
 // response is known only after the read, so one that does not fit is dropped, and read again once
 // its memory is reserved.
-func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool) (*page, *fairlogv1.Failure) {
+func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode) (*page, *fairlogv1.Failure) {
 	if failure := s.checkBareOffset(ctx, request.TenantId, request.LogEpoch, request.Offset); failure != nil {
 		return nil, failure
 	}
 	result := &page{account: getCaller(ctx).account}
 	for {
-		sizeBytes, failure := s.readLocally(ctx, request, tailing, result)
+		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
 		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
 			sizeBytes, failure = s.readFromLeader(ctx, request, result)
 		}
@@ -136,10 +141,10 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, t
 }
 
 // readLocally returns the memory of the engine's response, and puts it in target if it fits.
-func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest, tailing bool, target *page) (int, *fairlogv1.Failure) {
+func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
 	query := nodeapi.ReadRequest{
 		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
-		MaxBytes: int(request.MaxBytes), Tailing: tailing, Payer: target.account,
+		MaxBytes: int(request.MaxBytes), Tailing: mode.isTailing, SkipsArchive: mode.skipsArchive, Payer: target.account,
 	}
 	if request.Since != nil {
 		query.SinceTime = max(int64(request.Since.AsTime().Sub(time.Unix(0, 0))), 1) // Sub saturates.
@@ -156,7 +161,7 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	target.account.ChargeWork(time.Duration(max(min(sizeBytes, maxResponseBytes)-paidBytes, 0)) * gate.ByteWork)
 	if sizeBytes = min(sizeBytes, estimateAppendsMemory(result.Appends)); target.tryReserve(sizeBytes) {
 		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
-		target.TenantId, target.LogEpoch = query.TenantID, result.LogEpoch
+		target.TenantId, target.LogEpoch, target.isArchived = query.TenantID, result.LogEpoch, result.IsArchived
 	}
 	return sizeBytes, nil
 }

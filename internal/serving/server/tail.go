@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
@@ -37,18 +38,22 @@ type tailStream struct {
 	wakeup       chan struct{}
 	activeCount  atomic.Int64
 	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
+	archiveQueue archiveQueue
 
 	mutex sync.Mutex
 	ready []*tailPosition
 }
 
 type tailPosition struct {
-	name     string
-	tenantID uint64
-	logEpoch uint64
-	offset   uint64
-	isRemote bool               // Another node leads the tenant.
-	failure  *fairlogv1.Failure // Set if the tenant cannot be followed.
+	name       string
+	tenantID   uint64
+	logEpoch   uint64
+	offset     uint64
+	isRemote   bool // Another node leads the tenant.
+	isArchived bool // The next read goes through the archiveQueue.
+	// byName is the requested position until its first read, if that may resolve the name again.
+	byName  *fairlogv1.TailPosition
+	failure *fairlogv1.Failure // Set if the tenant cannot be followed.
 	// readBytes starts small and doubles while the client keeps up, so that a client that never
 	// reads holds little memory.
 	readBytes uint32
@@ -97,12 +102,21 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	var workers sync.WaitGroup
 	var once sync.Once
 	var result error
-	runWorker := func() {
-		err := stream.servePositions()
+	endStream := func(err error) {
 		once.Do(func() { result = err })
 		cancel()
 	}
-	for range min(positionCount/positionsPerWorker, maxTailWorkerCount) - 1 {
+	runWorker := func() { endStream(stream.servePositions()) }
+	workerCount := max(min(positionCount/positionsPerWorker, maxTailWorkerCount), 1)
+	stream.archiveQueue.maxWorkerCount, stream.archiveQueue.servePosition = workerCount, stream.servePosition
+	stream.archiveQueue.startWorker = func(serve func() error) {
+		workers.Go(func() {
+			if err := serve(); err != nil {
+				endStream(err)
+			}
+		})
+	}
+	for range workerCount - 1 {
 		workers.Go(runWorker)
 	}
 	runWorker()
@@ -177,6 +191,10 @@ func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID u
 		name: requested.Tenant, tenantID: tenantID, logEpoch: requested.LogEpoch, offset: requested.Offset,
 		failure: failure, readBytes: smallResponseBytes,
 	}
+	// checkBareOffset guards an offset against a reused name only if it has no epoch.
+	if requested.TenantId == 0 && (requested.Offset == 0 || requested.LogEpoch == 0) {
+		position.byName = requested
+	}
 	if failure != nil {
 		t.markReady(position)
 	} else {
@@ -198,7 +216,9 @@ func (t *tailStream) servePositions() error {
 		if failure := t.server.checkStream(t.caller); failure != nil {
 			return newStatusError(failure)
 		}
-		if position := t.takeReady(); position != nil {
+		if position := t.takeReady(); position != nil && position.isArchived {
+			t.archiveQueue.addPosition(position)
+		} else if position != nil {
 			if err := t.servePosition(position); err != nil {
 				return err
 			}
@@ -246,11 +266,12 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		MaxBytes: min(position.readBytes, t.maxBytes),
 	}
 	// The read that finds the log's identity is linearizable, so that a replaced leader cannot supply a deleted log.
-	result, failure := t.server.readPage(t.ctx, request, position.logEpoch != 0)
+	result, failure := t.server.readPage(t.ctx, request, readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived})
 	if failure != nil {
 		return t.handleFailure(position, failure)
 	}
 	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
+	position.isArchived, position.byName = result.isArchived, nil
 	isBehind := result.NextOffset < result.EndOffset
 	if len(result.Records) == 0 {
 		result.release()
@@ -274,7 +295,21 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 	if failure := t.server.checkToken(t.caller); failure != nil {
 		return newStatusError(failure)
 	}
-	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT
+	if err := t.ctx.Err(); err != nil {
+		return err
+	}
+	if failure == nodeapi.ArchiveSkipped {
+		position.isArchived = true
+		t.markReady(position)
+		return nil
+	}
+	if isTenantMissing(failure) && position.byName != nil { // The ID may have come from stale metadata.
+		go t.startAfterMetadataUpdate([]*fairlogv1.TailPosition{position.byName})
+		return nil
+	}
+	// A client would reopen the stream of all its tenants for one that this node still leads.
+	isStillLeader := failure.Reason == fairlogv1.Reason_UNAVAILABLE && failure.LeaderNodeId == t.server.options.NodeID
+	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT || isStillLeader
 	if isBusy || isMisrouted(failure) && t.caller.mayForward {
 		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay), func() { t.markReady(position) })
 		return nil

@@ -145,6 +145,9 @@ func convertEnvelope(request *fairlogv1.AppendRequest, converted *nodeapi.Append
 	if converted.FirstSentTime, failure = convertFirstSentTime(request.FirstSentTime); failure != nil {
 		return 0, failure
 	}
+	if converted.FirstSentTime == 0 {
+		converted.FirstSentTime = findCreationTime(converted.Key)
+	}
 	if len(request.Headers) > 0 {
 		for name, value := range request.Headers {
 			if !utf8.ValidString(name) || !utf8.ValidString(value) {
@@ -160,6 +163,7 @@ func convertEnvelope(request *fairlogv1.AppendRequest, converted *nodeapi.Append
 	converted.RequestID = request.RequestId
 	converted.HasExpectedOffset, converted.ExpectedOffset = request.ExpectedOffset != nil, request.GetExpectedOffset()
 	converted.LogEpoch = request.LogEpoch
+	converted.AfterLogEpoch, converted.AfterOffset = request.AfterLogEpoch, request.AfterOffset
 	converted.FenceToken = request.FenceToken
 	converted.Timeout = time.Duration(request.TimeoutMs) * time.Millisecond
 	return headerBytes, nil
