@@ -77,15 +77,19 @@ type Service struct {
 	config      Config
 	groups      []*Group // Sorted by ID.
 	isRepairing bool
+
+	isRelocating   bool          // See relocateStagedChunks.
+	nextRelocation time.Duration // No relocation starts earlier.
 }
 
 // NewService returns a Service without groups.
 func NewService(config Config) *Service { return &Service{config: config} }
 
-// Tick starts the waiting snapshots and repairs that the node has room for.
+// Tick starts the waiting snapshots and repairs that the node has room for, and moves old staged chunks.
 func (s *Service) Tick() {
 	s.startSnapshotCopies()
 	s.startNextRepair()
+	s.relocateStagedChunks()
 }
 
 // Group is the snapshots of one Member.

@@ -30,10 +30,9 @@ func (s *incomingSnapshot) copyChunks(chunks []*groupstate.Chunk) {
 			return
 		}
 		for _, chunk := range requested {
-			location := g.Host.AppendCopiedData(response.Data[:chunk.Length])
+			*chunk = g.appendChunk(response.Data[:chunk.Length])
 			response.Data = response.Data[chunk.Length:]
-			chunk.Record, chunk.Offset = location, location.Length-chunk.Length
-			s.chunkPosition = cmp.Or(s.chunkPosition, location.Position)
+			s.chunkPosition = cmp.Or(s.chunkPosition, chunk.Record.Position)
 		}
 		g.Store.WAL.FlushAndNotify(func() { s.copyChunks(chunks[len(requested):]) })
 	})

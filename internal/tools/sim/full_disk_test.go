@@ -52,3 +52,22 @@ func TestLowSpaceDoesNotCountArchivedBytes(t *testing.T) {
 		s.bucket.isDown = false
 	})
 }
+
+func TestStagedChunksDoNotPinTheWAL(t *testing.T) {
+	runTwoGroupScript(t, func(s *script) {
+		other := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+		upload := s.submit(route{machine: s.a, timeout: time.Hour}, s.newWrite(s.tenant, 8, 64<<10), attemptOptions{chunkInterval: 5 * time.Second})
+		s.waitFor("a staged chunk", s.c.process.engine.GetGroupState(scriptGroupID).HasStagedChunks)
+		for range 16 {
+			s.store(s.newWrite(other, 20, 60000))
+			s.advance(500 * time.Millisecond)
+		}
+		s.advance(3 * time.Second)
+		log := s.c.process.store.WAL
+		actual, limit := log.GetEndPosition()-s.c.process.engine.GetGroupState(scriptGroupID).LimitToStaged(log.GetEndPosition()), 5*log.GetSegmentBytes()
+		s.assertTrue(actual > 0 && actual <= limit, "staged chunks pin %d bytes of the WAL, expected 1 to %d", actual, limit)
+		s.c.process.crash(false)
+		s.advance(40 * time.Second)
+		upload.expectSuccess()
+	})
+}

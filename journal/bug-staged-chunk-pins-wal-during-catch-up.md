@@ -1,0 +1,16 @@
+# A staged chunk pinned the whole WAL during a catch-up
+
+**Found by** a model that tested limits.
+
+**Symptom.** A node that was killed during an import reclaimed no WAL while it awaited that group's snapshot. Other groups filled its disk, which stopped the
+snapshot for good.
+
+**Cause.** No segment from the oldest staged chunk on is reclaimed, and only an applied entry or an installed snapshot releases a chunk.
+
+**Fix.** Old chunks are copied to the WAL's end (`logcopy/staged_chunks.go`), as a snapshot's chunks are, so the format is unchanged. This covers any replica
+that applies nothing, and slow uploads. Dropping the chunks when a snapshot is offered would be wrong, because the replica can return to a replay. Retaining
+only their segments would not help against many slow uploads, which touch all segments.
+
+**Tests.** `TestStagedChunksDoNotPinTheWAL`, which also publishes the moved chunks after a crash.
+
+**Cost.** Up to about half of the WAL's writes again while very slow uploads run, and twice that while space is low.
