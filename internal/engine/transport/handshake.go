@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/tlshost"
 )
 
 const (
@@ -145,7 +146,10 @@ func wrapInTLS(socket net.Conn, options *Options, target *dialTarget) *tlsStream
 		return newTLSStream(socket, tls.Server, options.ServerTLS)
 	case target != nil && options.ClientTLS != nil:
 		config := options.ClientTLS
-		if config.ServerName == "" {
+		// An advertised address is that of a node whose configured one is unknown or out of date.
+		if isConfigured := target.nodeID == 0 || target.nodeAddress != ""; isConfigured {
+			config = tlshost.BindHost(config, target.hostName)
+		} else if config.ServerName == "" {
 			config = config.Clone()
 			config.ServerName = target.hostName
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"math/big"
 	"math/rand/v2"
@@ -212,6 +213,11 @@ func TestSeedsAreDialedWhileAPeerDoesNotAnswerAtItsAddress(t *testing.T) {
 
 func TestHandshakeFailureNamesItsCause(t *testing.T) {
 	withTLS := newTLSModifier(t)
+	withOwnVerification := func(o *Options) {
+		withTLS(o)
+		o.ClientTLS.InsecureSkipVerify = true
+		o.ClientTLS.VerifyConnection = func(state tls.ConnectionState) error { return fmt.Errorf("dialed host is %s", state.ServerName) }
+	}
 	for name, test := range map[string]struct {
 		dialer, acceptor       func(*Options)
 		dialerLog, acceptorLog string
@@ -222,6 +228,7 @@ func TestHandshakeFailureNamesItsCause(t *testing.T) {
 		"dialer without TLS":   {keepOptions, withTLS, "hello", "does not look like a TLS handshake"},
 		"acceptor without TLS": {withTLS, keepOptions, "TLS handshake", "the peer uses TLS"},
 		"authority":            {withTLS, newTLSModifier(t), "unknown authority", "TLS handshake"},
+		"IP address":           {withOwnVerification, withTLS, "dialed host is 127.0.0.1", "TLS handshake"},
 		"client certificate": {
 			withTLS, func(o *Options) { withTLS(o); o.ServerTLS.ClientAuth = tls.NoClientCert }, "connecting to a peer failed", "no TLS certificate",
 		},

@@ -136,8 +136,7 @@ func (s *Store) GetPeerServerConfig() *tls.Config {
 }
 
 // GetPeerClientConfig returns the configuration with which a node dials other nodes. It checks a
-// dialed DNS name against the certificate. crypto/tls does not report a dialed IP address, so there
-// any certificate of the cluster's authority passes.
+// dialed DNS name against the certificate, and after tlshost.BindHost also a dialed IP address.
 func (s *Store) GetPeerClientConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,

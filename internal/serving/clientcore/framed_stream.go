@@ -9,6 +9,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/tlshost"
 	"github.com/hollowmere/fairlog/internal/serving/framed"
 )
 
@@ -42,11 +43,9 @@ func (c *Client) openFramedStream(ctx context.Context, address, token string) (*
 	stopClosing := context.AfterFunc(ctx, func() { _ = plain.Close() })
 	socket := plain
 	if c.config.TLS != nil {
-		config := c.config.TLS.Clone()
+		host, _, _ := net.SplitHostPort(address)
+		config := tlshost.BindHost(c.config.TLS, host)
 		config.NextProtos = []string{"h2"} // The port requires it.
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(address)
-		}
 		socket = tls.Client(plain, config)
 	}
 	stream := &framedStream{

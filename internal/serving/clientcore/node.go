@@ -3,6 +3,7 @@ package clientcore
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/tlshost"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
@@ -139,7 +141,11 @@ func (n *node) closeConnection(lane lane) {
 func (c *Client) getDialOptions(node *node, lane lane) []grpc.DialOption {
 	transportCredentials := insecure.NewCredentials()
 	if c.config.TLS != nil {
-		transportCredentials = credentials.NewTLS(c.config.TLS)
+		config := c.config.TLS
+		if host, _, err := net.SplitHostPort(node.address); err == nil && config.InsecureSkipVerify {
+			config = tlshost.BindHost(config, host)
+		}
+		transportCredentials = credentials.NewTLS(config)
 	}
 	var options []grpc.DialOption
 	if lane == laneMain {

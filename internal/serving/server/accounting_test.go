@@ -291,8 +291,8 @@ func TestCallsWithoutAValidTokenAreChargedToTheAnonymousAccount(t *testing.T) {
 func TestDuplicatesOnASharedStreamDelayOnlyTheirTenant(t *testing.T) {
 	f := startFixture(t)
 	stream := must(f.leader.log.AppendStream(f.admin))
+	f.expectCharge("a stored append", gate.EngineWork, func() { sendBatch(stream, newAppend("alpha", "key", "x")) })
 	f.getLeaderAccount("alpha").ChargeWork(24 * time.Hour)
-	sendBatch(stream, newAppend("alpha", "key", "x"))
 	f.expectCharge("a duplicate", gate.UnstoredWork, func() { sendBatch(stream, newAppend("alpha", "key", "x")) })
 	delayed, other := newAppend("alpha", "key", "x"), newAppend("beta", "key", "x")
 	delayed.RequestId, other.RequestId = 1, 2

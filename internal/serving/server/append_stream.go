@@ -90,10 +90,13 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 
 // releaseMemory ends the use of a.
 func (a *streamAppend) releaseMemory(now time.Duration) {
-	// A client paces the retries after a transient failure, and admission paces what is stored.
-	isFinalRefusal := a.result.Failure != nil && !clientcore.IsTransient(a.result.Failure.Reason)
-	if (isFinalRefusal || a.result.Duplicate) && a.stream.caller.account.IsShared() {
-		a.tenant.account.ChargeSharedStreamWork(gate.UnstoredWork + time.Duration(a.costBytes)*gate.ByteWork)
+	// On a stream for all tenants, each pays as on its own. A client paces the retries after a transient failure.
+	if failure := a.result.Failure; a.stream.caller.account.IsShared() && (failure == nil || !clientcore.IsTransient(failure.Reason)) {
+		work := gate.AppendWork + gate.EngineWork
+		if failure != nil || a.result.Duplicate {
+			work = gate.UnstoredWork
+		}
+		a.tenant.account.ChargeSharedStreamWork(work + time.Duration(a.costBytes)*gate.ByteWork)
 	}
 	a.Finish(a.result.Failure, now)
 	a.message.release()
