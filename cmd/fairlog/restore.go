@@ -20,25 +20,26 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore [TENANT...]",
 		Short: "Restore all tenants of an archive, or the named ones, into this cluster",
 		Long: `Restore reads the bucket, and creates each tenant with its records, offsets, commit times, keys,
-fences and settings. A tenant serves as soon as it is complete. Repeat an interrupted restore to continue it.`,
+fences and settings. A tenant serves as soon as it is complete. Repeat an interrupted restore to continue it.
+A tenant that was restored from an older state of the archive is reported as an error, and stays as it is.`,
 		Example: `  fairlog restore --archive-url s3://ledger-archive/production
   fairlog restore payments --archive-url file:///mnt/archive`,
 	}
 	address := command.Flags().String("archive-url", "", "the --archive-url of the cluster that wrote the archive (required)")
 	archiveID := command.Flags().String("archive-id", "", "the archive to use, if several clusters have written to that URL")
-	isBeforeRecovery := command.Flags().Bool("before-recovery", false,
-		"restore the tenants as they were before 'node recover' discarded records")
+	recoveryCount := command.Flags().Count("before-recovery",
+		"restore the tenants as they were before 'node recover' last discarded archived records; =2 selects the recovery before that")
 	_ = command.MarkFlagRequired("archive-url")
 	command.RunE = runWithClient(func(connection *client.Client, names []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
+		if *recoveryCount < 0 {
+			return newUsageError("--before-recovery is %d, expected at least 0", *recoveryCount)
+		}
 		bucket, err := objectstore.Open(*address)
 		if err != nil {
 			return newUsageError("--archive-url: %w", err)
 		}
-		source, err := restore.OpenSource(bucket, *archiveID, names)
-		if err == nil && *isBeforeRecovery {
-			err = source.SelectPreviousEpochs()
-		}
+		source, err := restore.OpenSource(bucket, restore.Selection{ArchiveID: *archiveID, Names: names, RecoveryCount: *recoveryCount})
 		if err != nil {
 			return err
 		}

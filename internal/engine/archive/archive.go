@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"unsafe"
 
@@ -58,16 +59,20 @@ var (
 
 // Archive is the objects of one cluster. It is safe for concurrent use.
 type Archive struct {
-	bucket    objectstore.Bucket
+	bucket    objectstore.Bucket // Requires the marker.
 	root      string
 	manifests *lru.Cache[string, *archivepb.Manifest] // Of segments.
 }
 
 // Open returns the archive with id, which caches cachedManifestCount manifests. It does not access bucket.
+// Its methods fail with objectstore.ErrMarkerMissing while bucket lacks the archive.
 func Open(bucket objectstore.Bucket, id string, cachedManifestCount int) *Archive {
 	manifests, _ := lru.New[string, *archivepb.Manifest](max(cachedManifestCount, 1))
-	return &Archive{bucket: bucket, root: id + "/", manifests: manifests}
+	return &Archive{bucket: objectstore.RequireMarker(bucket, id+"/"+markerName), root: id + "/", manifests: manifests}
 }
+
+// GetID returns the archive's ID.
+func (a *Archive) GetID() string { return strings.TrimSuffix(a.root, "/") }
 
 func newCorruptError(name, format string, arguments ...any) error {
 	return fmt.Errorf("%w: object %s %s", ErrCorrupt, name, fmt.Sprintf(format, arguments...))

@@ -44,7 +44,7 @@ func buildPart(t *testing.T, start logstore.Boundary) (*Builder, *archivepb.Part
 
 func putChain(t *testing.T, bucket objectstore.Bucket, segmentCount uint64) (chain Chain, end logstore.Boundary) {
 	chain = Chain{Archive: Open(bucket, testArchiveID, 1), TenantID: testTenant.Id}
-	requireNoError(t, chain.Archive.Create())
+	requireNoError(t, Create(bucket, testArchiveID))
 	for sequence := range segmentCount {
 		builder, part, nextEnd := buildPart(t, end)
 		id := groupstate.SegmentID{LogEpoch: 1, Sequence: sequence + 1}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
@@ -14,6 +15,7 @@ const (
 	// markerName is the object by which a node recognizes the bucket of its cluster.
 	markerName        = "marker"
 	catalogsDirectory = "catalogs/"
+	lostDirectory     = "lost/"
 )
 
 var rootPattern = regexp.MustCompile(`^[0-9a-f]{16}/$`)
@@ -32,29 +34,43 @@ func ListIDs(bucket objectstore.Bucket) (ids []string, err error) {
 	return ids, err
 }
 
-// Create stores the archive's first object.
-func (a *Archive) Create() error {
-	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: markerName})
+// Create stores the first object of the archive with id.
+func Create(bucket objectstore.Bucket, id string) error {
+	unmarked := &Archive{bucket: bucket, root: id + "/"}
+	_, err := unmarked.PutObject(new(Builder), &archivepb.Manifest{Name: markerName})
 	return err
 }
 
 // CheckCreated returns nil if the bucket answers and has the archive.
 func (a *Archive) CheckCreated() error {
 	_, err := a.ReadManifest(markerName)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return fmt.Errorf("the bucket lacks the cluster's archive, so --archive-url differs between nodes or has changed: %s",
-			err.Error())
-	}
 	return err
+}
+
+// GetCatalogName returns the name of an upload of the catalog of metadataVersion. A newer catalog has a lower name.
+func GetCatalogName(metadataVersion, nonce uint64) string {
+	return fmt.Sprintf("%s%016x-%016x", catalogsDirectory, ^metadataVersion, nonce)
 }
 
 // PutCatalog stores catalog, and returns the names of the catalogs that existed before.
 func (a *Archive) PutCatalog(catalog *archivepb.Catalog, nonce uint64) (earlierNames []string, err error) {
 	if earlierNames, err = a.listDirectory(catalogsDirectory); err == nil {
-		name := fmt.Sprintf("%s%016x-%016x", catalogsDirectory, ^catalog.MetadataVersion, nonce)
-		_, err = a.PutObject(new(Builder), &archivepb.Manifest{Name: name, Catalog: catalog})
+		_, err = a.PutObject(new(Builder), &archivepb.Manifest{Name: GetCatalogName(catalog.MetadataVersion, nonce), Catalog: catalog})
 	}
 	return earlierNames, err
+}
+
+// FindCatalogVersion returns the metadata version of the newest catalog, or 0 if there is none.
+func (a *Archive) FindCatalogVersion() (uint64, error) {
+	names, err := a.bucket.List(a.root+catalogsDirectory, "", 1)
+	if len(names) == 0 {
+		return 0, err
+	}
+	var complement uint64
+	if _, err := fmt.Sscanf(names[0], "%016x-", &complement); err != nil {
+		return 0, newCorruptError(catalogsDirectory+names[0], "is not named like a catalog")
+	}
+	return ^complement, nil
 }
 
 // ReadCatalog returns the newest catalog, or nil if there is none.
@@ -70,4 +86,44 @@ func (a *Archive) ReadCatalog() (*archivepb.Catalog, error) {
 		}
 		missingName = names[0]
 	}
+}
+
+// SaveLostTenants precedes the deletion of a catalog. It copies the tenants that are neither known nor marked as
+// deleted: a recovery of the metadata has lost them, and a restore needs their entries.
+func (a *Archive) SaveLostTenants(catalogName string, isKnown func(tenantID uint64) bool) error {
+	manifest, err := a.ReadManifest(catalogName)
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var lost []*metadatapb.Tenant
+	for _, tenant := range manifest.Catalog.GetTenants() {
+		if isKnown(tenant.Id) {
+			continue
+		}
+		if isDeleted, err := a.IsMarkedDeleted(tenant.Id); err != nil {
+			return err
+		} else if !isDeleted {
+			lost = append(lost, tenant)
+		}
+	}
+	if len(lost) > 0 {
+		manifest.Name, manifest.Catalog.Tenants = lostDirectory+strings.TrimPrefix(catalogName, catalogsDirectory), lost
+		_, err = a.PutObject(new(Builder), manifest)
+	}
+	return err
+}
+
+// ReadLostCatalogs returns the results of SaveLostTenants, newest first.
+func (a *Archive) ReadLostCatalogs() (catalogs []*archivepb.Catalog, err error) {
+	names, err := a.listDirectory(lostDirectory)
+	for _, name := range names {
+		manifest, err := a.ReadManifest(name)
+		if err != nil {
+			return nil, err
+		}
+		catalogs = append(catalogs, manifest.Catalog)
+	}
+	return catalogs, err
 }

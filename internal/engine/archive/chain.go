@@ -142,10 +142,7 @@ func (c Chain) PutSegment(
 		}
 	}
 	manifest.Links = append(manifest.Links, added)
-	if sizeBytes, err = c.Archive.PutObject(b, manifest); err != nil {
-		return 0, err
-	}
-	return sizeBytes, c.Archive.CheckCreated() // A directory also accepts objects after its filesystem has been unmounted.
+	return c.Archive.PutObject(b, manifest)
 }
 
 // findFirstNeeded returns the first segment that may have a record or a key which log retains.
@@ -157,13 +154,10 @@ func isNeeded(link *archivepb.Link, log *groupstate.Log) bool {
 	return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.KeyHorizon
 }
 
-// DeleteExpired deletes the segments whose records are trimmed and whose keys have expired.
-func (c Chain) DeleteExpired() error {
-	head, err := c.Archive.loadSegment(c.getName(c.Head))
-	if err != nil {
-		return err
-	}
-	first, err := c.findFirstNeeded(head.DecodeLog())
+// DeleteExpired deletes the segments whose records are trimmed and whose keys have expired, according to the committed
+// progress of the chain. The head can have a later trim, which a restore ignores until its keys have followed.
+func (c Chain) DeleteExpired(chained groupstate.Progress) error {
+	first, err := c.findFirstNeeded(&groupstate.Log{Start: logstore.Boundary{Offset: chained.StartOffset}, KeyHorizon: chained.KeyHorizon})
 	if err != nil || first.getLink().Sequence == 1 {
 		return err
 	}
@@ -172,7 +166,8 @@ func (c Chain) DeleteExpired() error {
 }
 
 // findHeads returns the segments of tenant with the highest sequence number, from the least to the most complete.
-// An entry names at most one of them, but each has only committed data, and all continue the same chain.
+// It skips those with an unfinished trim. An entry names at most one of them,
+// but each has only committed data, and all continue the same chain.
 func (a *Archive) findHeads(tenant *metadatapb.Tenant) (heads []segment, err error) {
 	directory, headPrefix := getTenantDirectory(tenant.Id), ""
 	for names, err := range objectstore.IteratePages(a.bucket, a.root+directory, "") {
@@ -188,7 +183,7 @@ func (a *Archive) findHeads(tenant *metadatapb.Tenant) (heads []segment, err err
 			if err != nil {
 				return nil, err
 			}
-			if !candidate.IsDiscarded(tenant) {
+			if !candidate.IsDiscarded(tenant) && !candidate.hasUnfinishedTrim() {
 				heads, headPrefix = append(heads, candidate), prefix
 				slices.SortStableFunc(heads, func(a, b segment) int { return compareParts(a.Part, b.Part) })
 			}
@@ -197,11 +192,11 @@ func (a *Archive) findHeads(tenant *metadatapb.Tenant) (heads []segment, err err
 	return heads, nil
 }
 
-// FindChained returns what the segments of tenant in the bucket are known to hold.
-func (a *Archive) FindChained(tenant *metadatapb.Tenant) (groupstate.Progress, error) {
+// FindHead returns the part of the most complete of those segments, or the zero value.
+func (a *Archive) FindHead(tenant *metadatapb.Tenant) (Part, error) {
 	heads, err := a.findHeads(tenant)
 	if len(heads) == 0 {
-		return groupstate.Progress{}, err
+		return Part{}, err
 	}
-	return heads[len(heads)-1].GetProgress(), nil
+	return heads[len(heads)-1].Part, nil
 }

@@ -11,11 +11,8 @@ import (
 // tenant has no segment. It verifies the head, which no committed entry may have named.
 func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, error) {
 	heads, err := a.findHeads(tenant)
-	if err != nil {
-		return nil, err
-	}
 	if len(heads) == 0 {
-		return nil, a.CheckCreated() // An unmounted directory has no segments either.
+		return nil, err
 	}
 	head := heads[len(heads)-1]
 	if _, err := a.readKeys(head); err != nil {
@@ -23,7 +20,7 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 	}
 	var merged History
 	for _, candidate := range heads { // Segments can have expired by the trim and the key horizon of any of them.
-		merged.includePart(candidate.Part)
+		merged.includePart(candidate.Part, true)
 	}
 	log, link := merged.Log, head.getLink()
 	log.TenantID = tenant.Id

@@ -11,16 +11,29 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
-// A tenant's segments are deleted only if an object marks it as deleted. Its absence from the metadata does not
-// suffice: a recovery of the metadata can lose a tenant, whose segments are then all that is left of it.
+// A tenant's segments and parts in packs are deleted only if an object marks it as deleted. Its absence from the metadata
+// does not suffice: a recovery of the metadata can lose a tenant, whose objects are then all that is left of it.
 
 func getDeletionName(tenantID uint64) string { return fmt.Sprintf("deleted/%d", tenantID) }
 
-// MarkDeleted lets EraseDeleted delete the segments of a tenant, also those that arrive later.
+// MarkDeleted permits the deletion of a tenant's objects, also of those that arrive later. The newest catalog must
+// lack the tenant.
 func (a *Archive) MarkDeleted(tenantID uint64) error {
 	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: getDeletionName(tenantID)})
 	return err
 }
+
+// IsMarkedDeleted reports whether the object of MarkDeleted exists, with any content.
+func (a *Archive) IsMarkedDeleted(tenantID uint64) (bool, error) {
+	_, err := a.bucket.GetSuffix(a.root+getDeletionName(tenantID), 1)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// AbortUploads removes what interrupted uploads have left in the bucket.
+func (a *Archive) AbortUploads() error { return a.bucket.AbortUploads() }
 
 // EraseDeleted deletes the segments of the marked tenants. It skips those for which exists is true.
 func (a *Archive) EraseDeleted(exists func(tenantID uint64) bool) error {
@@ -30,12 +43,26 @@ func (a *Archive) EraseDeleted(exists func(tenantID uint64) bool) error {
 		if err != nil || exists(tenantID) {
 			continue
 		}
-		if _, err = a.ReadManifest(getDeletionName(tenantID)); err == nil {
-			err = objectstore.DeleteAfter(a.bucket, a.root+getTenantDirectory(tenantID), "")
+		isDeleted, err := a.IsMarkedDeleted(tenantID)
+		if isDeleted {
+			err = a.eraseSegments(tenantID)
 		}
-		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		if err != nil {
 			return err
 		}
+	}
+	return err
+}
+
+// eraseSegments verifies the deletion, because an empty response of S3 passes for a successful one.
+func (a *Archive) eraseSegments(tenantID uint64) error {
+	directory := a.root + getTenantDirectory(tenantID)
+	if err := objectstore.DeleteAfter(a.bucket, directory, ""); err != nil {
+		return err
+	}
+	names, err := a.bucket.List(directory, "", 1)
+	if len(names) > 0 {
+		return fmt.Errorf("object %s%s exists after the deletion of tenant %d's segments", directory, names[0], tenantID)
 	}
 	return err
 }

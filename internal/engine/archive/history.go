@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
 // History is all that the bucket holds of one tenant.
@@ -20,7 +22,8 @@ type History struct {
 
 	tenant *metadatapb.Tenant
 	chain  Chain
-	packed []Part // What follows the chain, in order.
+	head   segment // The zero value if there is none.
+	packed []Part  // What follows the chain, in order.
 }
 
 // FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
@@ -31,20 +34,27 @@ func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*Histor
 		return nil, err
 	}
 	h := &History{tenant: tenant, chain: Chain{Archive: a, TenantID: tenant.Id}, packed: slices.Clone(packed)}
-	var head Part
+	var head segment
 	var lastKeyTime int64
 	for _, candidate := range heads { // One can have more appends, and another more keys.
-		if head.Part != nil {
-			h.packed = append(h.packed, head)
+		if head.Part.Part != nil {
+			h.packed = append(h.packed, head.Part)
 		}
-		head, h.chain.Head, lastKeyTime = candidate.Part, getSegmentID(candidate.getLink()), candidate.getLink().LastTime
+		head, h.chain.Head, lastKeyTime = candidate, getSegmentID(candidate.getLink()), candidate.getLink().LastTime
+		h.includePart(candidate.Part, true) // Segments can have expired by the trim and the key horizon of any of them.
 	}
-	h.packed = slices.DeleteFunc(h.packed, func(part Part) bool {
-		return part.IsDiscarded(tenant) || head.GetLogEpoch() >= part.LogEpoch && head.GetProgress().Covers(part.DecodeLog())
-	})
-	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
-	h.includePart(head)
+	h.head = head
+	h.packed = slices.DeleteFunc(h.packed, func(part Part) bool { return part.IsDiscarded(tenant) || head.Covers(part) })
+	lastEpoch := head.GetLogEpoch()
 	for _, part := range h.packed {
+		lastEpoch = max(lastEpoch, part.LogEpoch)
+	}
+	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
+	var included []Part
+	for _, part := range h.packed {
+		if part.hasUnfinishedTrim() {
+			continue
+		}
 		hasGap := part.PreviousOffset > h.Log.EndOffset
 		if hasGap && part.LogEpoch < metadata.GetLogEpoch(tenant) { // A discarded segment has replaced the packs before it.
 			continue
@@ -53,16 +63,26 @@ func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*Histor
 			return nil, newCorruptError(part.ObjectName, "continues tenant %q at offset %d, but the earlier objects end at offset %d",
 				tenant.Name, part.PreviousOffset, h.Log.EndOffset)
 		}
-		h.includePart(part)
-		lastKeyTime = max(lastKeyTime, part.LastKeyTime)
+		// A recovery can undo a trim, and a part of a later epoch has each trim that is left.
+		skipsAppends := part.EndOffset > h.Log.EndOffset && part.DecodeLog().Start.Offset > h.Log.EndOffset
+		h.includePart(part, part.LogEpoch == lastEpoch || skipsAppends)
+		included, lastKeyTime = append(included, part), max(lastKeyTime, part.LastKeyTime)
+	}
+	for _, part := range h.packed { // The later part that finishes a trim has only the rest of its keys.
+		if part.hasUnfinishedTrim() && part.DecodeLog().Start.Offset <= h.Log.EndOffset {
+			included, lastKeyTime = append(included, part), max(lastKeyTime, part.LastKeyTime)
+		}
 	}
 	// An export can have fences that are newer than its part. Later commit times must exceed theirs.
-	h.Log.EndOffset, h.Log.LastTime = max(h.Log.EndOffset, h.Log.Start.Offset), max(h.Log.LastTime, lastKeyTime)
+	h.packed, h.Log.LastTime = included, max(h.Log.LastTime, lastKeyTime)
 	return h, nil
 }
 
-func (h *History) includePart(part Part) {
+func (h *History) includePart(part Part, appliesTrim bool) {
 	log := part.DecodeLog()
+	if !appliesTrim {
+		log.Start, log.KeyHorizon = h.Log.Start, min(log.KeyHorizon, h.Log.KeyHorizon)
+	}
 	if log.LastTime >= h.Log.LastTime && log.KeyHorizon >= h.Log.KeyHorizon {
 		h.Ages = part.GetAges()
 	}
@@ -71,6 +91,34 @@ func (h *History) includePart(part Part) {
 		FirstTime: cmp.Or(log.FirstTime, h.Log.FirstTime), LastTime: max(h.Log.LastTime, log.LastTime),
 		KeyHorizon: max(h.Log.KeyHorizon, log.KeyHorizon),
 	}
+}
+
+// HasRestoredLog reports whether h has the records and keys that a restore gave the tenant, if one created it.
+// The catalog lists such a tenant before they are uploaded.
+func (h *History) HasRestoredLog() (bool, error) {
+	restored := metadata.GetRestoredLog(h.tenant)
+	if restored == nil {
+		return !metadata.IsRestoring(h.tenant), nil
+	}
+	epoch := h.tenant.Origin.LogEpoch
+	endOffset := min(restored.EndOffset, metadata.GetEpochEndOffset(h.tenant, epoch))
+	hasKeys := endOffset > 0 || restored.LastTime > 0 && epoch == metadata.GetLogEpoch(h.tenant)
+	if h.Log.EndOffset < endOffset || !hasKeys || slices.ContainsFunc(h.packed, Part.hasAllKeys) {
+		return h.Log.EndOffset >= endOffset, nil
+	}
+	for current := h.head; current.Part.Part != nil; {
+		if !current.LacksKeys || len(current.links) == 1 {
+			return current.hasAllKeys(), nil
+		}
+		var err error
+		if current, err = h.chain.Archive.loadSegment(h.chain.getName(getSegmentID(current.links[len(current.links)-2]))); err != nil {
+			if errors.Is(err, objectstore.ErrNotFound) { // A segment expires only after one that had all keys.
+				return true, nil
+			}
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 // iterateParts yields the parts in order. It ends after an error.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -41,6 +42,20 @@ func (p Part) GetProgress() groupstate.Progress {
 	}
 }
 
+// Covers reports whether a chain that ends with p, which may be the zero value, has all of other.
+func (p Part) Covers(other Part) bool {
+	return p.GetLogEpoch() >= other.LogEpoch && p.GetProgress().Covers(other.DecodeLog())
+}
+
+// hasUnfinishedTrim reports whether p starts the log above appends that were never uploaded, and lacks some of their keys.
+// A log with that start would store their retries again.
+func (p Part) hasUnfinishedTrim() bool {
+	return p.LacksKeys && p.DecodeLog().Start.Offset > p.EndOffset
+}
+
+// hasAllKeys reports whether p and the parts before it have every key of its log.
+func (p Part) hasAllKeys() bool { return !p.LacksKeys && p.DecodeLog().Phase != groupstate.Importing }
+
 // IsDiscarded reports whether a recovery of tenant has discarded records that p describes, or p is of a later epoch.
 func (p Part) IsDiscarded(tenant *metadatapb.Tenant) bool {
 	endOffset := max(p.EndOffset, p.DecodeLog().Start.Offset)
@@ -70,6 +85,13 @@ func getPackDirectory(groupID uint32) string { return fmt.Sprintf("%s%d/", packs
 // GetPackName returns the name of a pack that the leader of a group uploads in term.
 func GetPackName(groupID uint32, term, nonce uint64) string {
 	return fmt.Sprintf("%s%d-%016x", getPackDirectory(groupID), term, nonce)
+}
+
+// MayBeInPack reports whether the pack with name can have a part of tenant. A tenant that has never moved has the log
+// ID that was allocated after its own.
+func MayBeInPack(tenant *metadatapb.Tenant, name string) bool {
+	hasMoved := tenant.LogId != tenant.Id+1 || tenant.TargetGroupId != 0
+	return hasMoved || strings.HasPrefix(name, getPackDirectory(tenant.GroupId))
 }
 
 // listDirectory returns the names of a directory's entries within the archive.

@@ -29,7 +29,8 @@ func (g *Group) expireLogs(logIDs []uint64) {
 			continue
 		}
 		state := t.log.GetArchive()
-		s.runJob(archive.Chain{Archive: s.archive, TenantID: t.log.TenantID, Head: state.Head}.DeleteExpired, func(err error) {
+		chain := archive.Chain{Archive: s.archive, TenantID: t.log.TenantID, Head: state.Head}
+		s.runJob(func() error { return chain.DeleteExpired(state.Chained) }, func(err error) {
 			if err == nil {
 				t.expired = state.Chained
 			}

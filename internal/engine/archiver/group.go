@@ -35,10 +35,10 @@ type Group struct {
 	termNumber uint64
 	term       Term
 	state      *groupstate.State // Applied.
+	startedAt  time.Duration
 	hasEnded   bool
 
 	trackers     map[uint64]*tracker // By log ID.
-	scannedAt    int64               // The elapsed clock at the last scan, or 0.
 	nextScanAt   time.Duration
 	nextRoundAt  time.Duration
 	nextExpiryAt time.Duration
@@ -89,8 +89,8 @@ type tracker struct {
 // StartGroup begins to archive a group, whose leader this node is in termNumber.
 func (s *Service) StartGroup(groupID uint32, termNumber uint64, term Term, state *groupstate.State) *Group {
 	g := &Group{service: s, id: groupID, termNumber: termNumber, term: term, state: state, trackers: map[uint64]*tracker{}}
-	if groupID == metadata.GroupID {
-		g.coordinator = &coordinator{Service: s, group: g, currentAt: s.config.Loop.Now()}
+	if g.startedAt = s.config.Loop.Now(); groupID == metadata.GroupID {
+		g.coordinator = &coordinator{Service: s, group: g}
 	}
 	s.groups = append(s.groups, g)
 	return g
@@ -120,7 +120,7 @@ func (g *Group) Tick(now time.Duration) {
 		g.nextRoundAt = now + eventloop.AddJitter(s.config.Random, s.config.Interval/roundsPerInterval)
 	}
 	g.scanLogs(isRound)
-	if isRound && s.isAvailable {
+	if isRound && s.acceptsLogs() {
 		g.collectPacks(now)
 		g.deleteExpiredSegments(now)
 	}
@@ -138,13 +138,13 @@ func (g *Group) scanLogs(isRound bool) {
 	for _, logID := range g.state.ListLogIDs() {
 		t := g.trackers[logID]
 		if t == nil {
-			t = &tracker{logID: logID, log: g.state.Logs[logID], coveredAt: [kindCount]int64{g.scannedAt, g.scannedAt}}
+			t = &tracker{logID: logID, log: g.state.Logs[logID]}
 			g.trackers[logID], t.scannedByte = t, t.log.EndByte
 		}
 		s.uploads.rate.appendedBytes += t.log.EndByte - max(t.scannedByte, t.log.Start.Byte)
 		t.scannedByte = t.log.EndByte
 		for kind := range kindCount {
-			if !t.hasPending(kind) {
+			if t.log.Phase != groupstate.Importing && kind.getProgress(t.log).Covers(t.log) { // An import can bring changes of any age.
 				t.coveredAt[kind] = elapsed
 			}
 		}
@@ -159,7 +159,6 @@ func (g *Group) scanLogs(isRound bool) {
 		}
 	}
 	s.uploads.addRequest(g, kindPack, packed...)
-	g.scannedAt = elapsed
 }
 
 // hasPending reports whether the objects of kind lack a change of an active log.
@@ -192,9 +191,17 @@ func (s *Service) fillsSegment(t *tracker) bool {
 	return kindSegment.estimatePendingBytes(t.log) >= s.getObjectBytes()
 }
 
+// lacksEpoch reports whether the head of a log's chain is from before a recovery. Until a segment follows, a restore
+// takes the objects of that epoch, which can have a trim that the recovery has undone.
+func (g *Group) lacksEpoch(t *tracker) bool {
+	head := t.log.GetArchive().Head
+	return t.log.Phase == groupstate.Active && head.Sequence != 0 &&
+		head.LogEpoch < metadata.GetLogEpoch(g.service.config.Metadata.GetTenant(t.log.TenantID))
+}
+
 func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 	s := g.service
-	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) {
+	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.lacksEpoch(t) {
 		return true
 	}
 	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt
@@ -237,6 +244,12 @@ func (g *Group) evictTo(t *tracker, localStart logstore.Boundary) {
 	}
 }
 
+// isCurrent reports whether a log has its tenant's last changes. A sealed one does until its move has ended.
+func (g *Group) isCurrent(logID uint64, log *groupstate.Log) bool {
+	return log.Phase == groupstate.Active ||
+		log.Phase == groupstate.Sealed && g.service.config.Metadata.GetTenantByLog(logID).GetLogId() == logID
+}
+
 // measureLag returns the age of the oldest change that the bucket lacks, and the size of those changes.
 func (g *Group) measureLag() (lag time.Duration, sizeBytes uint64) {
 	if g.coordinator != nil {
@@ -246,9 +259,12 @@ func (g *Group) measureLag() (lag time.Duration, sizeBytes uint64) {
 	for logID, log := range g.state.Logs {
 		t := g.trackers[logID]
 		if t == nil {
-			t = &tracker{log: log, coveredAt: [kindCount]int64{g.scannedAt}}
+			t = &tracker{log: log}
 		}
-		if t.hasPending(kindPack) {
+		if g.lacksEpoch(t) {
+			lag = max(lag, g.service.config.Loop.Now()-g.startedAt, 1)
+		}
+		if g.isCurrent(logID, log) && !kindPack.getProgress(log).Covers(log) {
 			lag, sizeBytes = max(lag, t.getPendingAge(kindPack, elapsed)), sizeBytes+uint64(kindPack.estimatePendingBytes(log))
 		}
 	}

@@ -1,12 +1,16 @@
 package archiver
 
 import (
+	"cmp"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
 // packCollector deletes a group's packs once the chains have all their content.
@@ -16,21 +20,27 @@ type packCollector struct {
 	listedAt  time.Duration
 	// keepers has one part that keeps each known pack, so that its manifest is not read in every round.
 	keepers map[string]archive.Part
+	// tenantIDs has the tenants of the known packs.
+	tenantIDs map[uint64]bool
+	// damagedAt has the elapsed clock at which each damaged pack was found.
+	damagedAt map[string]int64
 
-	// Every log needs a segment that is at least as new as flushedAt, on the elapsed clock. That frees the packs with
-	// the tenants that were deleted up to the metadata version flushedVersion.
+	// Every log needs a segment that is at least as new as flushedAt, on the elapsed clock. That frees the damaged packs,
+	// and those with the tenants that were deleted up to the metadata version flushedVersion.
 	flushedAt      int64
 	flushedVersion uint64
 }
 
 func (g *Group) collectPacks(now time.Duration) {
 	s, c := g.service, &g.packs
-	unerased := s.config.Metadata.ListUnerased(metadata.ArchiveNodeID)
-	for _, deletion := range unerased {
-		if deletion.GroupId == g.id && deletion.Version > c.flushedVersion {
+	isErasurePending := false
+	for _, deletion := range s.config.Metadata.ListUnerased(metadata.ArchiveNodeID) {
+		if c.mayExist = true; deletion.GroupId != g.id && !c.tenantIDs[deletion.TenantId] {
+			continue
+		}
+		if isErasurePending = true; deletion.Version > c.flushedVersion {
 			c.flushedAt, c.flushedVersion = g.term.GetElapsed(), deletion.Version
 		}
-		c.mayExist = true
 	}
 	period := collectionIntervals * s.config.Interval
 	if !c.mayExist { // An earlier leader's upload can still arrive.
@@ -40,79 +50,144 @@ func (g *Group) collectPacks(now time.Duration) {
 		return
 	}
 	c.isRunning, c.mayExist, c.listedAt = true, false, now
+	pass := g.newCollectionPass(isErasurePending)
+	s.runJob(pass.deletePacks, func(err error) {
+		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.keepers) > 0 || pass.hasCopied
+		if pass.isComplete {
+			c.keepers, c.tenantIDs = pass.keepers, pass.tenantIDs
+			g.recordDamagedPacks(pass.damagedNames)
+		}
+	})
+}
+
+func (g *Group) newCollectionPass(readsAllPacks bool) *collectionPass {
+	s, c := g.service, &g.packs
 	pass := &collectionPass{
-		archive: s.archive, metadata: s.config.Metadata, chained: map[uint64]groupstate.Progress{},
-		knownKeepers: c.keepers, keepers: map[string]archive.Part{}, isErasurePending: len(unerased) > 0,
+		archive: s.archive, metadata: s.config.Metadata, local: map[uint64]groupstate.Progress{}, moved: map[uint64]groupstate.Progress{},
+		isDeleted: map[uint64]bool{}, keepers: map[string]archive.Part{}, tenantIDs: map[uint64]bool{},
 		groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
+	}
+	if !readsAllPacks {
+		pass.knownKeepers = c.keepers
+		maps.Copy(pass.tenantIDs, c.tenantIDs)
 	}
 	for _, log := range g.state.Logs {
 		if log.Phase == groupstate.Active {
-			pass.chained[log.TenantID] = log.GetArchive().Chained
+			pass.local[log.TenantID] = log.GetArchive().Chained
 		}
 	}
-	s.runJob(pass.deletePacks, func(err error) {
-		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.keepers) > 0 || pass.hasCopied
-		if err == nil {
-			c.keepers = pass.keepers
+	for name, foundAt := range c.damagedAt {
+		if g.isDamagedPackObsolete(name, foundAt) {
+			pass.obsoleteDamagedNames = append(pass.obsoleteDamagedNames, name)
 		}
+	}
+	return pass
+}
+
+func (g *Group) recordDamagedPacks(names []string) {
+	c, damagedAt := &g.packs, map[string]int64{}
+	for _, name := range names {
+		if damagedAt[name] = c.damagedAt[name]; damagedAt[name] == 0 && !g.hasEnded {
+			c.flushedAt = g.term.GetElapsed()
+			damagedAt[name] = c.flushedAt
+		}
+	}
+	c.damagedAt = damagedAt
+}
+
+// isDamagedPackObsolete reports whether every tenant that a pack can have has got a segment since foundAt. This group
+// does not know that of a tenant that has moved, whose segment is due within maxSegmentDelayIntervals.
+func (g *Group) isDamagedPackObsolete(name string, foundAt int64) bool {
+	s := g.service
+	for _, t := range g.trackers {
+		if t.log.Phase == groupstate.Active && t.coveredAt[kindSegment] < foundAt {
+			return false
+		}
+	}
+	if time.Duration(g.term.GetElapsed()-foundAt) > 2*maxSegmentDelayIntervals*s.config.Interval {
+		return true
+	}
+	return !slices.ContainsFunc(s.config.Metadata.ListTenants("", metadata.MaxTenantCount), func(tenant *metadatapb.Tenant) bool {
+		return (tenant.GroupId != g.id || tenant.TargetGroupId != 0) && archive.MayBeInPack(tenant, name)
 	})
 }
 
 // collectionPass is the state of one job of a packCollector.
 type collectionPass struct {
-	archive                     *archive.Archive
-	metadata                    *metadata.State
-	chained                     map[uint64]groupstate.Progress // By tenant ID.
-	knownKeepers, keepers       map[string]archive.Part        // Before and after the pass.
-	isErasurePending, hasCopied bool
+	archive  *archive.Archive
+	metadata *metadata.State
+	// By tenant ID: what the chains of this group's and of other tenants have, and whether an unknown tenant is marked.
+	local, moved map[uint64]groupstate.Progress
+	isDeleted    map[uint64]bool
+
+	knownKeepers, keepers              map[string]archive.Part // Before and after the pass.
+	tenantIDs                          map[uint64]bool
+	obsoleteDamagedNames, damagedNames []string
+	hasCopied, isComplete              bool
 
 	// The name of the next copy of a pack:
 	groupID           uint32
 	termNumber, nonce uint64
 }
 
+// deletePacks continues after a damaged object, and then returns that error.
 func (p *collectionPass) deletePacks() error {
 	names, err := p.archive.ListPacks(p.groupID)
-	var obsoleteNames []string
-	for index := 0; err == nil && index < len(names); index++ {
-		var keeper archive.Part
-		if keeper, err = p.findKeeper(names[index]); keeper.Part != nil {
-			p.keepers[names[index]] = keeper
-		} else {
-			obsoleteNames = append(obsoleteNames, names[index])
-		}
-	}
 	if err != nil {
 		return err
 	}
-	return p.archive.DeleteObjects(obsoleteNames)
+	var obsoleteNames []string
+	var damage error
+	for _, name := range names {
+		switch keeper, err := p.findKeeper(name); {
+		case err != nil && !errors.Is(err, archive.ErrCorrupt):
+			return err
+		case keeper.Part != nil:
+			p.keepers[name], damage = keeper, cmp.Or(damage, err)
+		case err == nil || slices.Contains(p.obsoleteDamagedNames, name):
+			obsoleteNames = append(obsoleteNames, name)
+		default:
+			p.damagedNames, damage = append(p.damagedNames, name), err
+		}
+	}
+	p.isComplete = true
+	return cmp.Or(p.archive.DeleteObjects(obsoleteNames), damage)
 }
 
 // findKeeper returns a part for which a pack must stay, or the zero value. A pack from before a recovery can have the
-// only copy of discarded records, so it stays. If it has a deleted tenant, findKeeper copies the others to a new pack.
+// only copy of discarded records, so it stays. If a pack has a deleted tenant, and no segment of this group is about to
+// replace it, findKeeper copies the parts that must stay to a new pack.
 func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 	if known, isKnown := p.knownKeepers[name]; isKnown {
-		if isNeeded, err := p.checkNeeded(known); isNeeded || p.precedesRecovery(known) && !p.isErasurePending {
+		if isNeeded, err := p.checkNeeded(known); isNeeded || p.precedesRecovery(known) {
 			return known, err
 		}
 	}
 	parts, err := p.archive.ReadParts(name)
-	for _, part := range parts {
-		if isNeeded, err := p.checkNeeded(part); isNeeded {
-			return part, err
-		}
-	}
-	isDeleted := func(part archive.Part) bool { return p.metadata.GetTenant(part.TenantId) == nil }
-	index := slices.IndexFunc(parts, p.precedesRecovery)
-	if index < 0 {
+	if err != nil {
 		return archive.Part{}, err
 	}
-	if !slices.ContainsFunc(parts, isDeleted) {
-		return parts[index], nil
+	for _, part := range parts {
+		p.tenantIDs[part.TenantId] = true
+	}
+	var kept []archive.Part
+	for _, part := range parts {
+		isNeeded, err := p.checkNeeded(part)
+		if _, isLocal := p.local[part.TenantId]; err != nil || isNeeded && isLocal {
+			return part, err
+		}
+		if isNeeded || p.precedesRecovery(part) {
+			kept = append(kept, part)
+		}
+	}
+	if len(kept) == 0 {
+		return archive.Part{}, nil
+	}
+	if !slices.ContainsFunc(parts, func(part archive.Part) bool { return p.isDeleted[part.TenantId] }) {
+		return kept[0], nil
 	}
 	p.nonce, p.hasCopied = p.nonce+1, true
-	copyName := archive.GetPackName(p.groupID, p.termNumber, p.nonce)
-	return archive.Part{}, p.archive.CopyParts(copyName, slices.DeleteFunc(parts, isDeleted))
+	return archive.Part{}, p.archive.CopyParts(archive.GetPackName(p.groupID, p.termNumber, p.nonce), kept)
 }
 
 func (p *collectionPass) precedesRecovery(part archive.Part) bool {
@@ -121,25 +196,45 @@ func (p *collectionPass) precedesRecovery(part archive.Part) bool {
 
 // checkNeeded reports whether a restore needs part. After an error it returns true.
 func (p *collectionPass) checkNeeded(part archive.Part) (bool, error) {
-	isAllocated := part.TenantId < p.metadata.GetNextID()
 	tenant := p.metadata.GetTenant(part.TenantId)
 	switch {
-	case tenant == nil:
-		return !isAllocated, nil
+	case tenant == nil: // This node's metadata can be stale, and a recovery can have lost the tenant.
+		isDeleted, err := p.checkDeleted(part.TenantId)
+		return !isDeleted, err
 	case part.LogEpoch > metadata.GetLogEpoch(tenant): // This node's metadata is stale.
 		return true, nil
 	case part.IsDiscarded(tenant):
 		return false, nil
 	}
-	if _, isKnown := p.chained[tenant.Id]; !isKnown { // The tenant has moved.
-		chained, err := p.archive.FindChained(tenant)
-		if err != nil {
-			return true, err
-		}
-		p.chained[tenant.Id] = chained
+	chained, err := p.findChained(tenant)
+	if err != nil {
+		return true, err
 	}
 	if p.precedesRecovery(part) { // The recovery may have discarded its fences or its trim.
-		return part.EndOffset > p.chained[tenant.Id].End.Offset, nil
+		return part.EndOffset > chained.End.Offset, nil
 	}
-	return !p.chained[tenant.Id].Covers(part.DecodeLog()), nil
+	return !chained.Covers(part.DecodeLog()), nil
+}
+
+func (p *collectionPass) checkDeleted(tenantID uint64) (isDeleted bool, err error) {
+	isDeleted, isKnown := p.isDeleted[tenantID]
+	if !isKnown {
+		isDeleted, err = p.archive.IsMarkedDeleted(tenantID)
+		p.isDeleted[tenantID] = isDeleted
+	}
+	return isDeleted, err
+}
+
+func (p *collectionPass) findChained(tenant *metadatapb.Tenant) (groupstate.Progress, error) {
+	if chained, isLocal := p.local[tenant.Id]; isLocal {
+		return chained, nil
+	}
+	if _, isKnown := p.moved[tenant.Id]; !isKnown {
+		head, err := p.archive.FindHead(tenant)
+		if err != nil {
+			return groupstate.Progress{}, err
+		}
+		p.moved[tenant.Id] = head.GetProgress()
+	}
+	return p.moved[tenant.Id], nil
 }

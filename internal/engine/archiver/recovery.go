@@ -8,14 +8,14 @@ import (
 // FindChainedLog implements recovery.Archive.
 func (s *Service) FindChainedLog(tenantID uint64, done func(*groupstate.Log, error)) {
 	var chained *groupstate.Log
-	switch tenant := s.config.Metadata.GetTenant(tenantID); {
+	switch tenant, a := s.config.Metadata.GetTenant(tenantID), s.getArchive(); {
 	case tenant == nil:
 		done(nil, nil)
-	case s.getArchive() == nil:
+	case a == nil:
 		done(nil, errNoBucket)
 	default:
 		s.runJob(func() (err error) {
-			chained, err = s.archive.FindChainedLog(tenant)
+			chained, err = a.FindChainedLog(tenant)
 			return err
 		}, func(err error) { done(chained, err) })
 	}

@@ -88,11 +88,13 @@ type Service struct {
 	uploads uploadQueue
 	exports exportQueue
 	reads   readSet
+	catalog catalogAge
 
 	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.
 	isAvailable             bool
 	isProbing, isAnnouncing bool
 	nextProbeAt             time.Duration
+	missingArchiveID        string // The archive whose marker the last probe found to be missing.
 	failedAt                time.Duration
 	lastError               error
 
@@ -113,12 +115,15 @@ func (s *Service) getObjectBytes() int { return s.config.MemoryBytes / 8 }
 
 // getArchive returns the cluster's archive, or nil if it has none or this node has no bucket.
 func (s *Service) getArchive() *archive.Archive {
-	if s.archive == nil && s.config.Bucket != nil {
-		if id := s.config.Metadata.GetArchiveID(); id != "" {
-			s.archive = archive.Open(s.config.Bucket, id, s.config.MemoryBytes/8/archive.ManifestMemoryBytes)
-		}
+	if id := s.config.Metadata.GetArchiveID(); id != "" && s.config.Bucket != nil && (s.archive == nil || s.archive.GetID() != id) {
+		s.archive, s.isAvailable = archive.Open(s.config.Bucket, id, s.config.MemoryBytes/8/archive.ManifestMemoryBytes), false
 	}
 	return s.archive
+}
+
+// acceptsLogs reports whether the archive is final and available.
+func (s *Service) acceptsLogs() bool {
+	return !s.config.Metadata.IsArchiveProvisional() && s.getArchive() != nil && s.isAvailable
 }
 
 // Tick checks a bucket that has failed, and frees the blocks of idle readers.
@@ -126,23 +131,35 @@ func (s *Service) Tick(now time.Duration) {
 	s.expireReaders(now)
 	s.flushExports(now)
 	s.uploads.rate.updateRate(now, s.config.Interval)
+	s.catalog.recordVersions(0, s.config.Metadata.GetVersion(), now)
 	switch {
 	case s.isProbing || now < s.nextProbeAt || s.getArchive() == nil:
 	case !s.isAvailable:
-		s.isProbing = true
-		s.runJob(s.archive.CheckCreated, func(err error) {
-			s.isProbing, s.isAvailable = false, err == nil
-			s.startUploads()
-		})
-	case !s.isAnnouncing && !s.config.Metadata.HasReachedArchive(s.config.NodeID):
+		s.probeArchive(s.archive)
+	case !s.isAnnouncing && s.config.Metadata.NeedsArchiveAnnouncement(s.config.NodeID):
 		s.isAnnouncing = true
-		s.announceArchive(s.config.Metadata.GetArchiveID(), func() { s.isAnnouncing = false })
+		s.announceArchive(s.archive.GetID(), "", func() { s.isAnnouncing = false })
+	default:
+		s.trackCatalog(now)
 	}
 }
 
+func (s *Service) probeArchive(probed *archive.Archive) {
+	s.isProbing = true
+	s.runJob(probed.CheckCreated, func(err error) {
+		isCurrent := probed == s.getArchive()
+		s.isProbing, s.isAvailable, s.missingArchiveID = false, err == nil && isCurrent, ""
+		if errors.Is(err, objectstore.ErrMarkerMissing) {
+			s.missingArchiveID = probed.GetID()
+		}
+		s.startUploads()
+	})
+}
+
 // announceArchive records in the metadata that this node's bucket has the archive with id.
-func (s *Service) announceArchive(id string, done func()) {
-	start := &metadatapb.Command_StartArchive{StartArchive: &metadatapb.StartArchive{ArchiveId: id, NodeId: s.config.NodeID}}
+func (s *Service) announceArchive(id, replacedID string, done func()) {
+	request := &metadatapb.StartArchive{ArchiveId: id, NodeId: s.config.NodeID, ReplacedArchiveId: replacedID}
+	start := &metadatapb.Command_StartArchive{StartArchive: request}
 	s.config.Host.ProposeMetadata(&metadatapb.Command{Operation: start}, func(*fairlogv1.Failure) { done() })
 }
 
@@ -203,8 +220,10 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport) {
 		addProblem("archive_failing", "warning", "cannot use the archive: %s", report.Archive.Error)
 	}
 	if lag > maxLagIntervals*s.config.Interval {
-		addProblem("archive_lagging", "critical",
-			"leads groups whose last %v are not archived. Their records stay on the disks meanwhile",
-			lag.Round(time.Second))
+		remark := "Their records stay on the disks meanwhile"
+		if s.config.Metadata.IsArchiveProvisional() {
+			remark = "Uploads start once a majority of the nodes has found the archive at its --archive-url"
+		}
+		addProblem("archive_lagging", "critical", "leads groups whose last %v are not archived. %s", lag.Round(time.Second), remark)
 	}
 }

@@ -71,7 +71,7 @@ func (q *uploadQueue) removeGroup(g *Group) {
 func (s *Service) canStartUpload(class int) bool {
 	q := &s.uploads
 	hasRoom := q.runningCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2
-	return len(q.waiting[class]) > 0 && s.isAvailable && hasRoom
+	return len(q.waiting[class]) > 0 && hasRoom && s.acceptsLogs()
 }
 
 func (s *Service) startUploads() {
@@ -138,7 +138,7 @@ func (u *upload) startNextPart() {
 // listUsefulParts returns the finished parts that have made progress.
 func (u *upload) listUsefulParts() []*part {
 	return slices.DeleteFunc(slices.Clone(u.parts[:u.startedCount]), func(p *part) bool {
-		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0
+		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.lacksEpoch(p.tracker))
 		return isEmpty || !u.group.isArchivable(p.tracker)
 	})
 }

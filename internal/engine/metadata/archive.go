@@ -49,6 +49,13 @@ func (s *State) HasReachedArchive(nodeID uint32) bool {
 	return slices.Contains(s.archiveNodeIDs, nodeID)
 }
 
+// NeedsArchiveAnnouncement reports whether a StartArchive from a node that has found the archive would change the state.
+func (s *State) NeedsArchiveAnnouncement(nodeID uint32) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return !slices.Contains(s.archiveNodeIDs, nodeID) || s.isArchiveProvisional && s.hasMajorityReachedArchive()
+}
+
 // IsRestoring reports whether a restore has created tenant and has not finished.
 func IsRestoring(tenant *metadatapb.Tenant) bool { return tenant.GetOrigin().GetRestoring() }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -33,11 +33,14 @@ const (
 type Restore struct {
 	Source *Source
 	Client *client.Client
-	// StallTimeout is how long a tenant is retried without progress. 0 selects DefaultStallTimeout.
+	// StallTimeout is how long a tenant is retried without progress. 0 selects DefaultStallTimeout. An attempt ends once
+	// its node has been silent for half of it.
 	StallTimeout time.Duration
 
 	// The progress, which may be read during Run.
 	TenantCount, FinishedCount, SentBytes atomic.Uint64
+
+	clusterState clusterStateSender
 }
 
 // Result is the outcome for one tenant.
@@ -50,21 +53,27 @@ type Result struct {
 	Error            string `json:"error,omitempty"`
 }
 
-// Run restores the tenants of Source. The failure of a tenant does not stop the others.
+// Run restores the tenants of Source. The failure of a tenant does not stop the others. A Result without an Error means
+// that the tenant's log and settings were restored from a state that the archive had during the call.
 func (r *Restore) Run(ctx context.Context) ([]Result, error) {
-	routes, err := r.Client.Cluster().GetRoutes(ctx, &fairlogv1.GetRoutesRequest{})
+	status, err := r.Client.Cluster().GetStatus(ctx, &fairlogv1.GetStatusRequest{})
 	if err != nil {
 		return nil, err
 	}
-	tenants, err := r.Source.loadTenants(ctx)
-	if err != nil {
+	if status.FormatVersion < metadata.FormatVersion3 {
+		return nil, fmt.Errorf("a restore needs format version %d, and the cluster has version %d: upgrade every node first",
+			metadata.FormatVersion3, status.FormatVersion)
+	}
+	if err := r.Source.loadPacks(ctx); err != nil {
 		return nil, err
 	}
-	r.TenantCount.Store(uint64(len(tenants)))
+	r.TenantCount.Store(uint64(len(r.Source.tenants)))
 	var mutex sync.Mutex
 	var results []Result
-	err = runConcurrently(ctx, tenantsPerNode*len(routes.Nodes), tenants, func(tenant *archivedTenant) error {
-		t := &tenantRestore{Restore: r, archived: tenant, result: Result{Name: tenant.Name, ArchivedTenantID: tenant.Id}}
+	firstCatalog := r.Source.getCatalog()
+	err = runConcurrently(ctx, tenantsPerNode*len(status.Nodes), r.Source.tenants, func(tenant *archivedTenant) error {
+		t := &tenantRestore{Restore: r, archived: tenant, firstCatalog: firstCatalog}
+		t.result = Result{Name: tenant.name, ArchivedTenantID: tenant.current.GetId()}
 		if err := t.runAttempts(ctx); err != nil {
 			t.result.Error = err.Error()
 		}
@@ -78,36 +87,49 @@ func (r *Restore) Run(ctx context.Context) ([]Result, error) {
 	return results, err
 }
 
+func (r *Restore) getStallTimeout() time.Duration { return cmp.Or(r.StallTimeout, DefaultStallTimeout) }
+
 // tenantRestore is the restore of one tenant.
 type tenantRestore struct {
 	*Restore
 	archived     *archivedTenant
+	firstCatalog *indexedCatalog
 	result       Result
 	leaderNodeID uint32 // From the last refusal.
 	attemptCount int
+
+	// state is what the attempts copy. It stays the same while its objects exist, so that a running source cannot
+	// outdate a tenant that an attempt has finished.
+	state archivedState
+	// foundOffset is the highest end offset of any state, and sentOffset that of any append that was sent.
+	foundOffset, sentOffset uint64
 }
 
 // isPermanent reports whether a repetition cannot cure err. A missing object can be one that a running cluster has replaced.
 func isPermanent(err error) bool {
-	return errors.Is(err, archive.ErrCorrupt) || slices.Contains([]fairlogv1.Reason{
+	_, isUnrestorable := errors.AsType[unrestorableError](err)
+	return isUnrestorable || errors.Is(err, archive.ErrCorrupt) || slices.Contains([]fairlogv1.Reason{
 		fairlogv1.Reason_ALREADY_EXISTS, fairlogv1.Reason_FAILED_PRECONDITION, fairlogv1.Reason_INVALID_ARGUMENT,
 		fairlogv1.Reason_PERMISSION_DENIED, fairlogv1.Reason_UNAUTHENTICATED, fairlogv1.Reason_TENANT_NOT_FOUND,
 	}, client.GetFailure(err).GetReason())
 }
 
 func (t *tenantRestore) runAttempts(ctx context.Context) error {
-	if metadata.IsRestoring(t.archived.Tenant) {
-		return fmt.Errorf("its restore from archive %s had not finished, so use that archive", t.archived.Origin.ArchiveId)
-	}
 	var stalledAt time.Time
 	for ; ; t.attemptCount++ {
-		previousOffset := t.result.EndOffset
+		previousOffsets := [2]uint64{t.result.EndOffset, t.sentOffset}
 		err := t.runAttempt(ctx)
-		if t.attemptCount == 0 || t.result.EndOffset > previousOffset {
+		if t.attemptCount == 0 || previousOffsets != [2]uint64{t.result.EndOffset, t.sentOffset} {
 			stalledAt = time.Now()
 		}
-		if err == nil || isPermanent(err) || time.Since(stalledAt) > cmp.Or(t.StallTimeout, DefaultStallTimeout) {
+		if err == nil || isPermanent(err) || time.Since(stalledAt) > t.getStallTimeout() {
 			return err
+		}
+		if errors.Is(err, objectstore.ErrNotFound) {
+			t.state = archivedState{}
+			if err := t.Source.replaceDeletedPacks(ctx, t.result.ArchivedTenantID); err != nil {
+				return err
+			}
 		}
 		delay, previousNodeID := retryDelay, t.leaderNodeID
 		if t.leaderNodeID = client.GetFailure(err).GetLeaderNodeId(); t.leaderNodeID != 0 && previousNodeID == 0 {
@@ -122,59 +144,85 @@ func (t *tenantRestore) runAttempts(ctx context.Context) error {
 }
 
 // openStream calls the node that probably leads the tenant.
-func (t *tenantRestore) openStream(ctx context.Context) (fairlogv1.ClusterService_RestoreLogClient, error) {
-	routes, err := t.Client.Cluster().GetRoutes(ctx, &fairlogv1.GetRoutesRequest{Tenants: []string{t.result.Name}})
+func (t *tenantRestore) openStream(w watchdog) (logStream, error) {
+	stream := logStream{watchdog: w}
+	routes, err := t.Client.Cluster().GetRoutes(w.ctx, &fairlogv1.GetRoutesRequest{Tenants: []string{t.result.Name}})
 	if err != nil || len(routes.Groups) == 0 {
-		return nil, cmp.Or(err, errors.New("the tenant has been deleted"))
+		return stream, cmp.Or(err, errors.New("the tenant has been deleted"))
 	}
 	nodeIDs := routes.Groups[0].ReplicaNodeIds
-	connection, err := t.Client.ConnectNode(ctx,
-		cmp.Or(t.leaderNodeID, routes.Groups[0].LeaderNodeId, nodeIDs[t.attemptCount%len(nodeIDs)]))
+	err = w.runStep(func() error {
+		connection, err := t.Client.ConnectNode(w.ctx,
+			cmp.Or(t.leaderNodeID, routes.Groups[0].LeaderNodeId, nodeIDs[t.attemptCount%len(nodeIDs)]))
+		if err == nil {
+			stream.call, err = fairlogv1.NewClusterServiceClient(connection).RestoreLog(w.ctx)
+		}
+		return err
+	})
+	return stream, err
+}
+
+// selectState finds a state, and creates the tenant or gives an unfinished one its settings.
+func (t *tenantRestore) selectState(ctx context.Context) error {
+	state, err := t.Source.findState(t.archived)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return fairlogv1.NewClusterServiceClient(connection).RestoreLog(ctx)
+	if endOffset := state.history.Log.EndOffset; endOffset < t.foundOffset {
+		return fmt.Errorf("an object is missing: the others end at offset %d, expected at least %d", endOffset, t.foundOffset)
+	}
+	t.result.ArchivedTenantID, t.foundOffset = state.entry.Id, state.history.Log.EndOffset
+	for _, catalog := range []*indexedCatalog{t.firstCatalog, state.catalog} {
+		if err := t.clusterState.sendCatalog(ctx, t.Client.Cluster(), catalog); err != nil {
+			return err
+		}
+	}
+	if err := t.declareState(ctx, state); err != nil {
+		return err
+	}
+	t.state = state
+	return nil
+}
+
+// declareState fails if the cluster has finished the restore of another state.
+func (t *tenantRestore) declareState(ctx context.Context, state archivedState) error {
+	entry, err := t.Source.encodeEntry(state)
+	if err != nil {
+		return err
+	}
+	tenant, err := t.Client.Cluster().RestoreTenant(ctx, &fairlogv1.RestoreTenantRequest{Tenant: entry, NextId: state.catalog.NextId})
+	if err != nil {
+		return err
+	}
+	if t.result.TenantID != 0 && t.result.TenantID != tenant.TenantId {
+		return newUnrestorableError("it has been deleted in this cluster during the restore; repeat the restore")
+	}
+	t.result.TenantID = tenant.TenantId
+	return nil
 }
 
 func (t *tenantRestore) runAttempt(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	history, err := t.Source.archive.FindHistory(t.archived.Tenant, t.archived.packed)
-	if err == nil && t.result.TenantID == 0 {
-		err = t.createTenant(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	stream, err := t.openStream(ctx)
-	if err != nil {
-		return err
-	}
-	// receiveResponse follows requests whose result is sendErr. After io.EOF, the stream has the cause.
-	receiveResponse := func(sendErr error) (isComplete bool, err error) {
-		if sendErr != nil && sendErr != io.EOF { //nolint:errorlint // A download's error can wrap io.EOF.
-			return false, sendErr
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if t.state.history == nil {
+		if err := t.selectState(ctx); err != nil {
+			return err
 		}
-		response, err := stream.Recv()
-		t.result.EndOffset = max(t.result.EndOffset, response.GetEndOffset())
-		return response.GetComplete(), err
 	}
-	if isComplete, err := receiveResponse(stream.Send(&fairlogv1.RestoreLogRequest{TenantId: t.result.TenantID})); isComplete || err != nil {
-		return err
-	}
-	_, err = receiveResponse(t.sendHistory(ctx, stream, history))
-	return err
-}
-
-func (t *tenantRestore) createTenant(ctx context.Context) error {
-	entry, err := t.Source.encodeEntry(t.archived.Tenant)
+	stream, err := t.openStream(watchdog{ctx: ctx, cancel: cancel, timeout: t.getStallTimeout() / 2})
 	if err != nil {
 		return err
 	}
-	created, err := t.Client.Cluster().RestoreTenant(ctx,
-		&fairlogv1.RestoreTenantRequest{Tenant: entry, NextId: t.Source.Catalog.NextId})
-	t.result.TenantID = created.GetTenantId()
-	return err
+	response, err := stream.receiveResponse(stream.sendRequest(&fairlogv1.RestoreLogRequest{TenantId: t.result.TenantID}))
+	if err == nil && !response.Complete {
+		t.result.EndOffset = response.EndOffset
+		response, err = stream.receiveResponse(t.sendHistory(ctx, stream, t.state.history))
+	}
+	if err != nil {
+		return err
+	}
+	t.result.EndOffset = response.EndOffset
+	return t.declareState(ctx, t.state) // An earlier or a concurrent run can have filled the log.
 }
 
 // download is the content of a block. appends is nil for a page of keys.
@@ -210,14 +258,12 @@ func (t *tenantRestore) startDownloads(ctx context.Context, history *archive.His
 	return downloads
 }
 
-func (t *tenantRestore) sendHistory(
-	ctx context.Context, stream fairlogv1.ClusterService_RestoreLogClient, history *archive.History,
-) error {
+func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, history *archive.History) error {
 	offset := t.result.EndOffset
 	for finished := range t.startDownloads(ctx, history, offset) {
 		d := <-finished
 		if d.err == nil && d.appends == nil && d.data != nil {
-			d.data, d.err = nil, stream.Send(&fairlogv1.RestoreLogRequest{KeyPage: d.data})
+			d.data, d.err = nil, stream.sendRequest(&fairlogv1.RestoreLogRequest{KeyPage: d.data})
 		}
 		if d.err != nil {
 			return d.err
@@ -230,14 +276,15 @@ func (t *tenantRestore) sendHistory(
 			}
 		}
 		for data := range slices.Chunk(d.data, archive.BlockBytes) {
-			if err := stream.Send(&fairlogv1.RestoreLogRequest{Appends: data}); err != nil {
+			if err := stream.sendRequest(&fairlogv1.RestoreLogRequest{Appends: data}); err != nil {
 				return err
 			}
 			t.SentBytes.Add(uint64(len(data)))
 		}
+		t.sentOffset = max(t.sentOffset, offset)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return stream.Send(&fairlogv1.RestoreLogRequest{Log: history.Log.Encode(nil), Ages: history.Ages})
+	return stream.sendRequest(&fairlogv1.RestoreLogRequest{Log: history.Log.Encode(nil), Ages: history.Ages})
 }

@@ -1,8 +1,6 @@
 package restore
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,147 +8,185 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
-	"github.com/hollowmere/fairlog/internal/engine/groupstate"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
 const (
-	// manifestRequestCount is the number of concurrent requests for manifests.
-	manifestRequestCount = 32
-	cachedManifestCount  = 4096
+	cachedManifestCount = 4096
+	// requestAttemptCount bounds the attempts of a request that all tenants depend on.
+	requestAttemptCount = 8
 )
 
-// Source is an archive with the selected tenants of its newest catalog.
-type Source struct {
-	ID      string
-	Catalog *archivepb.Catalog
-	archive *archive.Archive
+// Selection names what to restore from a bucket.
+type Selection struct {
+	// ArchiveID may be empty if only one archive has the tenants.
+	ArchiveID string
+	// Names is empty for all tenants.
+	Names []string
+	// RecoveryCount, unless it is 0, selects each tenant as it was before that many recoveries that discarded some of it.
+	RecoveryCount int
 }
 
-// OpenSource selects the tenants with names, or all if names is empty. id may be empty if only one archive has them.
-func OpenSource(bucket objectstore.Bucket, id string, names []string) (*Source, error) {
-	ids, err := archive.ListIDs(bucket)
+// Source is an archive with the selected tenants. Its cluster can still be running.
+type Source struct {
+	ID      string
+	archive *archive.Archive
+	// tenants is sorted by name.
+	tenants       []*archivedTenant
+	recoveryCount int
+
+	catalogMutex sync.Mutex
+	catalog      *indexedCatalog // The newest that has been read.
+
+	packs packIndex
+}
+
+type indexedCatalog struct {
+	*archivepb.Catalog
+	tenantsByID map[uint64]*metadatapb.Tenant
+}
+
+func indexCatalog(catalog *archivepb.Catalog) *indexedCatalog {
+	indexed := &indexedCatalog{Catalog: catalog, tenantsByID: make(map[uint64]*metadatapb.Tenant, len(catalog.Tenants))}
+	for _, tenant := range catalog.Tenants {
+		indexed.tenantsByID[tenant.Id] = tenant
+	}
+	return indexed
+}
+
+// archivedTenant has the entries with one name.
+type archivedTenant struct {
+	name    string
+	current *metadatapb.Tenant   // In the first catalog that was read, or nil.
+	lost    []*metadatapb.Tenant // The tenants that recoveries of the metadata have lost, newest first.
+}
+
+// retryRequest repeats request after an error that can be transient.
+func retryRequest[Result any](request func() (Result, error)) (result Result, err error) {
+	for attemptCount := 1; ; attemptCount++ {
+		if result, err = request(); err == nil || errors.Is(err, archive.ErrCorrupt) || attemptCount == requestAttemptCount {
+			return result, err
+		}
+		time.Sleep(retryDelay)
+	}
+}
+
+// OpenSource reads the catalogs of bucket.
+func OpenSource(bucket objectstore.Bucket, selection Selection) (*Source, error) {
+	ids, err := retryRequest(func() ([]string, error) { return archive.ListIDs(bucket) })
 	if err != nil {
 		return nil, err
 	}
+	if id := selection.ArchiveID; id != "" && !slices.Contains(ids, id) {
+		return nil, fmt.Errorf("the bucket has no archive %q", id)
+	} else if id != "" {
+		ids = []string{id}
+	}
 	var sources []*Source
-	for _, listedID := range ids {
-		if id != "" && listedID != id {
-			continue
+	for _, id := range ids {
+		source := &Source{ID: id, archive: archive.Open(bucket, id, cachedManifestCount), recoveryCount: selection.RecoveryCount}
+		if err := source.selectTenants(selection.Names); err != nil {
+			return nil, fmt.Errorf("archive %s: %w", id, err)
 		}
-		source := &Source{ID: listedID, archive: archive.Open(bucket, listedID, cachedManifestCount)}
-		if source.Catalog, err = source.archive.ReadCatalog(); err != nil {
-			return nil, err
-		}
-		if source.Catalog != nil && len(names) > 0 {
-			source.Catalog.Tenants = slices.DeleteFunc(source.Catalog.Tenants, func(tenant *metadatapb.Tenant) bool {
-				return !slices.Contains(names, tenant.Name)
-			})
-		}
-		if len(source.Catalog.GetTenants()) > 0 {
+		if len(source.tenants) > 0 {
 			sources = append(sources, source)
 		}
 	}
 	switch {
 	case len(sources) == 1:
-		return sources[0], sources[0].checkNames(names)
-	case id != "" && !slices.Contains(ids, id):
-		return nil, fmt.Errorf("the bucket has no archive %q", id)
-	case len(sources) == 0 && len(names) > 0:
-		return nil, fmt.Errorf("the archive has no tenant %q", names[0])
+		return sources[0], sources[0].checkNames(selection.Names)
+	case len(sources) == 0 && len(selection.Names) > 0:
+		return nil, fmt.Errorf("the archive has no tenant %q", selection.Names[0])
 	case len(sources) == 0:
 		return nil, errors.New("the bucket has no archive with tenants")
 	}
 	var descriptions strings.Builder
 	for _, source := range sources {
-		fmt.Fprintf(&descriptions, "\n  %s: %d tenants, listed at %s", source.ID, len(source.Catalog.Tenants),
-			time.Unix(0, source.Catalog.Time).UTC().Format(time.RFC3339))
+		fmt.Fprintf(&descriptions, "\n  %s: %d tenants, listed at %s", source.ID, len(source.tenants),
+			time.Unix(0, source.catalog.Time).UTC().Format(time.RFC3339))
 	}
 	return nil, fmt.Errorf("the bucket has the archives of %d clusters; select one with --archive-id:%s", len(sources),
 		&descriptions)
 }
 
+// selectTenants selects none of an archive that has never taken logs.
+func (s *Source) selectTenants(names []string) error {
+	catalog, err := retryRequest(s.archive.ReadCatalog)
+	if catalog == nil || catalog.Provisional {
+		return err
+	}
+	s.catalog = indexCatalog(catalog)
+	tenantsByName := map[string]*archivedTenant{}
+	for _, name := range names {
+		tenantsByName[name] = nil
+	}
+	selectName := func(name string) *archivedTenant {
+		tenant, isNamed := tenantsByName[name]
+		if tenant == nil {
+			if tenant = (&archivedTenant{name: name}); isNamed || len(names) == 0 {
+				tenantsByName[name], s.tenants = tenant, append(s.tenants, tenant)
+			}
+		}
+		return tenant
+	}
+	for _, entry := range catalog.Tenants {
+		selectName(entry.Name).current = entry
+	}
+	var lostCatalogs []*archivepb.Catalog
+	if s.recoveryCount > 0 || len(s.tenants) < len(names) { // findState explains how to restore a lost tenant.
+		lostCatalogs, err = retryRequest(s.archive.ReadLostCatalogs)
+	}
+	for _, lostCatalog := range lostCatalogs {
+		for _, entry := range lostCatalog.Tenants {
+			tenant := selectName(entry.Name)
+			if !slices.ContainsFunc(tenant.lost, func(newer *metadatapb.Tenant) bool { return newer.Id == entry.Id }) {
+				tenant.lost = append(tenant.lost, entry)
+			}
+		}
+		// The recovery has lost these too.
+		catalog.NextId = max(catalog.NextId, lostCatalog.NextId)
+		catalog.RevokedTokenIds = append(catalog.RevokedTokenIds, lostCatalog.RevokedTokenIds...)
+	}
+	slices.SortFunc(s.tenants, func(a, b *archivedTenant) int { return strings.Compare(a.name, b.name) })
+	return err
+}
+
 func (s *Source) checkNames(names []string) error {
 	for _, name := range names {
-		if !slices.ContainsFunc(s.Catalog.Tenants, func(tenant *metadatapb.Tenant) bool { return tenant.Name == name }) {
+		if !slices.ContainsFunc(s.tenants, func(tenant *archivedTenant) bool { return tenant.name == name }) {
 			return fmt.Errorf("archive %s has no tenant %q", s.ID, name)
 		}
 	}
 	return nil
 }
 
-// SelectPreviousEpochs selects each tenant as it was before its last recovery, with the records that were discarded.
-func (s *Source) SelectPreviousEpochs() error {
-	for _, tenant := range s.Catalog.Tenants {
-		if metadata.GetLogEpoch(tenant) <= max(tenant.Origin.GetLogEpoch(), metadata.FirstLogEpoch) {
-			return fmt.Errorf("tenant %q has not been through a recovery", tenant.Name)
-		}
-		tenant.Epochs = tenant.Epochs[:len(tenant.Epochs)-1]
-	}
-	return nil
+func (s *Source) getCatalog() *indexedCatalog {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	return s.catalog
 }
 
-// archivedTenant is a tenant of the catalog, with its parts in packs.
-type archivedTenant struct {
-	*metadatapb.Tenant
-	chained groupstate.Progress
-	packed  []archive.Part
-}
-
-// runConcurrently calls work for the items, until one call fails.
-func runConcurrently[Item any](ctx context.Context, limit int, items []Item, work func(Item) error) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(limit)
-	for _, item := range items {
-		if groupContext.Err() == nil {
-			group.Go(func() error { return work(item) })
-		}
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
-}
-
-func (s *Source) loadTenants(ctx context.Context) (tenants []*archivedTenant, err error) {
-	tenantsByID := map[uint64]*archivedTenant{}
-	for _, tenant := range s.Catalog.Tenants {
-		tenantsByID[tenant.Id] = &archivedTenant{Tenant: tenant}
-		tenants = append(tenants, tenantsByID[tenant.Id])
-	}
-	// Most parts of the packs are in the chains too, and all of them might not fit in memory.
-	err = runConcurrently(ctx, manifestRequestCount, tenants, func(tenant *archivedTenant) error {
-		tenant.chained, _ = s.archive.FindChained(tenant.Tenant) // The tenant's restore reports the error.
-		return nil
-	})
-	packNames, listErr := s.archive.ListAllPacks()
-	if err := cmp.Or(err, listErr); err != nil {
+// refreshCatalog returns a catalog that was the newest at some time during the call.
+func (s *Source) refreshCatalog() (*indexedCatalog, error) {
+	version, err := s.archive.FindCatalogVersion()
+	if err != nil {
 		return nil, err
 	}
-	var mutex sync.Mutex
-	return tenants, runConcurrently(ctx, manifestRequestCount, packNames, func(name string) error {
-		parts, err := s.archive.ReadParts(name)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, part := range parts {
-			if tenant := tenantsByID[part.TenantId]; tenant != nil && !tenant.chained.Covers(part.DecodeLog()) {
-				tenant.packed = append(tenant.packed, part)
-			}
-		}
-		return err
-	})
-}
-
-// encodeEntry returns the catalog's entry of tenant, with the origin that the restored tenant gets.
-func (s *Source) encodeEntry(tenant *metadatapb.Tenant) ([]byte, error) {
-	entry := tenant.CloneVT()
-	entry.Origin = &metadatapb.Origin{ArchiveId: s.ID, TenantId: tenant.Id, HashSecret: s.Catalog.HashSecret,
-		HashTenantId: tenant.Id}
-	if earlier := tenant.Origin; earlier != nil {
-		entry.Origin.HashSecret, entry.Origin.HashTenantId = earlier.HashSecret, earlier.HashTenantId
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	if version == s.catalog.MetadataVersion {
+		return s.catalog, nil
 	}
-	return entry.MarshalVT()
+	catalog, err := s.archive.ReadCatalog()
+	if err != nil {
+		return nil, err
+	}
+	if actual := catalog.GetMetadataVersion(); actual < s.catalog.MetadataVersion {
+		return nil, fmt.Errorf("the bucket's newest catalog has metadata version %d, expected at least %d", actual, s.catalog.MetadataVersion)
+	}
+	catalog.NextId, s.catalog = max(catalog.NextId, s.catalog.NextId), indexCatalog(catalog)
+	return s.catalog, nil
 }

@@ -75,3 +75,9 @@ func (f Faulty) Delete(names ...string) error {
 	_, err := runRequest(f.DrawFault(), func() (any, error) { return nil, f.Bucket.Delete(names...) })
 	return err
 }
+
+// AbortUploads implements Bucket.
+func (f Faulty) AbortUploads() error {
+	_, err := runRequest(f.DrawFault(), func() (any, error) { return nil, f.Bucket.AbortUploads() })
+	return err
+}

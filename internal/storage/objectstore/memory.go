@@ -67,3 +67,6 @@ func (m *Memory) Delete(names ...string) error {
 	}
 	return nil
 }
+
+// AbortUploads implements Bucket.
+func (m *Memory) AbortUploads() error { return nil }

@@ -29,6 +29,8 @@ type Bucket interface {
 	List(directory, after string, limit int) ([]string, error)
 	// Delete removes those of the objects that exist.
 	Delete(names ...string) error
+	// AbortUploads removes the data of every Put that has not finished. One that is still running may start again.
+	AbortUploads() error
 }
 
 // Open returns the bucket of s3://BUCKET/PREFIX or file:///DIRECTORY. It does not access the bucket.

@@ -126,8 +126,14 @@ func (b *s3Bucket) List(directory, after string, limit int) (names []string, err
 	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && len(names) < limit; {
 		var page *s3.ListObjectsV2Output
 		if err := b.call(directory, 0, func(ctx context.Context) (err error) {
-			page, err = pages.NextPage(ctx)
-			return err
+			if page, err = pages.NextPage(ctx); err != nil {
+				return err
+			}
+			// The SDK takes a response that ends before its root element for an empty listing.
+			if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
+				return errors.New("the response is an incomplete listing")
+			}
+			return nil
 		}); err != nil {
 			return nil, err
 		}
@@ -160,3 +166,6 @@ func (b *s3Bucket) Delete(names ...string) error {
 		return err
 	})
 }
+
+// AbortUploads has nothing to remove, because each Put is one request.
+func (b *s3Bucket) AbortUploads() error { return nil }

@@ -94,7 +94,7 @@ func (s *session) restoreTenants(ctx context.Context, sdk *client.Client) error 
 	if err != nil {
 		return err
 	}
-	source, err := restore.OpenSource(bucket, "", names)
+	source, err := restore.OpenSource(bucket, restore.Selection{Names: names})
 	if err != nil {
 		return err
 	}

@@ -26,8 +26,13 @@ func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uin
 	return max(endOffset, cmp.Or(chained, &groupstate.Log{}).EndOffset)
 }
 
-// recoverFromC loses the disks of the other nodes.
+// recoverFromC loses the disks of the other nodes, and then appends a record.
 func (s *script) recoverFromC() {
+	s.loseAllButC()
+	s.appendRecords(1)
+}
+
+func (s *script) loseAllButC() {
 	for _, m := range []*machine{s.a, s.b} {
 		m.eraseDisk()
 		m.restartNode()
@@ -37,7 +42,6 @@ func (s *script) recoverFromC() {
 	s.metadata = s.c.process.metadata
 	s.recoverLostGroups()
 	s.advance(time.Second)
-	s.appendRecords(1)
 }
 
 func (s *script) expectReadable(startOffset, endOffset uint64) {

@@ -1,0 +1,235 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/restore"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+func startRestoreTarget(t *testing.T) *processCluster {
+	return startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
+}
+
+// interceptedBucket calls intercept before each read of an object, and fails the read with its error.
+type interceptedBucket struct {
+	objectstore.Bucket
+	intercept func(name string, isManifest bool) error
+}
+
+func (b interceptedBucket) Get(name string, position int64, destination []byte) error {
+	if err := b.intercept(name, false); err != nil {
+		return err
+	}
+	return b.Bucket.Get(name, position, destination)
+}
+
+func (b interceptedBucket) GetSuffix(name string, sizeBytes int) ([]byte, error) {
+	if err := b.intercept(name, true); err != nil {
+		return nil, err
+	}
+	return b.Bucket.GetSuffix(name, sizeBytes)
+}
+
+// restoreIntercepted restores the only tenant of an archive in this process.
+func (c *processCluster) restoreIntercepted(
+	address string, stallTimeout time.Duration, intercept func(name string, isManifest bool) error,
+) restore.Result {
+	c.t.Helper()
+	bucket, err := objectstore.Open(address)
+	c.requireNoError(err)
+	source, err := restore.OpenSource(interceptedBucket{bucket, intercept}, restore.Selection{})
+	c.requireNoError(err)
+	results, err := (&restore.Restore{Source: source, Client: c.sdk, StallTimeout: stallTimeout}).Run(c.newContext())
+	c.requireNoError(err)
+	return results[0]
+}
+
+// startSourceWithOneRecord returns a cluster whose archive has the tenant payments in a pack.
+func startSourceWithOneRecord(t *testing.T) (source *processCluster, address string) {
+	address = "file://" + t.TempDir()
+	source = startArchivingCluster(t, 1, address, packInterval)
+	source.checkCommand("tenant create payments --group 1", "", 0, "")
+	source.checkCommand("append payments", "first\n", 0, "")
+	source.waitForUploads()
+	return source, address
+}
+
+func TestRestoreAfterARehearsalReportsTheOlderCopy(t *testing.T) {
+	source, address := startSourceWithOneRecord(t)
+	standby := startRestoreTarget(t)
+	standby.checkCommand("restore --archive-url "+address, "", 0, "")
+	source.checkCommand("append payments", "second\n", 0, "")
+	source.waitForUploads()
+	standby.checkCommand("restore --archive-url "+address, "", exitFailure, "restored up to offset 1, and the archive ends at offset 2")
+	standby.checkCommand("tenant delete payments --yes", "", 0, "")
+	standby.checkCommand("restore --archive-url "+address, "", 0, "")
+	standby.checkStdout("read payments", "first\nsecond\n")
+}
+
+func TestRestoreOfARunningSourceReadsTheSettingsAfterTheRecords(t *testing.T) {
+	for commandLine, expectedError := range map[string]string{"update payments --hold": "", "delete payments --yes": "has been deleted"} {
+		source, address := startSourceWithOneRecord(t)
+		target := startRestoreTarget(t)
+		changeSource := sync.OnceFunc(func() {
+			source.checkCommand("tenant "+commandLine, "", 0, "")
+			if source.waitForUploads(); expectedError != "" {
+				source.checkCommand("tenant deletions payments --wait", "", 0, "")
+			}
+		})
+		result := target.restoreIntercepted(address, 0, func(name string, _ bool) error {
+			if strings.Contains(name, "/packs/") {
+				changeSource()
+			}
+			return nil
+		})
+		if !strings.Contains(result.Error, expectedError) || expectedError == "" && !target.fetchTenant("payments").Hold {
+			t.Errorf("result after %q = %+v, expected the error %q or else a hold", commandLine, result, expectedError)
+		}
+	}
+}
+
+func TestRestoreRepeatsTheRequestForAManifest(t *testing.T) {
+	_, address := startSourceWithOneRecord(t)
+	var failedNames sync.Map
+	result := startRestoreTarget(t).restoreIntercepted(address, 0, func(name string, isManifest bool) error {
+		if _, hasFailed := failedNames.LoadOrStore(name, true); isManifest && !hasFailed {
+			return io.ErrUnexpectedEOF
+		}
+		return nil
+	})
+	if result.Error != "" || result.EndOffset != 1 {
+		t.Errorf("result = %+v, expected end offset 1", result)
+	}
+}
+
+func TestRestoreContinuesAtTheSuccessorOfAPausedLeader(t *testing.T) {
+	_, address := startSourceWithOneRecord(t)
+	target := startProcessCluster(t, localcluster.Options{GroupCount: 1})
+	pauseLeader := sync.OnceFunc(func() {
+		routes, err := target.sdk.Cluster().GetRoutes(target.newContext(), &fairlogv1.GetRoutesRequest{Tenants: []string{"payments"}})
+		target.requireNoError(err)
+		target.requireNoError(target.Pause(routes.Groups[0].LeaderNodeId))
+		t.Cleanup(func() { target.requireNoError(target.Resume(routes.Groups[0].LeaderNodeId)) })
+	})
+	result := target.restoreIntercepted(address, 20*time.Second, func(_ string, isManifest bool) error {
+		if !isManifest {
+			pauseLeader()
+		}
+		return nil
+	})
+	if result.Error != "" || result.EndOffset != 1 {
+		t.Errorf("result = %+v, expected end offset 1", result)
+	}
+}
+
+func TestDamagedPackStopsOnlyTheRestoresThatMayNeedIt(t *testing.T) {
+	source, address := startSourceWithOneRecord(t)
+	source.checkCommand("tenant create refunds --group 2", "", 0, "")
+	source.waitForUploads()
+	source.applyToNodes(source.Kill, 1)
+	packs, _ := filepath.Glob(strings.TrimPrefix(address, "file://") + "/*/packs/1/*")
+	source.requireNoError(os.WriteFile(packs[0], []byte("damaged"), 0o600))
+	target := startRestoreTarget(t)
+	target.checkCommand("restore refunds --archive-url "+address, "", 0, "")
+	target.checkCommand("restore payments --archive-url "+address, "", exitFailure, filepath.Base(packs[0]))
+}
+
+func TestRestoreKeepsRevocationsAndTheOffsetsOfDeletedTenants(t *testing.T) {
+	source, address := startSourceWithOneRecord(t)
+	source.checkCommand("tenant create deleted", "", 0, "")
+	source.checkCommand("append deleted", "old\n", 0, "")
+	for _, commandLine := range []string{"delete deleted --yes", "delete payments --yes", "create payments"} {
+		source.checkCommand("tenant "+commandLine, "", 0, "")
+	}
+	source.checkCommand("append payments", "new\nnew\n", 0, "")
+	token, err := source.sdk.Cluster().CreateToken(source.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})
+	source.requireNoError(err)
+	source.checkCommand("token revoke "+token.TokenId, "", 0, "")
+	source.waitForUploads()
+
+	target := startRestoreTarget(t)
+	target.checkCommand("restore --archive-url "+address, "", 0, "")
+	target.waitForLog(1, token.TokenId) // The audit log has each revocation.
+	target.checkCommand("tenant create deleted", "", 0, "")
+	target.checkCommand("append deleted", "new\nnew\n", 0, "")
+	for _, name := range []string{"payments", "deleted"} {
+		target.checkCommand("read "+name+" --offset 1", "", exitFailure, "POSITION_DISCARDED")
+	}
+}
+
+func TestBeforeRecoveryFindsALostTenantAndAnEarlierRecovery(t *testing.T) {
+	address := "file://" + t.TempDir()
+	c := startArchivingCluster(t, 3, address, "100ms")
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.checkCommand("append payments", "kept\n", 0, "")
+	c.waitForUploads()
+	c.applyToNodes(c.Terminate, 3)
+	c.checkCommand("tenant create lost", "", 0, "")
+	for _, name := range []string{"payments", "lost"} {
+		c.checkCommand("append "+name, "discarded\n", 0, "")
+	}
+	c.waitForUploads()
+	c.applyToNodes(c.Kill, 1, 2)
+	c.applyToNodes(c.Restart, 3)
+	c.waitForOutput("node recover 3 --accept-data-loss", "payments")
+	c.waitForUploads()
+	c.applyToNodes(c.Restart, 1, 2)
+	c.waitForOutput("node safe-to-stop 3", "is safe to stop")
+	c.applyToNodes(c.Kill, 1, 2)
+	c.waitForOutput("node recover 3 --accept-data-loss", "payments")
+	c.waitForUploads()
+
+	target := startRestoreTarget(t)
+	target.checkCommand("restore lost --archive-url "+address, "", exitFailure, "needs --before-recovery")
+	target.checkCommand("restore --before-recovery=2 --archive-url "+address, "", exitFailure, "expected at least 2")
+	target.checkCommand("restore --before-recovery --archive-url "+address, "", 0, "")
+	target.checkStdout("read payments", "kept\ndiscarded\n")
+	target.checkStdout("read lost", "discarded\n")
+}
+
+func TestErasureRemovesAnInterruptedUpload(t *testing.T) {
+	source, address := startSourceWithOneRecord(t)
+	path := strings.TrimPrefix(address, "file://") + "/.uploads/.interrupted"
+	source.requireNoError(os.WriteFile(path, []byte("first"), 0o600))
+	source.checkCommand("tenant delete payments --yes", "", 0, "")
+	source.checkCommand("tenant deletions payments --wait", "", 0, "")
+	if _, err := os.Stat(path); err == nil {
+		t.Errorf("%s exists after the erasure", path)
+	}
+}
+
+func TestArchiveThatOneNodeCreatedAtAWrongURLIsReplaced(t *testing.T) {
+	links, shared := t.TempDir(), t.TempDir()
+	linkNodes := func(getDirectory func() string) {
+		for index := range 3 {
+			link := filepath.Join(links, fmt.Sprint(index+1))
+			if err := os.Symlink(getDirectory(), link+".new"); err != nil || os.Rename(link+".new", link) != nil {
+				t.Fatalf("replace %s: %v", link, err)
+			}
+		}
+	}
+	linkNodes(t.TempDir)
+	c := startProcessCluster(t, localcluster.Options{
+		GroupCount: 1, NodeWrapper: "env FAIRLOG_ARCHIVE_URL=file://" + links + "/{id}",
+		ExtraArguments: []string{"--archive-interval=" + segmentInterval, "--archive-local-age=0"},
+	})
+	c.checkCommand("tenant create payments", "", 0, "")
+	record := bytes.Repeat([]byte("r"), 2<<20)
+	_, err := c.appendWithKey("payments", "key", record)
+	c.requireNoError(err)
+	c.waitForOutput("status", "--archive-url differs between nodes")
+	linkNodes(func() string { return shared })
+	c.waitForEviction("payments")
+	c.checkStdout("read payments", string(record)+"\n")
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+func (s *script) getArchiveLag() (lag time.Duration) {
+	for _, m := range s.machines {
+		lag = max(lag, time.Duration(m.process.engine.GetReport().Archive.LagSeconds*float64(time.Second)))
+	}
+	return lag
+}
+
+func (s *script) moveTenantAndWait(t *tenant, groupID uint32) {
+	s.moveTenant(t, groupID)
+	s.waitFor("the move", func() bool { return s.metadata.GetTenant(t.id).GroupId == groupID })
+}
+
+func TestMoveKeepsTheArchiveLag(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.waitForArchive()
+		s.bucket.isDown = true
+		s.appendRecords(1)
+		appendedAt := s.now
+		s.advance(10 * time.Second)
+		s.moveTenantAndWait(s.tenant, 2)
+		s.advance(time.Second)
+		s.assertTrue(s.getArchiveLag() > s.now-appendedAt-archiveInterval, "lag = %v, expected %v", s.getArchiveLag(), s.now-appendedAt)
+	})
+}
+
+func TestMetadataLeaderChangeKeepsTheLagOfTheCatalog(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.waitForArchive()
+		s.advance(time.Minute)
+		s.bucket.isDown = true
+		s.addTenant(&fairlogv1.CreateTenantRequest{})
+		createdAt, previous := s.now, s.findLeader(metadata.GroupID)
+		s.advance(10 * time.Second)
+		s.transferLeader(previous, metadata.GroupID, 0)
+		s.waitFor("the transfer", func() bool {
+			leader := s.findLeader(metadata.GroupID)
+			return leader != nil && leader != previous
+		})
+		s.advance(archiveInterval)
+		s.assertTrue((s.getArchiveLag()-(s.now-createdAt)).Abs() < archiveInterval, "lag = %v, expected %v", s.getArchiveLag(), s.now-createdAt)
+	})
+}
+
+func TestMoveDoesNotDelayAnErasure(t *testing.T) {
+	for _, isNeighborMoved := range []bool{true, false} {
+		t.Run(fmt.Sprint("isNeighborMoved=", isNeighborMoved), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+				s.bucket.isDown = true // So that one pack has both tenants.
+				s.store(s.newWrite(deleted, 1, 10))
+				s.appendRecords(1)
+				s.advance(time.Second)
+				s.bucket.isDown = false
+				s.waitForArchive()
+				s.moveTenantAndWait(map[bool]*tenant{true: s.tenant, false: deleted}[isNeighborMoved], 2)
+				s.assertTrue(len(s.openBucketView().packed[deleted.id]) > 0, "no pack has tenant %d", deleted.id)
+				s.deleteTenant(deleted, nil)
+				s.advance(20 * archiveInterval)
+				s.assertTrue(len(s.metadata.ListUnerased(metadata.ArchiveNodeID)) == 0 && s.openBucketView().packed[deleted.id] == nil,
+					"tenant %d is in the bucket 20 intervals after its deletion", deleted.id)
+			})
+		})
+	}
+}
+
+func TestDamagedPackIsReplacedBySegments(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.waitForArchive()
+		s.advance(archiveAuditPeriod - s.now%archiveAuditPeriod) // The next audit must not find the damaged pack.
+		mustSucceed(s.bucket.Memory.Put(s.metadata.GetArchiveID()+"/packs/1/"+s.listObjects("packs/1/")[0], []byte("damaged")))
+		s.deleteTenant(s.addTenant(&fairlogv1.CreateTenantRequest{}), nil)
+		s.advance(archiveAuditPeriod - archiveInterval)
+		s.assertTrue(len(s.listObjects("packs/")) == 0, "packs = %v, expected none", s.listObjects("packs/1/"))
+	})
+}
+
+func TestRestoreOmitsATrimThatARecoveryHasUndone(t *testing.T) {
+	for _, appendCount := range []int{0, 1} {
+		t.Run(fmt.Sprint("appendCount=", appendCount), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(1)
+				s.waitForArchive()
+				s.waitForRest()
+				s.c.setIsolated(true)
+				s.advance(2 * time.Second)
+				s.trimAt(s.getTenantLeader(), 2).expectSuccess()
+				s.advance(time.Second)
+				restored, _ := s.openBucketView().restoreTenant(s.tenant)
+				s.assertTrue(restored.Start.Offset == 2, "a restore before the recovery gives %+v, expected the trim", restored)
+				s.loseAllButC()
+				s.appendRecords(appendCount)
+				s.waitForArchive()
+				restored, _ = s.openBucketView().restoreTenant(s.tenant)
+				s.assertTrue(restored.Start.Offset == 0, "a restore gives %+v, expected start offset 0", restored)
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsTheArchiveOfALostTenant(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.waitForArchive()
+		s.c.setIsolated(true)
+		s.advance(2 * time.Second)
+		lost := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.store(s.newWrite(lost, 1, 10))
+		s.advance(time.Second)
+		lost.isDeleted = true
+		s.loseAllButC()
+		s.waitForArchive()
+		s.advance(20 * archiveInterval)
+		s.assertTrue(len(s.openBucketView().packed[lost.id]) == 1 && len(s.listObjects("lost/")) == 1,
+			"the packs have %d parts of the lost tenant, and its catalogs are %v, expected one of each",
+			len(s.openBucketView().packed[lost.id]), s.listObjects("lost/"))
+	})
+}
