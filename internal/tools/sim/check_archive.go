@@ -115,6 +115,9 @@ func (t *tenant) hashKey(k *key) keyindex.Hash {
 
 // auditArchive verifies that the bucket has all that any replica takes it to have.
 func (s *simulation) auditArchive() {
+	if s.metadata.GetArchiveID() == "" {
+		return
+	}
 	v := s.openBucketView()
 	for _, t := range s.listLiveTenants() {
 		logs := s.listReplicaLogs(s.metadata.GetTenant(t.id))
