@@ -1,6 +1,8 @@
 package main
 
 import (
+	"io"
+
 	"github.com/spf13/cobra"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -15,16 +17,27 @@ func newNodeConfirmDiskCommand() *cobra.Command {
 not given it up, and, if it was moved from another machine, that the original has been deleted.
 
 After a reboot, a node votes only once every other voter of its groups has answered. After this
-command a majority suffices. It needs no quorum. If the statement is false, acknowledged writes can be lost.`,
+command a majority suffices. It needs no quorum. If the statement is false, acknowledged writes can be lost.
+
+With --accept-data-loss, the disk may be an old copy. The groups that have no quorum without it are then rebuilt from
+their newest running replicas, as by 'fairlog node recover': writes that only the nodes that are down have are lost, and
+the disks of those nodes are given up. Power them off first.`,
 		Example: "  fairlog node confirm-disk 2",
 	}
 	request := &fairlogv1.ConfirmDiskRequest{}
-	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "let the disk vote even if it is known to be an old copy")
+	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "rebuild the groups that have no quorum without this disk, which may be an old copy")
 	return setNodeAction(command, func(connection *client.Client, nodeID uint32) error {
 		request.NodeId = nodeID
 		response, err := connection.Cluster().ConfirmDisk(command.Context(), request)
 		if err != nil {
 			return err
+		}
+		if len(response.Recoveries) > 0 {
+			return printTable(command, response, func(table io.Writer) {
+				for _, recovery := range response.Recoveries {
+					writeRecovery(table, &fairlogv1.RecoverNodeRequest{NodeId: recovery.Groups[0].SourceNodeId, AcceptDataLoss: true}, recovery)
+				}
+			})
 		}
 		if len(response.GroupIds) == 0 {
 			return printResult(command, response, "node %d is not waiting: its disk needs no confirmation", nodeID)

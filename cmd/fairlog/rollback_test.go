@@ -187,3 +187,27 @@ func TestFalseConfirmationStopsOnlyTheDivergedReplica(t *testing.T) {
 	r.requireNoError(r.cluster.Restart(currentNodeID))
 	r.requireNoError(r.cluster.WaitUntilReady(r.ctx))
 }
+
+func TestAcceptedDataLossStartsNewEpochsAndTenantIDs(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		t.Run(fmt.Sprint("reboot=", isReboot), func(t *testing.T) {
+			r := startRollbackTest(t)
+			expected := r.appendPayments("first-", 3)
+			page, err := r.sdk.Read(r.ctx, client.ReadRequest{Tenant: "payments"})
+			r.requireNoError(err)
+			r.losePayments(isReboot, 8)
+			r.waitForProblem(restoredNodeID, "run 'fairlog node confirm-disk 2")
+			r.checkCommand("node confirm-disk 2 --accept-data-loss --timeout 1m", "", 0, "gave up the disks of nodes [1]")
+			expected += r.appendPayments("third-", 5)
+			r.checkStdout("read payments", expected)
+			r.checkCommand(fmt.Sprintf("read payments --offset 5 --log-epoch %d", page.NextPosition.LogEpoch), "", exitFailure, "POSITION_DISCARDED")
+			later, err := r.sdk.Cluster().CreateTenant(r.ctx, &fairlogv1.CreateTenantRequest{Name: "later"})
+			if r.requireNoError(err); later.TenantId < page.NextPosition.TenantID+1_000_000 {
+				t.Errorf("the next tenant ID is %d, which the lost history can have allocated after %d", later.TenantId, page.NextPosition.TenantID)
+			}
+			r.requireNoError(r.cluster.Restart(currentNodeID))
+			r.requireNoError(r.cluster.WaitUntilReady(r.ctx))
+			r.checkStdout("read payments", expected)
+		})
+	}
+}

@@ -1356,7 +1356,8 @@ func (x *NodeRequest) GetNodeId() uint32 {
 type ConfirmDiskRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Lets a disk that is known to be an old copy vote. Writes that no other running replica has are lost.
+	// States that the disk may be an old copy instead. Each group that has no quorum without it is rebuilt from its
+	// newest running replica, as by RecoverNode. Writes that no running replica has are lost.
 	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1409,7 +1410,9 @@ func (x *ConfirmDiskRequest) GetAcceptDataLoss() bool {
 type ConfirmDiskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The groups in which the node was waiting for the confirmation.
-	GroupIds      []uint32 `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	GroupIds []uint32 `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// With accept_data_loss, one for each node that has rebuilt groups.
+	Recoveries    []*RecoverNodeResponse `protobuf:"bytes,2,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,6 +1450,13 @@ func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
 func (x *ConfirmDiskResponse) GetGroupIds() []uint32 {
 	if x != nil {
 		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *ConfirmDiskResponse) GetRecoveries() []*RecoverNodeResponse {
+	if x != nil {
+		return x.Recoveries
 	}
 	return nil
 }
@@ -2459,9 +2469,12 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"W\n" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"2\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"s\n" +
 	"\x13ConfirmDiskResponse\x12\x1b\n" +
-	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"W\n" +
+	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12?\n" +
+	"\n" +
+	"recoveries\x18\x02 \x03(\v2\x1f.fairlog.v1.RecoverNodeResponseR\n" +
+	"recoveries\"W\n" +
 	"\x12RecoverNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xb7\x03\n" +
@@ -2643,81 +2656,82 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	36, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	36, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
 	36, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
-	33, // 17: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	34, // 18: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	33, // 19: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	36, // 20: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	38, // 21: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	36, // 22: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	36, // 23: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	35, // 24: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
-	1,  // 25: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 26: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 27: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 28: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 29: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 30: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 31: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 32: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
-	12, // 33: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	39, // 34: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	40, // 35: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	41, // 36: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
-	13, // 37: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	42, // 38: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	43, // 39: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	44, // 40: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	45, // 41: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	46, // 42: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	15, // 43: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	18, // 44: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	18, // 45: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	18, // 46: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	19, // 47: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	21, // 48: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
-	16, // 49: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
-	17, // 50: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	24, // 51: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	25, // 52: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	26, // 53: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	28, // 54: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	29, // 55: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 56: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 57: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 58: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 59: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 60: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 61: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 62: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	3,  // 63: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
-	0,  // 64: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	47, // 65: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
-	3,  // 66: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	48, // 67: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
-	14, // 68: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	49, // 69: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	50, // 70: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 71: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	51, // 72: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	52, // 73: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 74: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 75: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 76: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	23, // 77: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	20, // 78: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
-	22, // 79: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 80: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 81: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 82: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 83: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	27, // 84: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 85: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 86: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	56, // [56:87] is the sub-list for method output_type
-	25, // [25:56] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 17: fairlog.v1.ConfirmDiskResponse.recoveries:type_name -> fairlog.v1.RecoverNodeResponse
+	33, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	34, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	33, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	36, // 21: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	38, // 22: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	36, // 23: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	36, // 24: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	35, // 25: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	1,  // 26: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 27: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 28: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 29: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 30: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 31: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 32: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 33: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
+	12, // 34: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	39, // 35: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	40, // 36: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	41, // 37: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	13, // 38: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	42, // 39: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	43, // 40: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	44, // 41: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	45, // 42: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	46, // 43: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	15, // 44: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	18, // 45: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	18, // 46: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	18, // 47: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 48: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	21, // 49: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	16, // 50: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	17, // 51: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	24, // 52: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	25, // 53: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	26, // 54: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	28, // 55: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	29, // 56: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 57: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 58: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 59: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 60: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 61: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 62: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 63: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	3,  // 64: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
+	0,  // 65: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	47, // 66: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 67: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	48, // 68: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	14, // 69: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	49, // 70: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	50, // 71: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 72: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	51, // 73: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	52, // 74: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 75: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 76: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 77: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	23, // 78: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	20, // 79: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
+	22, // 80: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 81: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 82: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 83: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 84: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	27, // 85: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 86: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 87: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	57, // [57:88] is the sub-list for method output_type
+	26, // [26:57] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }

@@ -194,8 +194,25 @@ func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) error {
 	return nil
 }
 
-// ConfirmDisk records the operator's statement that this boot's disk is not an old copy. If the disk is known
-// to be one, it fails unless acceptsDataLoss is set. It returns the groups whose replicas were waiting for that.
+// DissolveReplica removes the replica of a group that this node rebuilds. If the disk was not known to be current, the
+// recovery has given up what its earlier boots wrote, so a returning witness of those proves nothing.
+func (s *Set) DissolveReplica(groupID uint32) {
+	if m := s.findMember(groupID); m != nil && s.getVerdict(m) != continuity.Current {
+		s.Witnesses.DismissEarlierBoots()
+	}
+	s.RemoveReplica(groupID)
+}
+
+// IsRolledBack reports whether the replica of a group has lost writes, and has not caught up.
+func (s *Set) IsRolledBack(groupID uint32) bool {
+	m := s.findMember(groupID)
+	return m != nil && m.stage <= catchingUp && s.getVerdict(m).IsOld()
+}
+
+// ConfirmDisk records the operator's statement that this boot's disk is not an old copy, and fails if it is known to
+// be one. With acceptsDataLoss, the statement is that it may be one: the waiting replicas then count as rolled back,
+// so that a recovery can replace them, and a new cluster starts without a founder.
+// It returns the groups whose replicas were waiting.
 func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []uint32, _ *fairlogv1.Failure) {
 	isRolledBack := func(m *member) bool { return s.getVerdict(m).IsOld() }
 	if !acceptsDataLoss && slices.ContainsFunc(s.members, isRolledBack) {
@@ -205,11 +222,14 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 	for _, m := range s.members {
 		if kind, _ := s.describeWait(m); kind == KindUnconfirmed || kind == KindRolledBack {
 			groupIDs = append(groupIDs, m.groupID)
+			if acceptsDataLoss && !s.isDiskConfirmed && s.getVerdict(m) == continuity.Unknown && !s.isUnfounded(m) {
+				s.setVerdict(m, continuity.Disputed)
+			}
 		}
 	}
 	slices.Sort(groupIDs)
 	s.Logger.Warn("an operator has confirmed the disk", "accept_data_loss", acceptsDataLoss, "groups", groupIDs)
-	s.isDiskConfirmed, s.acceptsDataLoss = true, s.acceptsDataLoss || acceptsDataLoss
+	s.isDiskConfirmed, s.acceptsDataLoss = s.isDiskConfirmed || !acceptsDataLoss, s.acceptsDataLoss || acceptsDataLoss
 	s.AdvanceReplicas(now)
 	return groupIDs, nil
 }

@@ -266,7 +266,7 @@ func TestOnlyAnAdmittedBootIsAnsweredAndOnlyWithDurableState(t *testing.T) {
 	}
 }
 
-func TestTwoOldDisksWaitUntilTheOperatorAcceptsDataLoss(t *testing.T) {
+func TestTwoOldDisksWaitForARecovery(t *testing.T) {
 	// If the other old disk is the only witness, its mark can be from a rollback that has healed.
 	for witnessID, expected := range map[uint32]bool{2: false, 3: true} {
 		f, old := newFixture(t, 1, 2, 3), makeState(3, 10, 1, 2, 3)
@@ -278,7 +278,18 @@ func TestTwoOldDisksWaitUntilTheOperatorAcceptsDataLoss(t *testing.T) {
 		}
 		f.expectStarted(expected)
 		f.set.ConfirmDisk(f.now, true)
-		f.expectStarted(true)
+		if f.expectStarted(expected); !f.set.IsRolledBack(0) {
+			t.Fatal("IsRolledBack = false, expected true")
+		}
+	}
+}
+
+func TestAcceptedDataLossMakesAnUnprovenDiskCountAsRolledBack(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+	f.set.ConfirmDisk(0, true)
+	if f.expectStarted(false); !f.set.IsRolledBack(0) {
+		t.Fatal("IsRolledBack = false, expected true")
 	}
 }
 

@@ -101,8 +101,17 @@ func (s *Set) coverIfCaughtUp(m *member) {
 	}
 }
 
+// isVouchedFor reports whether the operator's statement lets m start beside a majority. That never holds for an old
+// disk: its history would fork with the IDs, log epochs and metadata versions of the lost one.
 func (s *Set) isVouchedFor(m *member) bool {
-	return s.isDiskConfirmed && (s.acceptsDataLoss || !s.getVerdict(m).IsOld() && len(s.listMissingFounders(m)) == 0)
+	switch verdict := s.getVerdict(m); {
+	case verdict.IsOld():
+		return false
+	case s.acceptsDataLoss && (verdict == continuity.Current || s.isUnfounded(m)):
+		return true
+	default:
+		return s.isDiskConfirmed && len(s.listMissingFounders(m)) == 0
+	}
 }
 
 // isNew reports whether the replica's ID was allocated during this boot, so that no copy of the disk can have used it.

@@ -36,6 +36,10 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 	switch command := (&metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}}); {
 	case failure != nil:
 		done(failure)
+	case request.Groups[0].Id != metadata.GroupID && !n.clearance.CoversNewReplicas():
+		// The rebuilt replicas would wait for the answers of the lost nodes.
+		done(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+			"node %d has not reached the metadata leader since its start", n.id).WithRetryAfter(recoveryRetryDelay))
 	case request.Groups[0].Id != metadata.GroupID:
 		n.ProposeMetadata(command, done)
 	default: // Nothing can commit the command. Its version makes every other node fetch it, the lost members too.
@@ -74,7 +78,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 			g.leadership.end()
 		}
 		n.membership.requiredVersion = metadataVersion
-		n.clearance.RemoveReplica(g.id)
+		n.clearance.DissolveReplica(g.id)
 		g.replica.Dissolve()
 		if g.copies.AbandonSnapshot(); !g.hasSnapshotData() {
 			g.state.KeepsLogs = true

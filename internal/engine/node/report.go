@@ -94,6 +94,7 @@ func (g *group) describeReplica() *fairlogv1.ReplicaReport {
 	}
 	if report.LeaderNodeId == 0 {
 		last, configuration := r.GetLastPosition(), r.GetConfiguration()
+		report.RolledBack = g.node.clearance.IsRolledBack(g.id)
 		report.LastTerm, report.LastIndex = last.Term, last.Index
 		report.Voters, report.OutgoingVoters = configuration.Voters, configuration.OutgoingVoters
 	}

@@ -43,6 +43,10 @@ type LostGroup struct {
 	Sources []uint64
 	// DownNodeIDs do not answer, and EmptyNodeIDs run on another directory than the one with their replica.
 	DownNodeIDs, EmptyNodeIDs []uint32
+	// RolledBackNodeIDs run on an old copy of the directory with their replica.
+	RolledBackNodeIDs []uint32
+	// HasRunningMajority is set if the group would have a quorum if those counted.
+	HasRunningMajority bool
 }
 
 // GetSourceNodeID returns a node with the newest log, or 0.
@@ -71,19 +75,24 @@ func (s *Survey) isRunning(replicaID uint64) bool {
 	return !s.isGivenUp(replicaID) && s.isOnRegisteredDisk(metadata.GetNodeID(replicaID))
 }
 
+// canVote excludes an old disk, which votes only once it has caught up with the other voters.
+func (s *Survey) canVote(replicaID uint64) bool {
+	return s.isRunning(replicaID) && !s.replicas[replicaID].GetRolledBack()
+}
+
 // ListLostGroups returns the groups that cannot elect a leader with the nodes that answer, sorted by ID.
 func (s *Survey) ListLostGroups() (lostGroups []*LostGroup) {
 	for _, group := range s.groups {
-		if !s.hasQuorum(group) {
+		if !s.hasQuorum(group, s.canVote) {
 			lostGroups = append(lostGroups, s.describeLoss(group))
 		}
 	}
 	return lostGroups
 }
 
-func (s *Survey) hasQuorum(group *metadatapb.Group) bool {
+func (s *Survey) hasQuorum(group *metadatapb.Group, isCounted func(replicaID uint64) bool) bool {
 	if group.Recovery != nil {
-		return s.isRunning(group.Recovery.ReplicaId)
+		return isCounted(group.Recovery.ReplicaId)
 	}
 	newest := &fairlogv1.ReplicaReport{Voters: group.InitialReplicas}
 	for _, replicaID := range group.MemberReplicas {
@@ -97,15 +106,18 @@ func (s *Survey) hasQuorum(group *metadatapb.Group) bool {
 	}
 	configuration := replica.Configuration{Voters: newest.Voters, OutgoingVoters: newest.OutgoingVoters}
 	return configuration.HasQuorum(func(replicaID uint64) bool {
-		return s.isRunning(replicaID) && slices.Contains(group.MemberReplicas, replicaID)
+		return isCounted(replicaID) && slices.Contains(group.MemberReplicas, replicaID)
 	})
 }
 
 func (s *Survey) describeLoss(group *metadatapb.Group) *LostGroup {
-	lost := &LostGroup{ID: group.Id}
+	lost := &LostGroup{ID: group.Id, HasRunningMajority: s.hasQuorum(group, s.isRunning)}
 	var newest replica.Position
 	for _, replicaID := range group.MemberReplicas {
 		nodeID, report := metadata.GetNodeID(replicaID), s.replicas[replicaID]
+		if s.isRunning(replicaID) && report.GetRolledBack() {
+			lost.RolledBackNodeIDs = append(lost.RolledBackNodeIDs, nodeID)
+		}
 		switch last := (replica.Position{Term: report.GetLastTerm(), Index: report.GetLastIndex()}); {
 		case s.isGivenUp(replicaID):
 		case s.reports[nodeID] == nil:
@@ -124,6 +136,7 @@ func (s *Survey) describeLoss(group *metadatapb.Group) *LostGroup {
 	}
 	slices.Sort(lost.DownNodeIDs)
 	slices.Sort(lost.EmptyNodeIDs)
+	slices.Sort(lost.RolledBackNodeIDs)
 	return lost
 }
 

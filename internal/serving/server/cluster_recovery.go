@@ -134,6 +134,9 @@ func describeQuorumLoss(lost *recovery.LostGroup, fallbackNodeID uint32) string 
 	for _, nodeID := range lost.EmptyNodeIDs {
 		causes = append(causes, fmt.Sprintf("node %d runs without its data directory", nodeID))
 	}
+	for _, nodeID := range lost.RolledBackNodeIDs {
+		causes = append(causes, fmt.Sprintf("node %d runs on an old copy of its data directory", nodeID))
+	}
 	cause := cmp.Or(strings.Join(causes, ", "), "the disks of most voters have been replaced")
 	if lost.HasOnlyDownReplicas() {
 		return cause + ". Start the nodes that are down, on empty directories if their disks are lost"

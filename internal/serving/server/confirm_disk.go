@@ -1,11 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
+
+const recoveryRetryInterval = 200 * time.Millisecond
 
 // ConfirmDisk passes the request directly to its node, so it needs no quorum.
 func (s clusterService) ConfirmDisk(
@@ -46,5 +52,53 @@ func (s *Server) confirmOwnDisk(ctx context.Context, acceptsDataLoss bool) (*fai
 	}); failure != nil {
 		return nil, newStatusError(failure)
 	}
-	return response, nil
+	var failure *fairlogv1.Failure
+	if acceptsDataLoss {
+		response.Recoveries, failure = s.recoverRolledBackGroups(ctx)
+	}
+	return response, newStatusError(failure)
+}
+
+// recoverRolledBackGroups rebuilds the groups that have no quorum without this node's old disk, each on the node with
+// its newest log. If the disk voted instead, the new history would repeat the IDs, log epochs and versions of the lost one.
+func (s *Server) recoverRolledBackGroups(ctx context.Context) (recoveries []*fairlogv1.RecoverNodeResponse, _ *fairlogv1.Failure) {
+	for {
+		sourceNodeID, failure := s.findRecoverySource(ctx)
+		if sourceNodeID == 0 {
+			return recoveries, failure
+		}
+		response, err := clusterService{Server: s}.RecoverNode(ctx, &fairlogv1.RecoverNodeRequest{NodeId: sourceNodeID, AcceptDataLoss: true})
+		if failure = clientcore.GetFailure(err); failure != nil && failure.Reason != fairlogv1.Reason_UNAVAILABLE {
+			return nil, failure
+		}
+		if len(response.GetGroups()) > 0 {
+			recoveries = append(recoveries, response)
+		}
+		select {
+		case <-time.After(recoveryRetryInterval):
+		case <-ctx.Done():
+			return nil, fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the recovery on node %d has not ended (%s): repeat the command",
+				sourceNodeID, cmp.Or(failure.GetMessage(), ctx.Err().Error()))
+		}
+	}
+}
+
+// findRecoverySource returns the node on which the next group of recoverRolledBackGroups is rebuilt, or 0.
+func (s *Server) findRecoverySource(ctx context.Context) (uint32, *fairlogv1.Failure) {
+	view, failure := s.collectView(ctx)
+	if failure != nil {
+		return 0, failure
+	}
+	lostGroups := view.newSurvey().ListLostGroups()
+	if !slices.ContainsFunc(lostGroups, func(lost *recovery.LostGroup) bool { return slices.Contains(lost.RolledBackNodeIDs, s.options.NodeID) }) {
+		return 0, nil
+	}
+	// A recovery rebuilds every lost group of its node, and a confirmation must not give up a majority.
+	for _, lost := range lostGroups {
+		if !lost.HasRunningMajority {
+			return 0, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "group %d has no running majority: %s",
+				lost.ID, describeQuorumLoss(lost, s.options.NodeID))
+		}
+	}
+	return lostGroups[0].GetSourceNodeID(), nil
 }

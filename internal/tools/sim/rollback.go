@@ -277,8 +277,8 @@ func (s *simulation) confirmDisk(m *machine) bool {
 			if !m.hasUnhealedReplica() {
 				s.fail(checkRecovery, "node %d calls its disk an old copy, although it is current", m.id)
 			}
-			s.recordEvent("confirmation of a disputed disk", m.id)
-			p.engine.ConfirmDisk(true)
+			s.recordEvent("refused confirmation of a disputed disk", m.id)
+			return
 		}
 		lacksFounder := func(problem *fairlogv1.Problem) bool { return strings.Contains(problem.Message, "first two zones") }
 		if slices.ContainsFunc(s.machines, (*machine).hasLostDisk) && slices.ContainsFunc(p.engine.GetReport().Problems, lacksFounder) {
