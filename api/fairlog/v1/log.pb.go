@@ -908,7 +908,7 @@ type ReadResponse struct {
 	TenantId uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	LogEpoch uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// Set instead of every other field if the response needs more than the request's reserved_bytes.
-	RequiredBytes uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
+	RequiredBytes *uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3,oneof" json:"required_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,8 +986,8 @@ func (x *ReadResponse) GetLogEpoch() uint64 {
 }
 
 func (x *ReadResponse) GetRequiredBytes() uint32 {
-	if x != nil {
-		return x.RequiredBytes
+	if x != nil && x.RequiredBytes != nil {
+		return *x.RequiredBytes
 	}
 	return 0
 }
@@ -1547,7 +1547,7 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\x120\n" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12%\n" +
-	"\x0ereserved_bytes\x18\a \x01(\rR\rreservedBytes\"\x80\x02\n" +
+	"\x0ereserved_bytes\x18\a \x01(\rR\rreservedBytes\"\x98\x02\n" +
 	"\fReadResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -1556,8 +1556,9 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12!\n" +
 	"\fstart_offset\x18\x04 \x01(\x04R\vstartOffset\x12\x1b\n" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
-	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\x12%\n" +
-	"\x0erequired_bytes\x18\a \x01(\rR\rrequiredBytes\"x\n" +
+	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\x12*\n" +
+	"\x0erequired_bytes\x18\a \x01(\rH\x00R\rrequiredBytes\x88\x01\x01B\x11\n" +
+	"\x0f_required_bytes\"x\n" +
 	"\fTailPosition\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
@@ -1703,6 +1704,7 @@ func file_api_fairlog_v1_log_proto_init() {
 	}
 	file_api_fairlog_v1_failure_proto_init()
 	file_api_fairlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_fairlog_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_fairlog_v1_log_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -302,13 +302,16 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.StartOffset = m.StartOffset
 	r.TenantId = m.TenantId
 	r.LogEpoch = m.LogEpoch
-	r.RequiredBytes = m.RequiredBytes
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.RequiredBytes; rhs != nil {
+		tmpVal := *rhs
+		r.RequiredBytes = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1236,8 +1239,8 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RequiredBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredBytes))
+	if m.RequiredBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RequiredBytes))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -2009,8 +2012,8 @@ func (m *ReadResponse) SizeVT() (n int) {
 	if m.LogEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
 	}
-	if m.RequiredBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredBytes))
+	if m.RequiredBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RequiredBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4405,7 +4408,7 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequiredBytes", wireType)
 			}
-			m.RequiredBytes = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4415,11 +4418,12 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RequiredBytes |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.RequiredBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7705,7 +7709,7 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequiredBytes", wireType)
 			}
-			m.RequiredBytes = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7715,11 +7719,12 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RequiredBytes |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.RequiredBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

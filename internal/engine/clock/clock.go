@@ -33,9 +33,10 @@ type Source interface {
 
 // Clock is one node's estimate of the cluster's time.
 type Clock struct {
-	source Source
-	peers  map[uint32]peerReading
-	offset atomic.Int64 // Of UnixNano.
+	source     Source
+	peers      map[uint32]peerReading
+	offset     atomic.Int64 // Of UnixNano.
+	isCompared atomic.Bool
 
 	trustedOffset time.Duration
 	isTrusted     bool // Other nodes have confirmed trustedOffset.
@@ -63,6 +64,10 @@ func New(source Source) *Clock {
 
 // UnixNano returns the cluster's time, which can decrease. It is safe for concurrent use if Source.Now is.
 func (c *Clock) UnixNano() int64 { return int64(c.source.Now()) + c.offset.Load() }
+
+// IsCompared is false while UnixNano rests on the own wall clock alone, in a cluster that has other nodes.
+// It is safe for concurrent use.
+func (c *Clock) IsCompared() bool { return c.isCompared.Load() }
 
 // GetTrustedTime is UnixNano, except that it ignores a backward jump in the first SettleTime too.
 func (c *Clock) GetTrustedTime() int64 { return int64(c.source.Now() + c.trustedOffset) }
@@ -116,6 +121,7 @@ func (c *Clock) Update(isOnlyNode bool) {
 		offset = min(offset, max(agreedOffset, ownOffset))
 	}
 	c.offset.Store(int64(offset))
+	c.isCompared.Store(c.isTrusted || len(c.peers) > 0)
 }
 
 // followPeers adopts the median of the nodes' cluster times, if this node has none or an earlier one.

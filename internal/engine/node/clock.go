@@ -20,3 +20,6 @@ func (n *Node) tickClock() {
 
 // GetClusterTime returns the cluster's time. It is safe for concurrent use if the loop's Now is.
 func (n *Node) GetClusterTime() time.Time { return time.Unix(0, n.clock.UnixNano()) }
+
+// HasClusterTime is false while GetClusterTime has only this node's wall clock. It is safe for concurrent use.
+func (n *Node) HasClusterTime() bool { return n.clock.IsCompared() }

@@ -29,6 +29,9 @@ const (
 	issuer         = "fairlog/v1"
 )
 
+// ErrExpired is the error of a token that was valid.
+var ErrExpired = errors.New("token expired")
+
 // Grant describes a token to mint.
 type Grant struct {
 	TenantID  uint64 // 0 for all tenants.
@@ -134,7 +137,7 @@ func (v *Verifier) Verify(token string) (*Claims, error) {
 	_, err := v.parser.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return v.secret, nil })
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
-		return nil, fmt.Errorf("token expired at %s", parsed.ExpiresAt.UTC().Format(time.RFC3339))
+		return nil, fmt.Errorf("%w at %s", ErrExpired, parsed.ExpiresAt.UTC().Format(time.RFC3339))
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
 		return nil, errors.New("token was not signed by this cluster")
 	case err != nil:

@@ -214,8 +214,9 @@ func (d *daemon) startServer() error {
 	}
 	options := server.Options{
 		NodeID: d.config.NodeID, Loop: d.loop, Engine: d.engine, Metadata: d.metadata, Key: d.key, Logger: d.config.Logger,
-		GetClusterTime: d.engine.GetClusterTime, HasUnsavedRevocation: d.engine.HasUnsavedRevocation,
-		Memory: d.config.PlanMemory(), MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
+		GetClusterTime: d.engine.GetClusterTime, HasClusterTime: d.engine.HasClusterTime,
+		HasUnsavedRevocation: d.engine.HasUnsavedRevocation,
+		Memory:               d.config.PlanMemory(), MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
 		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(), Usage: d.usage,
 	}
 	if d.certificates != nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -57,8 +58,12 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, `the request has no "Authorization: Bearer TOKEN" header`)
 	}
+	hasClusterTime := s.options.HasClusterTime()
 	claims, err := s.verifier.Verify(token)
-	if err != nil {
+	// A node that reaches no peer still serves an operator, by its own clock.
+	if !hasClusterTime && (errors.Is(err, auth.ErrExpired) || err == nil && header.isLogCall && claims.NodeID == 0) {
+		return nil, s.refuseWithoutClusterTime(err)
+	} else if err != nil {
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%v", err)
 	}
 	c := &caller{
@@ -69,6 +74,15 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 		c.forwardedTokenID = header.forwardedTokenID
 	}
 	return c, s.checkToken(c)
+}
+
+// refuseWithoutClusterTime takes the result of a check of the token by this node's clock.
+func (s *Server) refuseWithoutClusterTime(err error) *fairlogv1.Failure {
+	failure := newUnavailable("node %d cannot check the token's expiry until it has the cluster's time from a peer", s.options.NodeID)
+	if err != nil {
+		failure.Message += "; by its own clock the " + err.Error()
+	}
+	return failure
 }
 
 // checkToken refuses a token that has expired or was revoked. Call it again after each wait that precedes an effect.

@@ -18,11 +18,11 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 	if err != nil {
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
-	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}
 	// The caller's token may be revoked, and the name may have passed to a new tenant.
 	if failure := s.awaitCurrentMetadata(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
+	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}
 	if request.Tenant != "" {
 		tenant, failure := s.authorizeTenant(ctx, auth.ScopeAdmin, request.Tenant, 0)
 		if failure != nil {

@@ -156,6 +156,7 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 }
 
 // countHealthyVoters counts the nodes that have a voter that leader finds current, and for which isHealthy is true.
+// A joint configuration needs a majority of each half, so it returns the counts of the half that is further from one.
 func countHealthyVoters(leader *fairlogv1.ReplicaReport, isHealthy func(nodeID uint32) bool) (healthyCount, voterCount int) {
 	healthyNodeIDs := map[uint32]bool{}
 	for _, progress := range leader.Progress {
@@ -167,7 +168,16 @@ func countHealthyVoters(leader *fairlogv1.ReplicaReport, isHealthy func(nodeID u
 			healthyNodeIDs[progress.NodeId] = true
 		}
 	}
-	return len(healthyNodeIDs), voterCount
+	if len(leader.OutgoingVoters) == 0 {
+		return len(healthyNodeIDs), voterCount
+	}
+	for index, half := range [][]uint64{leader.Voters, leader.OutgoingVoters} {
+		halfCount := len(slices.DeleteFunc(getNodeIDs(half), func(nodeID uint32) bool { return !healthyNodeIDs[nodeID] }))
+		if index == 0 || halfCount-len(half)/2 < healthyCount-voterCount/2 {
+			healthyCount, voterCount = halfCount, len(half)
+		}
+	}
+	return healthyCount, voterCount
 }
 
 func isCurrent(progress *fairlogv1.ProgressReport) bool {

@@ -383,7 +383,11 @@ func startJSON(writer http.ResponseWriter, statusCode int) {
 	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
-	// net/http clears the deadline when the response is complete.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout))
+	extendWriteDeadline(writer)
 	writer.WriteHeader(statusCode)
+}
+
+// extendWriteDeadline sets a deadline that net/http clears when the response is complete.
+func extendWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout))
 }

@@ -82,13 +82,14 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *
 	receiver := getCaller(request.Context()).connection
 	defer result.watchForEviction(receiver, base64.StdEncoding.EncodedLen(min(result.reservedBytes, maxResponseBytes)))()
 	startJSON(writer, http.StatusOK)
-	_ = writeReadJSON(&meteredWriter{Writer: writer, ctx: request.Context()}, result.ReadResponse)
+	_ = writeReadJSON(&meteredWriter{ResponseWriter: writer, ctx: request.Context()}, result.ReadResponse)
 	return nil
 }
 
 // meteredWriter waits for the caller's processor time before each write but the first.
+// Each write has sendTimeout, so that a slow client can read the largest append.
 type meteredWriter struct {
-	io.Writer
+	http.ResponseWriter
 	ctx        context.Context
 	hasWritten bool
 }
@@ -96,7 +97,8 @@ type meteredWriter struct {
 func (w *meteredWriter) Write(data []byte) (int, error) {
 	if w.hasWritten {
 		awaitWork(w.ctx, time.Duration(len(data))*gate.ByteWork/2)
+		extendWriteDeadline(w.ResponseWriter)
 	}
 	w.hasWritten = true
-	return w.Writer.Write(data)
+	return w.ResponseWriter.Write(data)
 }

@@ -71,7 +71,8 @@ func (e *pageEncoder) aliasBuffer(data mem.Buffer) {
 }
 
 // encodePage returns the encoding of envelope with records in recordsField. It clears fields of the records.
-func encodePage(records []*fairlogv1.Record, recordsField protowire.Number, envelope sizedMessage) *trackedMessage {
+// With omitsRepeats, a record for which repeatsAppendFields is true has only its offset and data.
+func encodePage(records []*fairlogv1.Record, recordsField protowire.Number, envelope sizedMessage, omitsRepeats bool) *trackedMessage {
 	copiedBytes := minTrackedBytes
 	for _, record := range records {
 		copiedBytes += min(recordOverheadBytes+len(record.IdempotencyKey), maxRecordMemoryBytes)
@@ -95,6 +96,8 @@ func encodePage(records []*fairlogv1.Record, recordsField protowire.Number, enve
 			if maxRecordHeaderBytes+len(appendFields) > maxRecordMemoryBytes {
 				aliasedFields = mem.SliceBuffer(slices.Clone(appendFields))
 			}
+		} else if omitsRepeats {
+			appendFields, aliasedFields = appendFields[:0], nil
 		}
 		sizeBytes := protowire.SizeTag(recordOffsetField) + protowire.SizeVarint(offset) +
 			protowire.SizeTag(recordDataField) + protowire.SizeBytes(len(data)) + len(appendFields)

@@ -20,7 +20,7 @@ func TestEncodedPageEqualsItsMessage(t *testing.T) {
 	envelope, actual := expected.CloneVT(), new(fairlogv1.TailResponse)
 	records := envelope.Records
 	envelope.Records = nil
-	encoded := must(serverCodec{}.Marshal(encodePage(records, tailRecordsField, envelope)))
+	encoded := must(serverCodec{}.Marshal(encodePage(records, tailRecordsField, envelope, false)))
 	if err := proto.Unmarshal(encoded.Materialize(), actual); err != nil || !proto.Equal(actual, expected) {
 		t.Errorf("the decoded page differs from its message, with error %v", err)
 	}
@@ -29,7 +29,7 @@ func TestEncodedPageEqualsItsMessage(t *testing.T) {
 func TestLargePageIsEncodedInSmallBuffers(t *testing.T) {
 	record := &fairlogv1.Record{IdempotencyKey: "key", Headers: map[string]string{"name": string(make([]byte, 250))}}
 	expected, actual := &fairlogv1.ReadResponse{Records: slices.Repeat([]*fairlogv1.Record{record}, 10000)}, new(fairlogv1.ReadResponse)
-	encoded := must(serverCodec{}.Marshal(encodePage(expected.Records, readRecordsField, new(fairlogv1.ReadResponse))))
+	encoded := must(serverCodec{}.Marshal(encodePage(expected.Records, readRecordsField, new(fairlogv1.ReadResponse), false)))
 	for _, buffer := range encoded {
 		if buffer.Len() > pageBufferBytes {
 			t.Errorf("a buffer has %d bytes, expected at most %d", buffer.Len(), pageBufferBytes)

@@ -17,10 +17,11 @@ func TestUnreadPageHoldsTheKeyAndHeadersOfAnAppendOnce(t *testing.T) {
 	must(f.leader.log.Append(f.admin, request))
 	for _, node := range []*testNode{f.leader, f.follower} {
 		tail := openTail(f.admin, node.log, "alpha")
-		f.waitUntil("the page is reserved", func() bool { return node.getUsed(gate.ResponseBytes) > 0 })
-		if actual, limit := node.getUsed(gate.ResponseBytes), recordCount*(maxRecordMemoryBytes+4); actual > limit {
-			t.Errorf("response_bytes of node %d = %d, expected at most %d", node.options.NodeID, actual, limit)
-		}
+		// A forwarded page has a larger reservation while it is fetched and decoded.
+		f.waitUntil("the page has a reservation without repeated fields", func() bool {
+			usedBytes := node.getUsed(gate.ResponseBytes)
+			return usedBytes > 0 && usedBytes <= recordCount*(maxRecordMemoryBytes+4)
+		})
 		records := must(tail.Recv()).Records
 		last := records[recordCount-1]
 		if last.Offset != recordCount-1 || string(last.Data) != "x" || last.IdempotencyKey != key || last.Headers["name"] != header {

@@ -15,7 +15,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
-	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -43,6 +42,7 @@ type page struct {
 	reservedBytes int
 	isForwarded   bool
 	isArchived    bool
+	omitsRepeats  bool // It is for a node that forwards the read.
 }
 
 // readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
@@ -65,6 +65,16 @@ func (p *page) tryReserve(sizeBytes int) bool {
 		p.reservedBytes = sizeBytes
 	}
 	return p.reservedBytes > 0
+}
+
+// shrinkReservation releases what a response of sizeBytes does not need.
+func (p *page) shrinkReservation(sizeBytes int) {
+	if sizeBytes <= smallResponseBytes {
+		p.release()
+	} else if sizeBytes < p.reservedBytes {
+		p.account.GetHolder(gate.ResponseBytes).Shrink(p.reservedBytes, sizeBytes)
+		p.reservedBytes = sizeBytes
+	}
 }
 
 func (s *Server) serveRead(call grpc.ServerStream) error {
@@ -112,7 +122,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 	if failure := s.checkBareOffset(ctx, request.TenantId, request.LogEpoch, request.Offset); failure != nil {
 		return nil, failure
 	}
-	result := &page{account: getCaller(ctx).account}
+	result := &page{account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
 	for {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
 		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
@@ -133,6 +143,9 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 		}
 		// The log can grow during the wait, so the reservation covers max_bytes.
 		sizeBytes = max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
+		if result.isForwarded {
+			sizeBytes = max(sizeBytes, usualForwardedFactor*int(request.MaxBytes))
+		}
 		if failure := result.account.Acquire(ctx, gate.ResponseBytes, sizeBytes); failure != nil {
 			return nil, failure
 		}
@@ -159,6 +172,11 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	paidBytes := sumBodyBytes(result.Appends)
 	sizeBytes := limitResponse(&result, query.MaxBytes)
 	target.account.ChargeWork(time.Duration(max(min(sizeBytes, maxResponseBytes)-paidBytes, 0)) * gate.ByteWork)
+	if requiredBytes := estimateForwardedMemory(result.Appends); target.omitsRepeats && requiredBytes > int(request.ReservedBytes) {
+		target.release()
+		target.ReadResponse = &fairlogv1.ReadResponse{RequiredBytes: new(uint32(requiredBytes))}
+		return 0, nil
+	}
 	if sizeBytes = min(sizeBytes, estimateAppendsMemory(result.Appends)); target.tryReserve(sizeBytes) {
 		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
 		target.TenantId, target.LogEpoch, target.isArchived = query.TenantID, result.LogEpoch, result.IsArchived
@@ -199,31 +217,6 @@ func sumBodyBytes(appends []record.Append) (bodyBytes int) {
 		bodyBytes += int(appends[index].BodyBytes)
 	}
 	return bodyBytes
-}
-
-// readFromLeader is readLocally for a tenant that another node leads.
-func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, target *page) (int, *fairlogv1.Failure) {
-	if failure := startRead(ctx, target.account, gate.ForwardedReads); failure != nil {
-		return 0, failure
-	}
-	defer target.account.Release(gate.ForwardedReads, 1)
-	peers := s.peers
-	if target.account.HasReadLargePage() {
-		peers = s.largePagePeers
-	}
-	response, failure := forwardThrough(ctx, s, peers, (*clientcore.Client).ForwardRead, request)
-	sizeBytes := response.SizeVT()
-	if sizeBytes > smallResponseBytes {
-		target.account.RecordLargePage()
-	}
-	target.account.ChargeWork(time.Duration(sizeBytes) * gate.ByteWork)
-	memoryBytes := min(sizeBytes, estimateRecordsMemory(response.GetRecords()))
-	if failure == nil && target.tryReserve(memoryBytes) {
-		if target.ReadResponse = response; memoryBytes < sizeBytes {
-			compactRecords(response.Records)
-		}
-	}
-	return memoryBytes, failure
 }
 
 // startRead acquires one of resource, and then waits until the account has paid for its earlier reads.
@@ -295,7 +288,7 @@ func sendPage(call grpc.ServerStream, result *page, recordsField protowire.Numbe
 	defer result.release()
 	records := result.Records
 	result.Records = nil
-	ctx, tracked := call.Context(), encodePage(records, recordsField, envelope)
+	ctx, tracked := call.Context(), encodePage(records, recordsField, envelope, result.omitsRepeats)
 	defer result.watchForEviction(getCaller(ctx).connection, tracked.prefix.Len()+len(tracked.data))()
 	if err := call.SendMsg(tracked); err != nil {
 		return err

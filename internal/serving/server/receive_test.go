@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -243,5 +245,43 @@ func TestShutdownEndsSilentSocketsAndCallsInDebt(t *testing.T) {
 	case <-waiting:
 	case <-time.After(testTimeout / 2):
 		t.Error("a call still waits for its tenant's debt")
+	}
+}
+
+// deadlineRecorder is an http.ResponseWriter that counts its write deadlines.
+type deadlineRecorder struct {
+	httptest.ResponseRecorder
+	deadlineCount int
+}
+
+func (r *deadlineRecorder) SetWriteDeadline(time.Time) error {
+	r.deadlineCount++
+	return nil
+}
+
+func TestEachPieceOfAnHTTPPageHasItsOwnSendTimeout(t *testing.T) {
+	f := startFixture(t)
+	const recordBytes = 1 << 20
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", strings.Repeat("x", recordBytes))))
+	ctx, failure := f.leader.admitCall(t.Context(), callHeader{
+		authorization: "Bearer " + f.adminToken, source: f.leader.connections.listConnections()[0],
+	})
+	recorder := new(deadlineRecorder)
+	if failure = cmp.Or(failure, f.leader.handleRead(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, "/?tenant=alpha", nil))); failure != nil {
+		t.Fatal(failure)
+	}
+	if actual, expected := recorder.deadlineCount, recordBytes/(3*jsonPieceBytes); actual < expected {
+		t.Errorf("count of write deadlines = %d, expected at least %d", actual, expected)
+	}
+}
+
+func TestRequestThatMakesProgressOutlastsTheReceiveTimeout(t *testing.T) {
+	receiver := new(caller).startReceive(func(*fairlogv1.Failure) {})
+	receiver.startTime = receiver.startTime.Add(-2 * receiveTimeout)
+	for _, expected := range []fairlogv1.Reason{0, fairlogv1.Reason_TIMEOUT} {
+		if receiver.checkProgress(time.Now(), nil); receiver.failure.GetReason() != expected {
+			t.Errorf("failure after %v = %v, expected the reason %v", time.Since(receiver.startTime), receiver.failure, expected)
+		}
+		receiver.startTime = receiver.startTime.Add(-maxReceiveTime)
 	}
 }

@@ -14,6 +14,9 @@ import (
 // that have not arrived.
 const maxRemainingReceiveTime = 2 * time.Second
 
+// maxReceiveTime limits the arrival of a request that makes progress.
+const maxReceiveTime = 10 * time.Minute
+
 // requestReceiver bounds the time and the memory of one request while it arrives.
 //
 // An append reserves all of its memory first, so that concurrent ones cannot each hold a part and wait for the rest.
@@ -23,9 +26,10 @@ type requestReceiver struct {
 	interrupt func(*fairlogv1.Failure) // Ends a blocked read.
 	startTime time.Time
 
-	mutex      sync.Mutex
-	isFinished bool
-	failure    *fairlogv1.Failure // Why it was interrupted.
+	mutex        sync.Mutex
+	isFinished   bool
+	progressTime time.Time          // When the last piece was complete.
+	failure      *fairlogv1.Failure // Why it was interrupted.
 
 	// Of a running receiveBytes.
 	memory                   *requestMemory
@@ -36,6 +40,7 @@ type requestReceiver struct {
 // startReceive makes sweepCall watch the call until finish.
 func (c *caller) startReceive(interrupt func(*fairlogv1.Failure)) *requestReceiver {
 	receiver := &requestReceiver{caller: c, interrupt: interrupt, startTime: time.Now()}
+	receiver.progressTime = receiver.startTime
 	c.receiver.Store(receiver)
 	return receiver
 }
@@ -64,8 +69,9 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 		return
 	case tokenFailure != nil:
 		r.failure = tokenFailure
-	case now.Sub(r.startTime) >= receiveTimeout:
-		r.failure = fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the request did not arrive within %v", receiveTimeout)
+	case now.Sub(r.progressTime) >= receiveTimeout || now.Sub(r.startTime) >= maxReceiveTime:
+		r.failure = fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the request has not arrived after %v: expected %d bytes in each %v, and all in %v",
+			now.Sub(r.startTime).Round(time.Second), pieceBytes, receiveTimeout, maxReceiveTime)
 	case r.memory != nil:
 		r.failure = r.yieldMemory(now.Sub(r.bodyStartTime))
 	}
@@ -136,7 +142,7 @@ func (r *requestReceiver) stopYielding() {
 func (r *requestReceiver) reserveBuffer(bufferedBytes int) *fairlogv1.Failure {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.bufferedBytes = bufferedBytes; r.memory == nil {
+	if r.bufferedBytes, r.progressTime = bufferedBytes, time.Now(); r.memory == nil {
 		return nil
 	}
 	return r.memory.growTo(bufferedBytes)

@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
@@ -243,4 +244,19 @@ func TestDeadlineOfDecadesDoesNotShortenTheTimeout(t *testing.T) {
 	if actual := <-timeouts; actual < time.Hour {
 		t.Errorf("timeout of the attempt = %v, expected at least an hour", actual)
 	}
+}
+
+func TestExpiryWaitsForTheClustersTime(t *testing.T) {
+	var hasClusterTime atomic.Bool
+	f := startFixture(t, func(options *Options) { options.HasClusterTime = hasClusterTime.Load })
+	expired, _, err := auth.Mint(f.key, auth.Grant{Scopes: auth.AllScopes, Lifetime: time.Hour, IssueTime: time.Now().Add(-2 * time.Hour)})
+	must(0, err)
+	request := &fairlogv1.ReadRequest{Tenant: "alpha"}
+	for _, ctx := range []context.Context{f.admin, f.withToken(expired)} {
+		f.expectRefusal("Read by the node's own clock", getError(f.leader.log.Read(ctx, request)), fairlogv1.Reason_UNAVAILABLE)
+	}
+	must(f.leader.cluster.GetStatus(f.admin, &fairlogv1.GetStatusRequest{}))
+	hasClusterTime.Store(true)
+	must(f.leader.log.Read(f.admin, request))
+	f.expectRefusal("Read", getError(f.leader.log.Read(f.withToken(expired), request)), unauthenticated)
 }

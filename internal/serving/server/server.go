@@ -32,7 +32,7 @@ import (
 const (
 	defaultTimeout        = 10 * time.Second // Of a request without a deadline.
 	defaultBulkTimeout    = 2 * time.Minute
-	receiveTimeout        = time.Minute // For a client to send one request.
+	receiveTimeout        = time.Minute // For a client to send the next piece of a request.
 	tokenCheckInterval    = 500 * time.Millisecond
 	throttledRetryDelay   = 500 * time.Millisecond
 	unavailableRetryDelay = 100 * time.Millisecond
@@ -61,6 +61,8 @@ type Options struct {
 
 	// GetClusterTime decides the expiry of tokens. The default is time.Now.
 	GetClusterTime func() time.Time
+	// HasClusterTime is false while GetClusterTime has only this node's clock. The default is true.
+	HasClusterTime func() bool
 	// HasUnsavedRevocation reports whether Metadata has a revocation that a restart would lose. The default is never.
 	HasUnsavedRevocation func() bool
 	// GetProcessReport may be nil.
@@ -114,6 +116,9 @@ type Server struct {
 func New(options Options) (*Server, error) {
 	if options.GetClusterTime == nil {
 		options.GetClusterTime = time.Now
+	}
+	if options.HasClusterTime == nil {
+		options.HasClusterTime = func() bool { return true }
 	}
 	if options.HasUnsavedRevocation == nil {
 		options.HasUnsavedRevocation = func() bool { return false }

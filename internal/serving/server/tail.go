@@ -258,6 +258,12 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		_, failure := t.server.getLocalUsage(t.ctx, position.tenantID)
 		return newStatusError(failure)
 	}
+	// A Tail of several tenants cannot wait for one of them.
+	payer := t.server.gate.GetAccount(position.tenantID)
+	if delay := payer.GetDelay(); delay > 0 && payer != t.caller.account {
+		time.AfterFunc(min(delay, tailPollInterval), func() { t.markReady(position) })
+		return nil
+	}
 	if !t.caller.account.GetHolder(gate.ResponseBytes).HasHeadroom() {
 		position.readBytes = smallResponseBytes
 	}
@@ -272,6 +278,9 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
 	position.isArchived, position.byName = result.isArchived, nil
+	if payer != t.caller.account {
+		payer.ChargeWork(estimatePageWork(result.Records))
+	}
 	isBehind := result.NextOffset < result.EndOffset
 	if len(result.Records) == 0 {
 		result.release()
@@ -288,6 +297,14 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		t.watchPosition(position)
 	}
 	return nil
+}
+
+func estimatePageWork(records []*fairlogv1.Record) time.Duration {
+	work := gate.CallWork
+	for _, record := range records {
+		work += gate.FieldWork + time.Duration(len(record.Data))*gate.ByteWork
+	}
+	return work
 }
 
 // handleFailure retries a temporary failure, and otherwise ends the tenant's part of the stream.
