@@ -58,7 +58,9 @@ func (t *tenant) proposeKeyHorizon(horizon int64) {
 	if log.KeyHorizon != 0 {
 		backwardStep = min(backwardStep, t.measureHorizonExcess(log))
 	}
-	if !t.term.isTimeReliable(backwardStep) { // With too early a date, a forgotten key could be stored again.
+	// With too early a date, a forgotten key could be stored again. The elapsed clock omits every outage, so
+	// clocks that are behind can still be ahead of it.
+	if !t.term.isTimeReliable(backwardStep, t.term.measureTimeLag().Abs()) {
 		return
 	}
 	t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {

@@ -51,15 +51,20 @@ func (term *Term) getElapsed() int64 {
 	return term.clock.origin + int64(term.set.loop.Now())
 }
 
-// isTimeReliable reports whether the cluster's time may replace a date that is backwardStep ahead of it.
-// The elapsed clock started at the cluster's time and is never fast, so a time behind it is wrong unless the group
-// began with clocks that were ahead.
-func (term *Term) isTimeReliable(backwardStep time.Duration) bool {
-	c, settleTime := term.set.clock, clock.SettleTime
-	if min(backwardStep, time.Duration(term.getElapsed()-c.GetTrustedTime())) > clock.SettleTime {
+// measureTimeLag returns by how much the cluster's time is behind the elapsed clock. That clock started at the cluster's
+// time and is never fast, so a positive result shows a wrong time unless the group began with clocks that were ahead.
+func (term *Term) measureTimeLag() time.Duration {
+	return time.Duration(term.getElapsed() - term.set.clock.GetTrustedTime())
+}
+
+// isTimeReliable reports whether the cluster's time may replace a date that is backwardStep ahead of it, although it
+// contradicts the elapsed clock by discrepancy.
+func (term *Term) isTimeReliable(backwardStep, discrepancy time.Duration) bool {
+	settleTime := clock.SettleTime
+	if min(backwardStep, discrepancy) > clock.SettleTime {
 		settleTime = rewindSettleTime
 	}
-	return c.GetConfirmedDuration() >= settleTime
+	return term.set.clock.GetConfirmedDuration() >= settleTime
 }
 
 // takeReading reads the clocks for the commands that follow, and adds the reading to the next entry.
@@ -118,7 +123,7 @@ func (t *tenant) cutFutureTimes(log *groupstate.Log) {
 	}
 	startTime := log.Timeline.Cuts.FindCommitTime(t.set.clock.GetTrustedTime())
 	excess := time.Duration(t.clock.continueTo(t.term.getElapsed()) - startTime)
-	if excess <= maxSlewedTime || !t.term.isTimeReliable(excess) {
+	if excess <= maxSlewedTime || !t.term.isTimeReliable(excess, t.term.measureTimeLag()) {
 		return
 	}
 	endTime := t.assignCommitTime()

@@ -221,6 +221,29 @@ func TestClocksThatAreBehindForHoursReviveNoKey(t *testing.T) {
 	})
 }
 
+func TestClocksThatAreBehindAfterAnOutageReviveNoKey(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.useTenantWithRetention()
+		s.appendRecords(1)
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.idleTime += 7 * dayDuration // The elapsed clock does not count this time.
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.advance(3 * time.Second)
+		old := s.newPayment()
+		s.store(old)
+		s.skipIdleTime(26 * time.Hour)
+		s.expectOnlyOldKeyExpired(old)
+		s.setAllClocks(-2 * dayDuration)
+		s.skipWithWrongClocks(time.Hour)
+		s.skipWithWrongClocks(time.Hour)
+		s.submitTo(s.getTenantLeader(), old).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+	})
+}
+
 // readLog returns the answer of the tenant's leader to request.
 func (s *script) readLog(request nodeapi.ReadRequest) (result nodeapi.ReadResult) {
 	isAnswered := false
