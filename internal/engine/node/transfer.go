@@ -24,6 +24,9 @@ const (
 	transferTimeout = drainTimeout + campaignTimeout
 )
 
+// leaderPollInterval is the period in which a former leader checks whether its target has won.
+const leaderPollInterval = 2 * time.Millisecond
+
 // transfer hands a leadership over: hold admission, wait until the target has every entry, then let it campaign.
 type transfer struct {
 	targetID  uint64
@@ -138,8 +141,7 @@ func (l *leadership) tickTransfer(now time.Duration) {
 		l.orderCampaign() // The entries wait for this node's disk. Only a successor can commit them.
 	}
 	if t.done != nil && now >= min(t.deadline, t.startedAt+transferTimeout) {
-		t.done(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %d did not take over group %d in time",
-			metadata.GetNodeID(t.targetID), l.group.id))
+		t.done(t.newTimeout(l.group.id))
 		t.done = nil
 	}
 	if now >= t.deadline {
@@ -150,10 +152,26 @@ func (l *leadership) tickTransfer(now time.Duration) {
 }
 
 func (l *leadership) endTransfer() {
-	done := l.transfer.done
+	t := l.transfer
 	l.transfer = nil
 	l.Release()
-	if done != nil {
-		done(nil)
+	if t.done != nil {
+		l.group.reportTransfer(t)
 	}
+}
+
+// reportTransfer answers the caller of t once the next leader is known. A leadership also ends by the loss of its quorum.
+func (g *group) reportTransfer(t *transfer) {
+	switch leaderID := g.replica.GetLeaderID(); {
+	case leaderID == t.targetID:
+		t.done(nil)
+	case leaderID == 0 && g.node.loop.Now() < t.startedAt+transferTimeout:
+		g.node.loop.After(leaderPollInterval, func() { g.reportTransfer(t) })
+	default:
+		t.done(t.newTimeout(g.id))
+	}
+}
+
+func (t *transfer) newTimeout(groupID uint32) *fairlogv1.Failure {
+	return fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "node %d did not take over group %d in time", metadata.GetNodeID(t.targetID), groupID)
 }

@@ -9,6 +9,18 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
+func TestTransferFailsIfTheLeaderOnlyLosesItsQuorum(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.setIsolated(true)
+		s.b.process.isPaused = true
+		s.advance(100 * time.Millisecond)
+		result, p := &answer{script: s}, s.a.process
+		p.Post(func() { p.engine.TransferLeader(scriptGroupID, s.b.id, result.setResult) })
+		result.expectReason(fairlogv1.Reason_TIMEOUT)
+		s.b.process.resumeLoop()
+	})
+}
+
 func TestRequiredTransfersEndOnUniformlySlowDisks(t *testing.T) {
 	for _, syncDelay := range []time.Duration{25 * time.Millisecond, 150 * time.Millisecond, 400 * time.Millisecond} {
 		runCase := func(name string, body func(s *script)) {
