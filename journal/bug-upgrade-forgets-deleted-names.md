@@ -13,5 +13,5 @@ Marking the existing tenants too would stop every running reader at the upgrade.
 **Cost.** In such a cluster, tenants that are created later refuse a nonzero offset without a `log_epoch`, as a reused name does.
 Replaced nodes and repeated moves can also leave such a pair.
 
-**Tests.** `TestDeletionAtVersion1MakesOffsetsOfLaterTenantsAmbiguous`, and `TestDeletionDuringAnUpgradeDiscardsItsOffsets` on real
+**Tests.** `TestDeletionAtVersion1MakesOffsetsOfLaterTenantsAmbiguous`, and `TestDeletionBeforeAnUpgradeDiscardsItsOffsets` on real
 processes. The last replaces the finder's script, which waits for format version 2.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
@@ -106,13 +107,13 @@ func TestHoldDuringAnUpgradeDoesNotSplitTheMetadata(t *testing.T) {
 	c.waitForUpgrade()
 }
 
-func TestDeletionDuringAnUpgradeDiscardsItsOffsets(t *testing.T) {
+func TestDeletionBeforeAnUpgradeDiscardsItsOffsets(t *testing.T) {
 	c := startPreviousRelease(t, 3)
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.checkCommand("append payments", "a\nb\n", 0, "")
-	c.applyToNodes(c.upgradeNode, 1, 2)
-	c.checkCommand(c.addressNode(1, "tenant delete payments --yes"), "", 0, "")
-	c.applyToNodes(c.upgradeNode, 3)
+	_, err := c.sdk.Cluster().DeleteTenant(c.newContext(), &fairlogv1.DeleteTenantRequest{Name: "payments"})
+	c.requireNoError(err)
+	c.applyToNodes(c.upgradeNode, 1, 2, 3)
 	c.waitForUpgrade()
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.checkCommand("append payments", "c\nd\ne\n", 0, "")

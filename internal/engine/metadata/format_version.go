@@ -33,7 +33,7 @@ func (s *State) CheckFormatVersion(version uint32, feature string) *fairlogv1.Fa
 		feature, version, s.GetFormatVersion())
 }
 
-// CheckCommandFields refuses a command that sets a field which some node of the cluster would ignore.
+// CheckCommandFields refuses a command that some node of the cluster would not carry out in full.
 func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failure {
 	update := command.GetUpdateTenant()
 	hasMaxKeyAge := func(request *fairlogv1.CreateTenantRequest) bool { return request.GetMaxKeyAge() != nil }
@@ -42,6 +42,8 @@ func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failu
 		return CheckAddresses(s.GetNodes(), command.GetAddNode().NodeId, command.GetAddNode())
 	case command.GetUpdateNode() != nil:
 		return CheckAddresses(s.GetNodes(), command.GetUpdateNode().NodeId, command.GetUpdateNode())
+	case command.GetDeleteTenant() != nil: // Without a tombstone, a leader that is cut off would go on acknowledging appends.
+		return s.CheckFormatVersion(FormatVersion2, "deleting a tenant")
 	case update.GetHold():
 		return s.CheckFormatVersion(FormatVersion2, "a hold")
 	case update.GetMaxKeyAge() != nil || slices.ContainsFunc(command.GetCreateTenants().GetTenants(), hasMaxKeyAge):

@@ -49,6 +49,8 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 		failure = l.CheckNodeAddition()
 	} else if failure == nil && command.GetAddGroups() != nil {
 		failure = c.state.CheckGroupAddition()
+	} else if failure == nil && command.GetDeleteTenant() != nil {
+		failure = c.state.CheckCommandFields(command) // The proposer may run the first release.
 	}
 	if failure != nil {
 		respond(nil, failure)
