@@ -169,7 +169,7 @@ func (s *Store) finishCheckpoint(task *checkpointTask) {
 		s.commitCheckpoint(task)
 	case vfs.IsNoSpace(task.err) && !errors.Is(task.err, vfs.ErrCorrupt):
 		state.requests, state.isUnsettled = append(task.requests, state.requests...), true
-		state.retryTime = s.loop.Now() + s.options.CheckpointInterval/4
+		state.retryTime, state.dueTime = s.loop.Now()+s.options.CheckpointInterval/4, 0
 		s.recordNoSpace(true)
 	default:
 		s.stopWithError(fmt.Errorf("checkpoint at WAL position %d: %w", task.manifest.endPosition, task.err))

@@ -19,6 +19,8 @@ const (
 	// An erasure starts erasureDelayCheckpoints checkpoint intervals after its first drop, so that it also covers the
 	// RequestErasure of the same deletion.
 	erasureDelayCheckpoints = 3
+	// An erasure on a full disk stops below erasureSegmentCount segments of free space, and starts only with twice that.
+	erasureSegmentCount = 3
 	// unindexedLogID is the ID of no log.
 	unindexedLogID = 0
 )
@@ -69,10 +71,20 @@ func (s *Store) isErasureOverdue() bool {
 	return s.erasure.stage > leavingSegments && s.loop.Now()-s.erasure.startTime > erasureGraceCheckpoints*s.options.CheckpointInterval
 }
 
+// hasRoomForErasure reports whether the WAL can replace its segments instead of recycling them, and files can be rewritten.
+// A large disk has that room also at the level SpaceFull.
+func (s *Store) hasRoomForErasure() bool {
+	neededBytes := erasureSegmentCount * s.history.segmentBytes
+	if s.erasure.stage == erasureIdle {
+		neededBytes *= 2
+	}
+	return s.space.Level != SpaceFull || s.loop.Now() >= s.space.fullUntil && s.space.FreeBytes >= neededBytes
+}
+
 // advanceErasure runs in each tick.
 func (s *Store) advanceErasure() {
 	state := &s.erasure
-	if s.space.Level == SpaceFull { // The WAL must recycle its segments, and nothing can be rewritten.
+	if !s.hasRoomForErasure() {
 		if state.stage != erasureIdle && state.stage != syncingRemovals {
 			s.endErasure(0)
 		}

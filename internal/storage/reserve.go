@@ -132,6 +132,10 @@ func (s *Store) resizeReserve(reserve int, sizeBytes uint64) {
 		case err == nil:
 			reserves.sizes[reserve] = sizeBytes
 			s.refreshSpace()
+			if sizeBytes == 0 { // Another program may take the space.
+				s.checkpoints.retryTime = 0
+				s.startCheckpointIfDue()
+			}
 		case !vfs.IsNoSpace(err):
 			s.stopWithError(err)
 		case sizeBytes > 0:

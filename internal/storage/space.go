@@ -103,9 +103,9 @@ func (s *Store) updateSpace(freeBytes, totalBytes uint64) {
 		s.options.Logger.Warn("disk space level changed", "space", level.String(), "free_bytes", freeBytes)
 		space.Level = level
 		s.WAL.SetSpaceLow(level != SpaceAvailable)
-		s.WAL.SetSpaceFull(level == SpaceFull)
 		s.Logs.SetSpaceLow(level != SpaceAvailable)
 	}
+	s.WAL.SetSpaceFull(level == SpaceFull && (s.erasure.stage == erasureIdle || !s.hasRoomForErasure()))
 }
 
 // recordNoSpace reacts to ENOSPC. needsReserve says that required work cannot proceed.

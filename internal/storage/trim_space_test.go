@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/storage/disktest"
 	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // writeSecondLog adds an append of recordBytes to the log after the fixture's own, and advances next.
@@ -47,5 +48,44 @@ func TestTrimOfAMinorityOfTheBytesEndsAFullDisk(t *testing.T) {
 				f.requireAllAppendsDurable()
 			})
 		})
+	}
+}
+
+func TestErasureEndsOnAFullDiskThatHasRoomForSomeSegments(t *testing.T) {
+	const totalBytes, freeBytes = 16 << 20, 10 * testSegmentBytes
+	f := startFixture(t)
+	f.writeBothLogs(100)
+	f.loop.Advance(5 * time.Second)
+	f.disk.SetCapacity(totalBytes)
+	for index := range 2 { // The WAL removes its spare segments after the first.
+		disktest.Check(vfs.AllocateFile(f.disk, fmt.Sprint("/other-program-", index), totalBytes-f.disk.GetUsedBytes()-freeBytes))
+		f.loop.Advance(time.Second)
+	}
+	f.Logs.Drop(erasedLogID)
+	f.Keys.Drop(erasedLogID)
+	f.loop.Advance(time.Minute)
+	if paths := f.findErasedContent(); len(paths) > 0 || len(f.Logs.ListDroppedLogs()) > 0 || f.GetSpace().Level != SpaceFull {
+		t.Fatalf("files with the log = %v and space = %+v, expected none on a full disk", paths, f.GetSpace())
+	}
+	f.requireAllAppendsDurable()
+}
+
+func TestCheckpointOfATrimFollowsTheReleaseOfItsReserveAtOnce(t *testing.T) {
+	f := newFixture(t, 1)
+	f.loop = disktest.NewLoop(f.random, f.disk)
+	options := f.makeOptions()
+	options.CheckpointInterval = defaultCheckpointInterval
+	f.Store = disktest.Must(Open(options))
+	f.Start(f)
+	f.writeAppends(100)
+	f.loop.Advance(10 * time.Second)
+	f.Logs.Trim(testLogID, 50)
+	for range 40 { // Another program takes all free space four times a second.
+		f.takeFreeSpace()
+		f.loop.Advance(250 * time.Millisecond)
+	}
+	f.disk.SetCapacity(1 << 30) // Nothing runs before the crash, which can restore removed files.
+	if f.restartStore(); f.Logs.GetStartOffset(testLogID) != 50 {
+		t.Fatalf("start offset after a restart = %d, expected 50", f.Logs.GetStartOffset(testLogID))
 	}
 }
