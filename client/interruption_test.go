@@ -14,15 +14,21 @@ import (
 	"github.com/hollowmere/fairlog/client"
 )
 
-// slowListener accepts connections that queue what the node writes, and deliver 4 KiB of it every 10 ms.
+// slowListener accepts connections that queue what the node writes, and deliver it after latency, at most 4 KiB every 10 ms.
 type slowListener struct {
 	net.Listener
-	ctx context.Context
+	ctx     context.Context
+	latency time.Duration
+}
+
+type segment struct {
+	data      []byte
+	writeTime time.Time
 }
 
 type slowConnection struct {
 	net.Conn
-	segments chan []byte
+	segments chan segment
 }
 
 func (l slowListener) Accept() (net.Conn, error) {
@@ -30,12 +36,13 @@ func (l slowListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	segments := make(chan []byte, 1<<16)
+	segments := make(chan segment, 1<<12)
 	go func() {
 		for {
 			select {
-			case segment := <-segments:
-				_, _ = connection.Write(segment) // The node's read reports a closed connection.
+			case next := <-segments:
+				time.Sleep(time.Until(next.writeTime.Add(l.latency)))
+				_, _ = connection.Write(next.data) // The node's read reports a closed connection.
 				time.Sleep(10 * time.Millisecond)
 			case <-l.ctx.Done():
 				return
@@ -46,8 +53,8 @@ func (l slowListener) Accept() (net.Conn, error) {
 }
 
 func (c slowConnection) Write(data []byte) (int, error) {
-	for segment := range slices.Chunk(bytes.Clone(data), 4<<10) {
-		c.segments <- segment
+	for part := range slices.Chunk(bytes.Clone(data), 4<<10) {
+		c.segments <- segment{part, time.Now()}
 	}
 	return len(data), nil
 }
@@ -62,7 +69,7 @@ func TestLargeAppendIsDeliveredOverASlowLink(t *testing.T) {
 			leader := cluster.nodes[1]
 			listener := listenLocally(t, "127.0.0.1:0")
 			leader.address = listener.Addr().String()
-			leader.startServer(slowListener{listener, t.Context()})
+			leader.startServer(slowListener{Listener: listener, ctx: t.Context()})
 			cluster.storeRecord("a", "large", make([]byte, 2200<<10))
 			c := cluster.newClient(client.Config{SilenceTimeout: 3 * time.Second})
 			if method == "Tail" {
@@ -192,4 +199,60 @@ func TestWriterSetsFirstSentTimeAtTheFirstSend(t *testing.T) {
 	if actual := cluster.getRequests()[0].FirstSentTime.AsTime(); actual.Before(electionTime) {
 		t.Errorf("first_sent_time = %v, expected %v or later", actual, electionTime)
 	}
+}
+
+func TestFirstSentTimeDefaultsToTheTimeOfAUUIDKey(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	c, request := cluster.newClient(client.Config{}), newRequest("a", "019b76da-a800-7000-8000-000000000000")
+	_, err := c.Append(ctx, request)
+	requireNoError(t, err)
+	_, err = c.NewWriter("a", client.WriterOptions{}).Append(ctx, request)
+	requireNoError(t, err)
+	for _, sent := range cluster.getRequests() {
+		requireEqual(t, "first_sent_time", sent.FirstSentTime.AsTime(), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))
+	}
+}
+
+func TestAppendStreamIsReopenedForATokenOfAnotherTenant(t *testing.T) {
+	for _, reason := range []fairlogv1.Reason{fairlogv1.Reason_TENANT_NOT_FOUND, fairlogv1.Reason_PERMISSION_DENIED} {
+		cluster := startCluster(t)
+		var rotationCount atomic.Int32
+		c := cluster.newClient(client.Config{GetToken: func() string { return fmt.Sprint(mockToken, rotationCount.Load()) }})
+		requireAppend(t, c, "a", "before")
+		streamCount := cluster.getEventCount("AppendStream")
+		cluster.setIntercept(func(*fairlogv1.AppendRequest) fault {
+			if cluster.eventCounts["AppendStream"] == streamCount {
+				return refuseWith(reason, 0)
+			}
+			return fault{}
+		})
+		rotationCount.Add(1)
+		requireAppend(t, c, "a", "after")
+	}
+}
+
+func TestRefusalIsFinalAlthoughEachTokenIsNew(t *testing.T) {
+	cluster := startCluster(t)
+	var rotationCount atomic.Int32
+	c := cluster.newClient(client.Config{GetToken: func() string { return fmt.Sprint(mockToken, rotationCount.Add(1)) }})
+	for _, isBulk := range []bool{false, true} {
+		for _, reason := range []fairlogv1.Reason{fairlogv1.Reason_UNAUTHENTICATED, fairlogv1.Reason_PERMISSION_DENIED} {
+			cluster.setIntercept(func(*fairlogv1.AppendRequest) fault { return refuseWith(reason, 0) })
+			request := newRequest("a", "key")
+			request.Bulk = isBulk
+			_, err := c.Append(newContext(t), request)
+			requireFailure(t, err, client.ErrNotStored, reason)
+		}
+	}
+}
+
+func TestUploadSucceedsAtARoundTripAboveHalfOfSilenceTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	leader, listener := cluster.nodes[1], listenLocally(t, "127.0.0.1:0")
+	leader.address = listener.Addr().String()
+	leader.startServer(slowListener{Listener: listener, ctx: t.Context(), latency: 300 * time.Millisecond})
+	request := client.AppendRequest{Tenant: "a", Records: [][]byte{make([]byte, 4*fairlogv1.MaxChunkBytes)}}
+	_, err := cluster.newClient(client.Config{}).Append(newContext(t), request)
+	requireNoError(t, err)
 }

@@ -3,7 +3,9 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -80,7 +82,7 @@ func (t *mockTenant) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.Ap
 func (n *mockNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) error {
 	m := n.cluster
 	var refusal *fairlogv1.Failure
-	m.update(func() { refusal = m.streamFailure })
+	m.update(func() { refusal = m.streamFailure; m.eventCounts["AppendStream"]++ })
 	if refusal != nil {
 		return newStatusError(refusal)
 	}
@@ -118,6 +120,9 @@ func (n *mockNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) 
 		if err == nil && len(results.Results) > 0 {
 			err = stream.Send(results)
 		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
 	return err
 }

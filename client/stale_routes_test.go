@@ -156,3 +156,34 @@ func TestRetriedClusterQueryReturnsOnlyItsLastResponse(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "tenant count", len(response.Tenants), 1)
 }
+
+// GetTenant describes the tenant with the ID that the node has.
+func (n *mockNode) GetTenant(_ context.Context, request *fairlogv1.GetTenantRequest) (tenant *fairlogv1.Tenant, err error) {
+	n.cluster.update(func() {
+		switch {
+		case n.frozenTenants == nil:
+			tenant = &fairlogv1.Tenant{TenantId: n.cluster.tenants[request.Name].id}
+		case request.RequireCurrent:
+			err = newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "no metadata leader"))
+		default:
+			tenant = &fairlogv1.Tenant{TenantId: n.frozenTenants[request.Name].id}
+		}
+	})
+	return tenant, err
+}
+
+func TestGetTenantIsStaleOnlyIfNoNodeHasCurrentMetadata(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.freezeRoutes(3)
+	cluster.createTenant("a", 1)
+	c := cluster.newClient(client.Config{})
+	requireNoError(t, c.LoadRoutes(newContext(t), "b"))
+	tenant, err := c.Cluster().GetTenant(newContext(t), &fairlogv1.GetTenantRequest{Name: "a"})
+	requireNoError(t, err)
+	requireEqual(t, "tenant ID", tenant.TenantId, 3)
+	cluster.freezeRoutes(1)
+	cluster.freezeRoutes(2)
+	_, err = c.Cluster().GetTenant(newContext(t), &fairlogv1.GetTenantRequest{Name: "a"})
+	requireNoError(t, err)
+}

@@ -8,9 +8,9 @@ Found by a model that tested the clients: at a node that was partitioned from it
 - A node proposes only after a successful update, which names the leader, and otherwise refuses with `UNAVAILABLE`. A late timeout of another call no longer discards that leader.
 - The SDK changes its preferred node after a timeout, and its message names the node and the time.
 - A change cannot be repeated, so it may use the call's total timeout while its node answers probes. `node recover` on a slow disk needs that.
-- `GetTenant` and `ListTenants` first look for a node with current metadata.
+- `GetTenant` first looks for a node with current metadata.
 - A read that times out exits with 1, not with 3.
 
-**Tests.** `TestClusterCallsLeaveANodeThatTimesOut`, `TestClusterChangeMayUseTheTotalTimeout`, `TestLateTimeoutKeepsTheLeaderThatAnotherCallHasFound`.
+**Tests.** `TestChangeDirectlyAfterTheMetadataLeaderDiesHasAKnownOutcome` provokes the rare failure: before the fix it failed in 5 of 5 runs with the same message. Also `TestGetTenantIsStaleOnlyIfNoNodeHasCurrentMetadata`, `TestClusterCallsLeaveANodeThatTimesOut`, `TestClusterChangeMayUseTheTotalTimeout`, `TestLateTimeoutKeepsTheLeaderThatAnotherCallHasFound`.
 
-**Cost.** Without a metadata quorum, the SDK's `GetTenant` and `ListTenants` take up to 3 s longer.
+**Cost.** Without a metadata quorum, the SDK's `GetTenant` takes up to 3 s longer.

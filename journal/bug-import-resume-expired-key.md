@@ -8,7 +8,6 @@ Found by a model that tested the clients. An import was interrupted after 600 li
 - The marker is renewed in the background after each append, at most every 100 ms, and once more after a failure or a signal.
 - A killed process can still leave appends after its last marker. When that marker has expired they are at the start of the log, so a run that finds no marker also looks for a stored key of its ID in the log's first page.
 - Keys could also expire during a resumption. It now verifies with appends that cannot be stored, and checks its last verified key again before it starts a new run.
-- An input that ended exactly where an earlier run had ended was reported as complete although later runs had stored more. It now fails.
 
 **Rejected.** One marker after the first append expires together with the first key. Refusing every unknown ID in a tenant that has forgotten keys would refuse all daily imports.
 

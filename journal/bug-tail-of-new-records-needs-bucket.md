@@ -4,7 +4,7 @@ Found by a model that tested the archive. A tail of new records printed nothing 
 
 **Cause.** It found the end offset by reading the log's first append, which was only in the archive, and could be 16 MiB.
 
-**Fix.** It reads above every offset, takes the epoch and the end offset from the refusals, and reads there for the tenant's ID. A signal before `--limit` is reached now gives exit code 130 instead of 0.
+**Fix.** It reads above every offset, takes the epoch and the end offset from the refusals, and reads there for the tenant's ID.
 
 **Test.** `TestTailOfNewRecordsReadsNoOldRecord`.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/serving/importer"
 )
@@ -115,6 +116,9 @@ func explainImportError(command *cobra.Command, err error, importID string, prog
 		return fmt.Errorf("import %q: %w; nothing was appended, and another input needs another --import-id", importID, err)
 	case errors.Is(err, importer.ErrProgressExpired):
 		return fmt.Errorf("import %q: %w; nothing was appended. To append the whole input, use --new-import", importID, err)
+	case client.GetFailure(err).GetReason() == fairlogv1.Reason_POSITION_DISCARDED:
+		return fmt.Errorf("%w\nThe log has lost records of this import. To append what is missing, pass the same input with --import-id %s",
+			err, escapeText(importID))
 	case errors.Is(err, importer.ErrSuperseded), progress.GetRecordCount() == 0 && !unknown:
 		return err
 	case command.Context().Err() != nil:

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 
@@ -17,6 +18,9 @@ import (
 
 // minPlausibleRetentionBytes is the lowest --retention-bytes that is not taken for a size without its unit.
 const minPlausibleRetentionBytes = 1_000_000
+
+// allRecordsOffset is the trim offset that counts the records of a whole tenant.
+const allRecordsOffset = math.MaxUint64
 
 // deletionGuard makes a command state how many records it deletes, and obtain a confirmation.
 type deletionGuard struct {
@@ -41,7 +45,14 @@ func (g deletionGuard) confirmDeletion(connection *client.Client, limits *fairlo
 		effect = fmt.Sprintf("this permanently deletes %d of the %s of tenant %s (%s)", deletion.DeletedRecordCount,
 			formatCount(deletion.EndOffset-deletion.StartOffset, "record"), limits.Name, humanize.Bytes(deletion.DeletedBytes))
 	}
-	return g.confirmEffect(effect, limits.Name)
+	if err := g.confirmEffect(effect, limits.Name); err != nil {
+		return err
+	}
+	// Appends during the prompt could make such an offset valid.
+	if offset := limits.TrimOffset; err == nil && !*g.isConfirmed && offset > deletion.EndOffset && offset != allRecordsOffset {
+		return fmt.Errorf("offset %d was above the end offset %d when the records were counted; nothing was changed", offset, deletion.EndOffset)
+	}
+	return nil
 }
 
 // confirmRetentionBytes returns nil if limitBytes is plausible or confirmed.
@@ -83,35 +94,49 @@ func (g deletionGuard) promptForName(effect, name string) error {
 	}
 }
 
+// fetchCurrentTenant accepts no stale answer, whose hold or limits could hide a deletion.
+func (g deletionGuard) fetchCurrentTenant(connection *client.Client, name string) (*fairlogv1.Tenant, error) {
+	return connection.Cluster().GetTenant(g.command.Context(), &fairlogv1.GetTenantRequest{Name: name, RequireCurrent: true})
+}
+
 // confirmTrim confirms the deletion of the records below offset, and returns the ID of the tenant that it applies to.
 func (g deletionGuard) confirmTrim(connection *client.Client, name string, offset uint64) (tenantID uint64, err error) {
-	tenant, err := fetchTenant(g.command, connection, name)
+	tenant, err := g.fetchCurrentTenant(connection, name)
 	if err != nil {
 		return 0, err
 	}
 	if tenant.Hold {
 		return 0, fmt.Errorf("tenant %q has a hold, so its records cannot be deleted", name)
 	}
-	return tenant.TenantId, g.confirmDeletion(connection, &fairlogv1.CheckDeletionRequest{Name: name, TrimOffset: offset})
+	return tenant.TenantId, g.confirmDeletion(connection, &fairlogv1.CheckDeletionRequest{Name: name, TenantId: tenant.TenantId, TrimOffset: offset})
 }
 
-// confirmUpdate confirms what retention deletes once request has been applied.
+// confirmUpdate confirms what retention deletes once request has been applied, and limits request to that tenant.
 func (g deletionGuard) confirmUpdate(connection *client.Client, request *fairlogv1.UpdateTenantRequest) error {
 	releasesHold := request.Hold != nil && !*request.Hold
 	setsLimit := request.RetentionAge.AsDuration() > 0 || request.GetRetentionBytes() > 0
 	if request.GetHold() || !setsLimit && !releasesHold {
 		return nil
 	}
-	tenant, err := fetchTenant(g.command, connection, request.Name)
+	tenant, err := g.fetchCurrentTenant(connection, request.Name)
+	request.TenantId = tenant.GetTenantId()
 	if err != nil || tenant.Hold && !releasesHold {
 		return err
 	}
 	limits := &fairlogv1.CheckDeletionRequest{
-		Name: request.Name, RetentionAge: request.RetentionAge, RetentionBytes: request.GetRetentionBytes(),
+		Name: request.Name, TenantId: tenant.TenantId, RetentionAge: request.RetentionAge, RetentionBytes: request.GetRetentionBytes(),
 	}
 	if tenant.Hold { // The limits that the hold has suspended apply again.
 		limits.RetentionAge = cmp.Or(request.RetentionAge, tenant.RetentionAge)
 		limits.RetentionBytes = *cmp.Or(request.RetentionBytes, &tenant.RetentionBytes)
 	}
-	return g.confirmDeletion(connection, limits)
+	if err := g.confirmDeletion(connection, limits); err != nil || !tenant.Hold {
+		return err
+	}
+	// During the prompt, the hold has let others change those limits without a confirmation.
+	latest, err := g.fetchCurrentTenant(connection, request.Name)
+	if err == nil && (latest.RetentionBytes != tenant.RetentionBytes || latest.RetentionAge.AsDuration() != tenant.RetentionAge.AsDuration()) {
+		err = fmt.Errorf("the retention of tenant %q has changed since the records were counted; nothing was changed", request.Name)
+	}
+	return err
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -229,7 +228,7 @@ func newTenantDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete NAME", Short: "Delete a tenant and all its records, permanently", Args: cobra.ExactArgs(1)}
 	guard := addDeletionGuard(command)
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
-		tenantID, err := guard.confirmTrim(connection, arguments[0], math.MaxUint64)
+		tenantID, err := guard.confirmTrim(connection, arguments[0], allRecordsOffset)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -30,9 +31,11 @@ func newTrimCommand() *cobra.Command {
 		if err != nil && command.Flags().Changed("log-epoch") {
 			return newUsageError("--log-epoch needs an OFFSET, but %q is a position", arguments[1])
 		}
-		if _, err := guard.confirmTrim(connection, arguments[0], position.Offset); err != nil {
+		tenantID, err := guard.confirmTrim(connection, arguments[0], position.Offset)
+		if err != nil {
 			return err
 		}
+		position.TenantID = cmp.Or(position.TenantID, tenantID)
 		startOffset, err := connection.TrimToPosition(command.Context(), arguments[0], position)
 		if err != nil {
 			return err

@@ -565,12 +565,10 @@ func (x *GetTenantRequest) GetRequireCurrent() bool {
 type ListTenantsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default and maximum 1,000.
-	PageSize  uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// As in GetTenantRequest.
-	RequireCurrent bool `protobuf:"varint,3,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTenantsRequest) Reset() {
@@ -615,13 +613,6 @@ func (x *ListTenantsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
-}
-
-func (x *ListTenantsRequest) GetRequireCurrent() bool {
-	if x != nil {
-		return x.RequireCurrent
-	}
-	return false
 }
 
 type ListTenantsResponse struct {
@@ -2399,12 +2390,11 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\atenants\x18\x01 \x03(\v2\x1f.fairlog.v1.CreateTenantRequestR\atenants\"O\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0frequire_current\x18\x02 \x01(\bR\x0erequireCurrent\"y\n" +
+	"\x0frequire_current\x18\x02 \x01(\bR\x0erequireCurrent\"P\n" +
 	"\x12ListTenantsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\x12'\n" +
-	"\x0frequire_current\x18\x03 \x01(\bR\x0erequireCurrent\"k\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"k\n" +
 	"\x13ListTenantsResponse\x12,\n" +
 	"\atenants\x18\x01 \x03(\v2\x12.fairlog.v1.TenantR\atenants\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb8\x04\n" +

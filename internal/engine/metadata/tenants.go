@@ -156,6 +156,9 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 	if failure != nil {
 		return failure
 	}
+	if failure := checkTenantID(tenant, request.TenantId); failure != nil && s.HasFormatVersion(FormatVersion3) {
+		return failure
+	}
 	updated := proto.CloneOf(tenant)
 	assignIfSet(&updated.Weight, request.Weight)
 	assignIfSet(&updated.ReservedRate, request.ReservedRate)
@@ -181,12 +184,18 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 	return nil
 }
 
+// checkTenantID refuses a tenantID that is neither 0 nor that of tenant.
+func checkTenantID(tenant *metadatapb.Tenant, tenantID uint64) *fairlogv1.Failure {
+	if tenantID == 0 || tenantID == tenant.Id {
+		return nil
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %q has tenant_id %d, not %d", tenant.Name, tenant.Id, tenantID)
+}
+
 func (s *State) deleteTenant(request *fairlogv1.DeleteTenantRequest, version uint64, unixNano int64) *fairlogv1.Failure {
 	tenant, failure := s.findTenant(request.Name)
-	isOtherTenant := failure == nil && request.TenantId != 0 && request.TenantId != tenant.Id
-	if isOtherTenant && s.HasFormatVersion(FormatVersion2) {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND,
-			"tenant %q has tenant_id %d, not %d", tenant.Name, tenant.Id, request.TenantId)
+	if failure == nil && s.HasFormatVersion(FormatVersion2) {
+		failure = checkTenantID(tenant, request.TenantId)
 	}
 	if failure = cmp.Or(failure, CheckHold(tenant)); failure == nil {
 		s.removeTenant(tenant)

@@ -90,6 +90,7 @@ func (s *Set) CallLeader(request *peerpb.Request, deadline time.Duration, done f
 			s.replaceLeaderHint(request.GroupId, nodeID, 0)
 		default:
 			s.calls.leaderHints[request.GroupId] = nodeID
+			s.GetPeer(nodeID).answeredAt = max(s.config.Loop.Now(), 1)
 		}
 		done(nodeID, response)
 	})
@@ -109,7 +110,7 @@ func (s *Set) chooseLeaderCandidate(groupID uint32, now time.Duration) uint32 {
 		return nodeID
 	}
 	hint := s.calls.leaderHints[groupID]
-	if hint != 0 && (groupID != metadata.GroupID || s.GetPeer(hint).IsHeard(now, ContactTimeout/2)) {
+	if hint != 0 && (groupID != metadata.GroupID || s.GetPeer(hint).isResponsive(now)) {
 		return hint
 	}
 	var nodeID uint32
@@ -120,6 +121,11 @@ func (s *Set) chooseLeaderCandidate(groupID uint32, now time.Duration) uint32 {
 		}
 	}
 	return nodeID
+}
+
+// isResponsive reports whether p has recently sent a status, or answered as a leader.
+func (p *Peer) isResponsive(now time.Duration) bool {
+	return p.IsHeard(now, ContactTimeout/2) || p.answeredAt > 0 && now-p.answeredAt <= ContactTimeout/2
 }
 
 func (s *Set) handleResponse(response *peerpb.Response) {

@@ -89,6 +89,7 @@ type Peer struct {
 
 	isSelf       bool
 	heardAt      time.Duration // 0 if never.
+	answeredAt   time.Duration // When it last answered CallLeader as the leader; 0 if never.
 	statusSentAt time.Duration
 	queueProbe   queueProbe
 	arrivals     arrivalHistory

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"time"
 	"unicode/utf8"
@@ -34,11 +35,15 @@ func (c *Client) AppendAsync(ctx context.Context, request AppendRequest, done fu
 // applyDefaults sets the append's key and first send time, and returns the current time.
 func (c *call) applyDefaults() time.Time {
 	now := time.Now()
+	if c.request.FirstSentTime.IsZero() {
+		if creationTime, ok := fairlogv1.FindKeyCreationTime(c.request.Key); ok && creationTime.Before(now) {
+			c.request.FirstSentTime = creationTime // An earlier process may have sent it.
+		} else {
+			c.request.FirstSentTime, c.hasDefaultFirstSent = now, true
+		}
+	}
 	if c.request.Key == "" {
 		c.request.Key = newKeyAt(now)
-	}
-	if c.request.FirstSentTime.IsZero() {
-		c.request.FirstSentTime, c.hasDefaultFirstSent = now, true
 	}
 	return now
 }
@@ -65,6 +70,7 @@ func (c *Client) submitAppend(call *call, now time.Time) {
 func (c *Client) prepareAppend(call *call) *fairlogv1.Failure {
 	costBytes, failure := computeAppendCost(&call.request)
 	call.costBytes = costBytes
+	call.request.TenantID = cmp.Or(call.request.TenantID, call.request.After.TenantID)
 	if call.request.Bulk || costBytes > fairlogv1.MaxPointCost {
 		call.class, call.run = classBulk, (&upload{client: c, call: call}).runAttempt
 	}
@@ -136,6 +142,7 @@ func (c *Client) ForwardAppend(ctx context.Context, request *fairlogv1.AppendReq
 		TenantID:       request.TenantId,
 		Key:            joinKey(request.IdempotencyKey, request.BinaryIdempotencyKey),
 		AfterKey:       joinKey(request.AfterKey, request.BinaryAfterKey),
+		After:          Position{LogEpoch: request.AfterLogEpoch, Offset: request.AfterOffset},
 		Records:        request.Records,
 		Headers:        request.Headers,
 		ExpectedOffset: request.ExpectedOffset,

@@ -59,7 +59,7 @@ type call struct {
 	policy     RetryPolicy
 
 	hasDefaultTimeout   bool // policy.Timeout was 0.
-	hasDefaultFirstSent bool // request.FirstSentTime was zero.
+	hasDefaultFirstSent bool // request.FirstSentTime is the time of issue.
 
 	forwardedTokenID string // Set by ForwardAppend.
 
@@ -90,17 +90,18 @@ type call struct {
 	hasResponseBegun atomic.Bool
 	hasSentLastChunk atomic.Bool
 
-	dispatchTime    time.Duration
-	redirectTime    time.Duration // Of the first redirect.
-	attemptDeadline time.Duration // never while no attempt is running.
-	totalDeadline   time.Duration
-	sendDeadline    time.Duration // getDeadline as of the send, for the sender to read without the mutex.
-	contextDeadline time.Duration
-	attemptCount    int
-	redirectCount   int
-	sendCount       int
-	isUnknown       bool // Some attempt may have had an effect.
-	lastFailure     *fairlogv1.Failure
+	dispatchTime       time.Duration
+	redirectTime       time.Duration // Of the first redirect.
+	attemptDeadline    time.Duration // never while no attempt is running.
+	totalDeadline      time.Duration
+	sendDeadline       time.Duration // getDeadline as of the send, for the sender to read without the mutex.
+	contextDeadline    time.Duration
+	attemptCount       int
+	redirectCount      int
+	sendCount          int
+	tokenRedirectCount int
+	isUnknown          bool // Some attempt may have had an effect.
+	lastFailure        *fairlogv1.Failure
 
 	writerLink
 }
@@ -131,6 +132,15 @@ func (c *call) hasAttemptsLeft() bool {
 		return false
 	}
 	return c.policy.Attempts == 0 || c.attemptCount < c.policy.Attempts
+}
+
+// maxTokenRedirectCount makes a refusal final although GetToken returns a new token each time.
+const maxTokenRedirectCount = 8
+
+// takeTokenRedirect reports whether the call may be sent again with another token, and counts that.
+func (c *call) takeTokenRedirect() bool {
+	c.tokenRedirectCount++
+	return c.tokenRedirectCount <= maxTokenRedirectCount
 }
 
 // callList is an intrusive FIFO list. A call is in at most one.

@@ -27,7 +27,7 @@ const discoveryInterval = time.Second
 type administrationConnection struct{ anyNodeConnection }
 
 func (a administrationConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	if err := a.anyNodeConnection.Invoke(ctx, method, request, response, options...); err != nil {
+	if err := a.invokePreferringCurrent(ctx, method, request, response, options...); err != nil {
 		return err
 	}
 	c := a.client
@@ -41,6 +41,26 @@ func (a administrationConnection) Invoke(ctx context.Context, method string, req
 		_ = c.discoverNodes(ctx, &RetryPolicy{Attempts: 1, Timeout: c.config.SilenceTimeout}) // A later call repeats it.
 	}
 	return nil
+}
+
+// currentTenantTimeout limits the search for a node that can update its metadata.
+const currentTenantTimeout = 3 * time.Second
+
+// invokePreferringCurrent accepts a stale answer to GetTenant only if no node gives a current one in time. A node
+// that is partitioned from its peers would otherwise keep answering.
+func (a administrationConnection) invokePreferringCurrent(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if query, ok := request.(*fairlogv1.GetTenantRequest); ok && query != nil && !query.RequireCurrent {
+		timeout := currentTenantTimeout
+		if deadline, ok := ctx.Deadline(); ok {
+			timeout = min(timeout, time.Until(deadline)/2)
+		}
+		current := anyNodeConnection{a.client, &RetryPolicy{Attempts: 1, Timeout: max(timeout, 1)}}
+		err := current.Invoke(ctx, method, &fairlogv1.GetTenantRequest{Name: query.Name, RequireCurrent: true}, response, options...)
+		if !IsTransient(GetFailure(err).GetReason()) {
+			return err
+		}
+	}
+	return a.anyNodeConnection.Invoke(ctx, method, request, response, options...)
 }
 
 func (c *Client) discoverNodes(ctx context.Context, policy *RetryPolicy) error {

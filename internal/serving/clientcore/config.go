@@ -35,7 +35,7 @@ type Config struct {
 	// each node that the client appends to, from 1 ms to 4 ms. A negative value disables the wait.
 	BatchInterval time.Duration
 	// SilenceTimeout is the time after which a node that answers neither requests nor a probe is
-	// avoided. It must exceed twice the round-trip time. The default is 500 ms.
+	// avoided. It is extended for a distant node, up to a round-trip time of 1 s. The default is 500 ms.
 	SilenceTimeout time.Duration
 
 	// DialOptions are applied after the client's own. With any, point appends use gRPC too, which costs more processor time.

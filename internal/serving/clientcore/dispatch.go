@@ -152,7 +152,7 @@ func (c *Client) startRun(call *call) {
 		if err == nil {
 			isSent, err = call.run(context.WithValue(ctx, headerFlagKey{}, &call.hasResponseBegun), connection, tenantID)
 		}
-		if failure := findFailure(err); c.isTokenReplaced(failure, token) {
+		if failure := findFailure(err); c.isTokenReplaced(failure, token) && call.takeTokenRedirect() {
 			err = NewError(withOutcome(newTokenRedirect(), failure.Outcome))
 		} else if failure == nil && status.Code(err) == codes.Canceled && ctx.Err() == nil {
 			err = status.Error(codes.Unavailable, status.Convert(err).Message()) // The client has replaced the connection.
@@ -168,6 +168,7 @@ func (c *Client) startRun(call *call) {
 func (c *Client) completeRun(call *call, isSent bool, err error) {
 	if err == nil {
 		call.node.recordResponse(call.getLane(), c.now)
+		call.node.limitRoundTrip(c.now - call.dispatchTime)
 		c.finishCall(call, nil, nil)
 		return
 	}

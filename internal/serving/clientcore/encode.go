@@ -65,6 +65,7 @@ func (m *appendMessage) setRequest(source *AppendRequest, tenantID uint64, timeo
 	request.AfterKey, request.BinaryAfterKey = splitKey(source.AfterKey)
 	request.Records, request.Headers, request.Bulk = source.Records, source.Headers, source.Bulk
 	request.ExpectedOffset, request.LogEpoch = source.ExpectedOffset, source.LogEpoch
+	request.AfterLogEpoch, request.AfterOffset = source.After.LogEpoch, source.After.Offset
 	request.FenceToken = source.FenceToken
 	// The server stops earlier than the client, so that an append that is still queued ends as a refusal, not as unknown.
 	request.TimeoutMs = uint32(min(max((timeout-timeout/8).Milliseconds(), 1), math.MaxUint32))

@@ -53,8 +53,10 @@ type node struct {
 	isDown        bool
 	downTime      time.Duration
 	reconnectTime time.Duration // When its connections are replaced if it is still down.
-	isProbing     bool
-	isWatched     bool // watchIfSilent has checked it since its last response.
+	// roundTrip is measured when the node is marked up, and lowered by any faster call.
+	roundTrip time.Duration
+	isProbing bool
+	isWatched bool // watchIfSilent has checked it since its last response.
 
 	lanes [laneCount]laneState
 	// Times of the last progress of a response on the main connection, and of the last sweep that found a
@@ -77,6 +79,9 @@ func (n *node) recordResponse(lane lane, now time.Duration) {
 	n.responseTime, n.isWatched = now, false
 	n.lanes[lane].responseTime.Store(int64(now))
 }
+
+// limitRoundTrip records the latency of a call. It requires Client.mutex.
+func (n *node) limitRoundTrip(latency time.Duration) { n.roundTrip = min(n.roundTrip, latency) }
 
 func (c *call) getLane() lane {
 	switch c.class {

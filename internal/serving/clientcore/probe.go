@@ -16,13 +16,29 @@ const (
 	// A connection that delivers nothing for reconnectFactor times SilenceTimeout is replaced, in case it is half-open.
 	reconnectFactor     = 4
 	maxReconnectBackoff = 8 * time.Second
+	// A probe has half of the silence timeout, and with a new TLS connection takes up to four round trips.
+	minSilenceRoundTrips = 10
 )
+
+// getSilenceTimeout is SilenceTimeout, or more for a distant node.
+func (c *Client) getSilenceTimeout(node *node) time.Duration {
+	return max(c.config.SilenceTimeout, minSilenceRoundTrips*node.roundTrip)
+}
 
 // probe is one connection of a node, for use without Client.mutex.
 type probe struct {
 	sendRequest     func(timeout time.Duration, waitsForConnection bool) error
 	closeConnection func()
 	lane            lane // Whose connection closeConnection closes.
+}
+
+// measureLatency is sendRequest. The latency of a failed request is 0.
+func (p probe) measureLatency(timeout time.Duration, waitsForConnection bool) (time.Duration, error) {
+	startTime := time.Now()
+	if err := p.sendRequest(timeout, waitsForConnection); err != nil {
+		return 0, err
+	}
+	return time.Since(startTime), nil
 }
 
 // newProbe returns the probe of a lane. An append stream that is not framed uses the main connection.
@@ -78,8 +94,9 @@ func (c *Client) probeIfSilent(node *node, lane lane) {
 func (c *Client) probeLane(node *node, lane lane) {
 	state, probe, startTime := &node.lanes[lane], c.newProbe(node, lane), c.now
 	state.isProbing = true
+	timeout := reconnectFactor * c.getSilenceTimeout(node)
 	go func() {
-		err := probe.sendRequest(reconnectFactor*c.config.SilenceTimeout, false)
+		err := probe.sendRequest(timeout, false)
 		responseTime := max(state.getResponseTime(), node.lanes[probe.lane].getResponseTime())
 		if GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT && responseTime <= startTime {
 			probe.closeConnection()
@@ -107,8 +124,8 @@ func (c *Client) probeNode(node *node) {
 	if mustReconnect {
 		c.scheduleReconnection(node)
 	}
+	timeout := c.getSilenceTimeout(node) / 2
 	go func() {
-		timeout := c.config.SilenceTimeout / 2
 		if wasDown {
 			timeout = max(timeout, downProbeTimeout)
 			c.sleep(downProbeDelay)
@@ -117,10 +134,20 @@ func (c *Client) probeNode(node *node) {
 			probe.closeConnection()
 			node.closeConnections()
 		}
-		failure := GetFailure(probe.sendRequest(timeout, wasDown))
+		latency, err := probe.measureLatency(timeout, wasDown)
+		if wasDown && err == nil && latency > c.config.SilenceTimeout/minSilenceRoundTrips {
+			// The node may only be distant. The first request also waited for the node and for a connection.
+			latency, _ = probe.measureLatency(timeout, false)
+		}
+		failure := GetFailure(err)
 		c.lock()
 		defer c.unlockAndDeliver()
 		node.isProbing = false
+		if err == nil && wasDown {
+			node.roundTrip = latency
+		} else if err == nil {
+			node.limitRoundTrip(latency)
+		}
 		reason := failure.GetReason()
 		hasFailed := reason == fairlogv1.Reason_TIMEOUT || reason == fairlogv1.Reason_CONNECTION_LOST
 		if hasFailed && node.getActivityTime() <= startTime {

@@ -269,7 +269,7 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 			return err
 		}
 		for _, result := range batch.Results {
-			if c.isTokenReplaced(result.Failure, token) {
+			if dependsOnToken(result.Failure) && c.config.getCurrentToken() != token {
 				s.isRotating.Store(true)
 				s.wakeSender()
 			}
@@ -278,11 +278,12 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 		s.node.recordResponse(laneAppend, c.now)
 		s.prefetchCalls(batch.Results)
 		for _, result := range batch.Results {
-			if result.Failure.GetReason() == fairlogv1.Reason_UNAUTHENTICATED && s.isRotating.Load() {
-				continue // closeStream sends the call again.
-			}
 			// The result of an attempt that has timed out has no call.
 			if call := s.inFlight.calls.Get(result.RequestId); call != nil && !call.isEncoding() {
+				if dependsOnToken(result.Failure) && s.isRotating.Load() && call.takeTokenRedirect() {
+					continue // closeStream sends the call again.
+				}
+				s.node.limitRoundTrip(c.now - call.dispatchTime)
 				call.detach()
 				call.tenant.window.applyResult(call, result)
 				if failure := call.applyResult(result); failure != nil {
@@ -300,10 +301,17 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 	}
 }
 
+// dependsOnToken reports whether failure refuses an append that a stream with another token might store. A
+// token for a deleted tenant stays valid, so the node never ends its stream.
+func dependsOnToken(failure *fairlogv1.Failure) bool {
+	return failure != nil && failure.Outcome == fairlogv1.Outcome_NOT_STORED &&
+		(isCredentialFailure(failure) || failure.Reason == fairlogv1.Reason_TENANT_NOT_FOUND)
+}
+
 // applyResult records a stored result in the call, or returns the result's failure.
 func (c *call) applyResult(result *fairlogv1.AppendResult) *fairlogv1.Failure {
 	if result.RecordCount > 0 {
-		c.result = AppendResult{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate}
+		c.result = AppendResult{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate, LogEpoch: result.LogEpoch}
 		return nil
 	}
 	if result.Failure == nil {

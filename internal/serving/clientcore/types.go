@@ -20,9 +20,13 @@ type AppendRequest struct {
 	ExpectedOffset *uint64
 	// AfterKey, if set, is the key of an append that must precede this one. A Writer sets it itself.
 	AfterKey string
+	// After, if set, is the NextPosition of an earlier append. If a recovery or a restore has discarded a record
+	// before it, this append fails with a *PositionDiscardedError. A Writer sets it itself after its first append.
+	After Position
 	// FenceToken is the token from ResolveKey, if that fenced Key.
 	FenceToken uint64
-	// FirstSentTime is when Key was first sent. The default is now. Set it when repeating an old append.
+	// FirstSentTime is when Key was first sent. The default is the time in a Key that is a UUIDv7, and otherwise now.
+	// Set it when repeating an old append.
 	FirstSentTime time.Time
 	// Bulk asks for the bulk class whatever the size.
 	Bulk bool
@@ -42,11 +46,20 @@ type AppendResult struct {
 	RecordCount uint32
 	// Duplicate reports that an earlier attempt or call stored the append.
 	Duplicate bool
+	LogEpoch  uint64 // Of FirstOffset. 0 if the leader runs an earlier release.
 
 	TenantID      uint64 // 0 if the append was never sent.
 	Key           string
 	FirstSentTime time.Time
 	AttemptCount  int
+}
+
+// NextPosition returns the position after a stored append, or the zero value if its LogEpoch is unknown.
+func (r AppendResult) NextPosition() Position {
+	if r.LogEpoch == 0 {
+		return Position{}
+	}
+	return Position{TenantID: r.TenantID, LogEpoch: r.LogEpoch, Offset: r.FirstOffset + uint64(r.RecordCount)}
 }
 
 // KeyRequest names an idempotency key.

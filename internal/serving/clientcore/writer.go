@@ -13,7 +13,8 @@ const defaultMaxPendingAppends = 1024
 //
 // Each append names its unacknowledged predecessor in after_key and after_request_id, so the server enforces the order
 // whatever is lost, refused, resent or a duplicate. Once an append fails, nothing more is sent: unsent and later
-// appends fail with PREDECESSOR_MISSING, and those in flight report their own outcomes.
+// appends fail with PREDECESSOR_MISSING, and those in flight report their own outcomes. Each append also names the
+// position after the acknowledged ones, so it fails if a recovery has discarded one of them.
 //
 // It is safe for concurrent use, although concurrent calls have no defined order.
 type Writer struct {
@@ -27,6 +28,7 @@ type Writer struct {
 	isDelivering bool
 	isClosed     bool
 	tenantID     uint64             // Of the first stored append.
+	endPosition  Position           // The highest NextPosition of a stored append.
 	refusal      *fairlogv1.Failure // Of the appends after a failed one.
 	firstError   error              // In issue order.
 }
@@ -152,6 +154,7 @@ func (c *Client) orderCall(call *call) bool {
 		return false
 	case predecessor == nil:
 		call.request.AfterKey = ""
+		call.nameEndPosition()
 		return true
 	}
 	group := call.tenant.group
@@ -181,7 +184,15 @@ func (c *call) namePredecessor(stream *appendStream) bool {
 	default:
 		c.request.AfterKey, c.afterRequestID, c.predecessorSendCount = predecessor.request.Key, predecessor.requestID, predecessor.sendCount
 	}
+	c.nameEndPosition()
 	return true
+}
+
+// nameEndPosition makes a detached call depend on its Writer's acknowledged appends.
+func (c *call) nameEndPosition() {
+	if position := c.writer.endPosition; position.Offset > c.request.After.Offset {
+		c.request.After = position
+	}
 }
 
 // findDependent returns the unfinished call whose predecessor is c, or nil.
@@ -216,6 +227,9 @@ func (c *Client) finishWriterCall(call *call) {
 	}
 	if call.err == nil {
 		w.tenantID = call.tenantID
+		if position := call.result.NextPosition(); position.Offset > w.endPosition.Offset { // A duplicate can be older.
+			w.endPosition = position
+		}
 		if dependent := call.findDependent(); dependent != nil {
 			if dependent.predecessor = call.predecessor; dependent.predecessor == nil {
 				dependent.startTotalTimeout(c.now)

@@ -18,9 +18,14 @@ import (
 const (
 	// minMarkerInterval limits the rate of an import's fences.
 	minMarkerInterval = 100 * time.Millisecond
+	// maxUncheckedIdleTime is the age of its last append from which an import checks that it still owns its run.
+	maxUncheckedIdleTime = 2 * time.Second
 	// finalMarkerTimeout limits the renewal of the marker after a failure or an interruption.
 	finalMarkerTimeout = 2 * time.Second
 )
+
+// beforeAllKeys is a FirstSentTime with which a missing key is KeyExpired if the tenant has forgotten any.
+var beforeAllKeys = time.Unix(1, 0)
 
 // ErrProgressExpired means that the tenant may have forgotten an earlier run of the import. Nothing was appended.
 var ErrProgressExpired = errors.New("the tenant's oldest keys have expired, so an earlier import of this input cannot be ruled out")
@@ -43,15 +48,9 @@ func isOffsetRefusal(err error) bool {
 
 // checkUnstarted returns nil if the import, whose first key is not stored, has never stored one.
 func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyRequest) error {
-	_, err := m.probeKey(ctx, m.formatMarkerKey(), [][]byte{nil})
-	hasStarted := errors.Is(err, client.ErrKeyFenced)
-	if !hasStarted && !isOffsetRefusal(err) {
+	hasStarted, err := m.hasUnexpiredState(ctx)
+	if err != nil {
 		return err
-	}
-	if !hasStarted {
-		if hasStarted, err = m.hasRetainedKey(ctx); err != nil {
-			return err
-		}
 	}
 	firstKey.FirstSentTime = m.options.EarliestStartTime
 	key, err := m.client.LookupKey(ctx, firstKey)
@@ -59,6 +58,37 @@ func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyReques
 		return ErrProgressExpired
 	}
 	return err
+}
+
+// checkOwnership returns ErrSuperseded if another process has resumed an import that was idle for so long that the
+// fence of its next key may have expired. That fence is newer than the last key, and so is the other process's marker.
+func (m *Importer) checkOwnership(ctx context.Context) error {
+	last := m.getLastAppend()
+	// The monotonic clock stops while the machine is suspended.
+	if max(time.Since(last.resultTime), time.Since(last.resultTime.Round(0))) < maxUncheckedIdleTime {
+		return nil
+	}
+	query := m.newKeyRequest(last.key)
+	query.FirstSentTime = beforeAllKeys
+	if key, err := m.client.LookupKey(ctx, query); key.State != client.KeyExpired {
+		return err
+	}
+	isResumed, err := m.hasUnexpiredState(ctx)
+	if isResumed {
+		return ErrSuperseded
+	}
+	return err
+}
+
+// hasUnexpiredState reports whether the tenant holds the import's marker, or a key of its oldest retained records.
+func (m *Importer) hasUnexpiredState(ctx context.Context) (bool, error) {
+	switch _, err := m.probeKey(ctx, m.formatMarkerKey(), [][]byte{nil}); {
+	case errors.Is(err, client.ErrKeyFenced):
+		return true, nil
+	case !isOffsetRefusal(err):
+		return false, err
+	}
+	return m.hasRetainedKey(ctx)
 }
 
 // hasRetainedKey reports whether the log's first page has an append of the import whose key is still stored.
@@ -93,7 +123,11 @@ func ReadFirstPage(ctx context.Context, connection *client.Client, request clien
 // checkLastKey fails if the key of the last verified append has expired. Keys expire in order, so otherwise a later key
 // that was missing had never been stored.
 func (m *Importer) checkLastKey(ctx context.Context) error {
-	key, err := m.client.LookupKey(ctx, m.newKeyRequest(m.lastKey))
+	last := m.getLastAppend()
+	if last.key == "" {
+		return nil
+	}
+	key, err := m.client.LookupKey(ctx, m.newKeyRequest(last.key))
 	if err == nil && key.State != client.KeyStored {
 		return ErrProgressExpired
 	}

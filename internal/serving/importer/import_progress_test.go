@@ -41,10 +41,15 @@ func TestRunningImportRenewsItsMarkerAfterEachAppend(t *testing.T) {
 	for index, line := range []string{"a", "b"} {
 		node.ExpireKey(markerKey, time.Time{})
 		writeLineAndWait(t, pipe, line, node, index+1)
-		for deadline := time.Now().Add(20 * time.Second); !node.IsFenced(markerKey); time.Sleep(time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("the marker has no fence after append %d", index)
-			}
+		waitForMarker(t, node)
+	}
+}
+
+func waitForMarker(t *testing.T, node *mocknode.Node) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !node.IsFenced(markerKey); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the marker has no fence")
 		}
 	}
 }

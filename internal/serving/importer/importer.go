@@ -80,12 +80,25 @@ type Importer struct {
 	tenantID     uint64 // From the first answer, so that the import never continues in a recreated tenant.
 	runNumber    int
 	recordIndex  uint64        // Number of records before the next append.
-	lastKey      string        // Of the last append that acquireRun has stored or verified.
 	hasSent      bool          // This process has sent an append that may be new.
 	appendSignal chan struct{} // Has an element while a new append is not followed by a renewal of the marker.
 
 	mutex    sync.Mutex
-	progress Progress // Protected by mutex.
+	progress Progress     // Protected by mutex.
+	last     storedAppend // Protected by mutex.
+}
+
+// storedAppend is the last append that the import has stored or verified. The zero value means that there is none.
+type storedAppend struct {
+	key          string
+	nextPosition client.Position
+	resultTime   time.Time
+}
+
+func (m *Importer) getLastAppend() storedAppend {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.last
 }
 
 // New returns an Importer that appends through connection.
@@ -117,7 +130,8 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 	if err == io.EOF { //nolint:errorlint // Only the reader's own io.EOF is success, not a network error that wraps one.
 		return m.renewMarker(ctx)
 	}
-	if m.hasSent {
+	// After a recovery, a new marker could outlast every append of the import, and prevent its repetition.
+	if m.hasSent && client.GetFailure(err).GetReason() != fairlogv1.Reason_POSITION_DISCARDED {
 		markerContext, cancelMarker := context.WithTimeout(context.WithoutCancel(ctx), finalMarkerTimeout)
 		defer cancelMarker()
 		_ = m.renewMarker(markerContext) // err is the result, and hasRetainedKey covers a missing renewal.
@@ -138,7 +152,7 @@ func (m *Importer) formatKey(runNumber int) string {
 func (m *Importer) formatNextKey() string { return m.formatKey(m.runNumber) }
 
 func (m *Importer) newAppend(key string, records [][]byte) client.AppendRequest {
-	return client.AppendRequest{Tenant: m.options.Tenant, TenantID: m.tenantID, Key: key, Records: records}
+	return client.AppendRequest{Tenant: m.options.Tenant, TenantID: m.tenantID, Key: key, Records: records, After: m.getLastAppend().nextPosition}
 }
 
 func (m *Importer) newKeyRequest(key string) client.KeyRequest {
@@ -149,7 +163,7 @@ func (m *Importer) newKeyRequest(key string) client.KeyRequest {
 func (m *Importer) lookUpNextKey(ctx context.Context) (client.KeyResult, error) {
 	query := m.newKeyRequest(m.formatNextKey())
 	if m.recordIndex == 0 && !m.options.IsNewID {
-		query.FirstSentTime = time.Unix(1, 0) // A missing key is then KeyExpired if the tenant has forgotten any.
+		query.FirstSentTime = beforeAllKeys
 	}
 	key, err := m.client.LookupKey(ctx, query)
 	if m.tenantID == 0 {
@@ -177,6 +191,7 @@ func (m *Importer) recordProgress(result client.AppendResult, skipped bool, inpu
 	}
 	m.progress.LastOffset = result.FirstOffset + uint64(result.RecordCount) - 1
 	m.progress.InputBytes = inputBytes
+	m.last = storedAppend{key: result.Key, nextPosition: result.NextPosition(), resultTime: time.Now()}
 	if skipped {
 		m.progress.SkippedRecordCount += uint64(result.RecordCount)
 	} else {
@@ -191,7 +206,6 @@ func (m *Importer) recordProgress(result client.AppendResult, skipped bool, inpu
 // advancePast makes the append after result, which is stored, the next one.
 func (m *Importer) advancePast(result client.AppendResult, skipped bool) {
 	m.recordIndex += uint64(result.RecordCount)
-	m.lastKey = result.Key
 	m.recordProgress(result, skipped, m.reader.current.inputBytes)
 }
 
@@ -245,10 +259,8 @@ func (m *Importer) startRun(ctx context.Context) (owned bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if m.lastKey != "" {
-		if err := m.checkLastKey(ctx); err != nil {
-			return false, err
-		}
+	if err := m.checkLastKey(ctx); err != nil {
+		return false, err
 	}
 	if !m.reader.ended && m.options.OnLongInput != nil {
 		m.options.OnLongInput()
@@ -297,6 +309,9 @@ func (m *Importer) appendRemainder(ctx context.Context) error {
 	writer := m.client.NewWriter(m.options.Tenant, client.WriterOptions{MaxPendingAppends: pendingAppendCount})
 	for {
 		records, readErr := m.readNewBatch(readContext)
+		if readErr == nil {
+			readErr = m.checkOwnership(ctx)
+		}
 		if readErr != nil {
 			// Cancellation of ctx ends each pending append, so this wait is bounded.
 			if err := writer.Close(context.WithoutCancel(ctx)); err != nil {

@@ -32,9 +32,12 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 	}
 	digest, _ := record.DigestRecords(request.Records)
 	entry, endOffset := n.keys[request.IdempotencyKey], uint64(len(n.records))
+	logEpoch := uint64(len(n.epochEndOffsets) + 1)
 	switch {
+	case request.AfterLogEpoch != 0 && request.AfterLogEpoch < logEpoch && request.AfterOffset > n.epochEndOffsets[request.AfterLogEpoch-1]:
+		return refuse(fairlogv1.Reason_POSITION_DISCARDED)
 	case entry.recordCount > 0 && entry.digest == digest:
-		return &fairlogv1.AppendResult{FirstOffset: entry.firstOffset, RecordCount: entry.recordCount, Duplicate: true}
+		return &fairlogv1.AppendResult{FirstOffset: entry.firstOffset, RecordCount: entry.recordCount, Duplicate: true, LogEpoch: logEpoch}
 	case entry.recordCount > 0:
 		return refuse(fairlogv1.Reason_KEY_CONFLICT)
 	case entry.fenceToken != request.FenceToken:
@@ -54,7 +57,17 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 	n.keys[request.IdempotencyKey] = keyEntry{firstOffset: endOffset, digest: digest, recordCount: recordCount}
 	close(n.appended)
 	n.appended = make(chan struct{})
-	return &fairlogv1.AppendResult{FirstOffset: endOffset, RecordCount: recordCount}
+	return &fairlogv1.AppendResult{FirstOffset: endOffset, RecordCount: recordCount, LogEpoch: logEpoch}
+}
+
+// DiscardRecords drops the appends from offset on and starts a new epoch, as a recovery does.
+func (n *Node) DiscardRecords(offset uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, discarded := range n.records[offset:] {
+		delete(n.keys, discarded.IdempotencyKey)
+	}
+	n.records, n.epochEndOffsets = n.records[:offset], append(n.epochEndOffsets, offset)
 }
 
 // AppendStream answers each batch in order.

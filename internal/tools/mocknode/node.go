@@ -49,6 +49,8 @@ type Node struct {
 	keys        map[string]keyEntry
 	appended    chan struct{} // Closed and replaced by each append.
 	keyHorizon  time.Time
+	// epochEndOffsets has the end of each epoch before the current one. The first epoch is 1.
+	epochEndOffsets []uint64
 }
 
 // Start serves on a free loopback port until the test ends.
