@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -230,6 +231,42 @@ func TestArchiveThatOneNodeCreatedAtAWrongURLIsReplaced(t *testing.T) {
 	c.requireNoError(err)
 	c.waitForOutput("status", "--archive-url differs between nodes")
 	linkNodes(func() string { return shared })
+	c.waitForEviction("payments")
+	c.checkStdout("read payments", string(record)+"\n")
+}
+
+func TestNodesLeaveABucketOnceOneUsesACopyOfIt(t *testing.T) {
+	original, copied, directory := t.TempDir(), t.TempDir(), t.TempDir()
+	wrapper := filepath.Join(directory, "wrapper")
+	script := `url=$(cat "` + directory + `/$1"); shift; FAIRLOG_ARCHIVE_URL=$url exec "$@"`
+	setURL := func(nodeID uint32, bucket string) {
+		if err := errors.Join(os.WriteFile(wrapper, []byte(script), 0o600),
+			os.WriteFile(filepath.Join(directory, fmt.Sprint(nodeID)), []byte("file://"+bucket), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index := range uint32(3) {
+		setURL(index+1, original)
+	}
+	c := startProcessCluster(t, localcluster.Options{
+		GroupCount: 1, NodeWrapper: "sh " + wrapper + " {id}", ExtraArguments: []string{"--archive-interval=100ms", "--archive-local-age=0"},
+	})
+	switchNode := func(nodeID uint32) {
+		c.applyToNodes(c.Terminate, nodeID)
+		setURL(nodeID, copied)
+		c.applyToNodes(c.Restart, nodeID)
+	}
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.waitForUploads()
+	c.requireNoError(os.CopyFS(copied, os.DirFS(original)))
+	switchNode(1)
+	c.waitForOutput("group transfer-leader 1 3", "transferred")
+	c.waitForOutput("status", "the cluster has continued in another copy")
+	record := bytes.Repeat([]byte("r"), 2<<20)
+	_, err := c.appendWithKey("payments", "key", record)
+	c.requireNoError(err)
+	switchNode(2)
+	switchNode(3)
 	c.waitForEviction("payments")
 	c.checkStdout("read payments", string(record)+"\n")
 }

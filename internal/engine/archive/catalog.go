@@ -47,6 +47,24 @@ func (a *Archive) CheckCreated() error {
 	return err
 }
 
+func getLocationName(nonce uint64) string { return fmt.Sprintf("locations/%016x", nonce) }
+
+// PutLocation stores an object that no existing copy of the bucket has.
+func (a *Archive) PutLocation(nonce uint64) error {
+	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: getLocationName(nonce)})
+	return err
+}
+
+// CheckLocation returns nil if the object of PutLocation exists, with any content.
+func (a *Archive) CheckLocation(nonce uint64) error {
+	_, err := a.bucket.GetSuffix(a.root+getLocationName(nonce), 1)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return fmt.Errorf("the bucket lacks %s%s, so the cluster has continued in another copy of it: give this node the new --archive-url",
+			a.root, getLocationName(nonce))
+	}
+	return err
+}
+
 // GetCatalogName returns the name of an upload of the catalog of metadataVersion. A newer catalog has a lower name.
 func GetCatalogName(metadataVersion, nonce uint64) string {
 	return fmt.Sprintf("%s%016x-%016x", catalogsDirectory, ^metadataVersion, nonce)

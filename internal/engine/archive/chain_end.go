@@ -1,9 +1,14 @@
 package archive
 
 import (
+	"errors"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -29,6 +34,33 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 	progress := groupstate.Progress{End: end} // The next upload exports the keys again.
 	log.Archive = &groupstate.Archive{Head: getSegmentID(link), Chained: progress, Uploaded: progress, LocalStart: end}
 	return &log, nil
+}
+
+// ChainCondition is what has become of the segments that a replica's state names.
+type ChainCondition int
+
+// The conditions. The last two follow changes that the replica has missed.
+const (
+	ChainIntact  ChainCondition = iota
+	ChainExpired                // Some of the segments have been deleted, which a later trim permits.
+	ChainErased                 // The tenant has been deleted.
+)
+
+// InspectChain looks for the last segment of log's chain, and the first one that log needs.
+func (a *Archive) InspectChain(log *groupstate.Log) (ChainCondition, error) {
+	uncached := *a
+	uncached.manifests, _ = lru.New[string, *archivepb.Manifest](1)
+	_, err := Chain{Archive: &uncached, TenantID: log.TenantID, Head: log.Archive.Head}.findFirstNeeded(log)
+	if errors.Is(err, ErrCorrupt) { // Nothing else has the evicted appends, and a repaired object is readable again.
+		return ChainIntact, nil
+	} else if !errors.Is(err, objectstore.ErrNotFound) {
+		return ChainIntact, err
+	}
+	isDeleted, err := a.IsMarkedDeleted(log.TenantID)
+	if isDeleted {
+		return ChainErased, nil
+	}
+	return ChainExpired, err
 }
 
 // SegmentKeys has the keys of one segment.

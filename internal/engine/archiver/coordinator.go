@@ -64,7 +64,7 @@ func (c *coordinator) createArchive(now time.Duration, replacedID string) {
 			c.isWriting, c.nextWriteAt = false, now+c.config.Interval
 			return
 		}
-		c.announceArchive(id, replacedID, func() { c.isWriting = false })
+		c.announceArchive(&metadatapb.StartArchive{ArchiveId: id, ReplacedArchiveId: replacedID}, func() { c.isWriting = false })
 	})
 }
 

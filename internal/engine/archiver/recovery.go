@@ -21,6 +21,19 @@ func (s *Service) FindChainedLog(tenantID uint64, done func(*groupstate.Log, err
 	}
 }
 
+// InspectChain implements recovery.Archive.
+func (s *Service) InspectChain(log groupstate.Log, done func(archive.ChainCondition, error)) {
+	a, condition := s.getArchive(), archive.ChainIntact
+	if a == nil {
+		done(condition, errNoBucket)
+		return
+	}
+	s.runJob(func() (err error) {
+		condition, err = a.InspectChain(&log)
+		return err
+	}, func(err error) { done(condition, err) })
+}
+
 // ReadSegmentKeys implements recovery.Archive.
 func (s *Service) ReadSegmentKeys(
 	chained *groupstate.Log, offset, afterSequence uint64, done func(archive.SegmentKeys, error),

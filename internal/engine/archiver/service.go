@@ -50,6 +50,8 @@ const minSegmentBytes = 1 << 20
 // Options configures archiving. A node without a Bucket archives nothing.
 type Options struct {
 	Bucket objectstore.Bucket
+	// URL is the address of Bucket. A node whose URL is new to the cluster makes the others leave earlier copies of it.
+	URL string
 	// Interval is the age at which a change is uploaded. 0 selects DefaultInterval.
 	Interval time.Duration
 	// LocalAge is the age up to which the replicas keep an archived append, unless space is low.
@@ -95,8 +97,12 @@ type Service struct {
 	isProbing, isAnnouncing bool
 	nextProbeAt             time.Duration
 	missingArchiveID        string // The archive whose marker the last probe found to be missing.
-	failedAt                time.Duration
-	lastError               error
+	verifiedNonce           uint64 // Of the location that the last probe looked for.
+	// hasAnnouncedURL is set once the cluster's location has had this node's URL. Nodes whose URLs differ thus do not
+	// keep replacing it.
+	hasAnnouncedURL bool
+	failedAt        time.Duration
+	lastError       error
 
 	errorCount, uploadedBytes, uploadedObjectCount, downloadedBytes uint64
 }
@@ -113,17 +119,22 @@ func (s *Service) GetLocalAge() time.Duration { return s.config.LocalAge }
 // getObjectBytes returns the size at which an object takes no more appends.
 func (s *Service) getObjectBytes() int { return s.config.MemoryBytes / 8 }
 
-// getArchive returns the cluster's archive, or nil if it has none or this node has no bucket.
+// getArchive returns the cluster's archive, or nil if it has none or this node has no bucket. If the metadata names
+// another archive or location than the last probe has found, it clears isAvailable.
 func (s *Service) getArchive() *archive.Archive {
 	if id := s.config.Metadata.GetArchiveID(); id != "" && s.config.Bucket != nil && (s.archive == nil || s.archive.GetID() != id) {
 		s.archive, s.isAvailable = archive.Open(s.config.Bucket, id, s.config.MemoryBytes/8/archive.ManifestMemoryBytes), false
+		s.hasAnnouncedURL = false
+	}
+	if s.config.Metadata.GetArchiveLocation().GetNonce() != s.verifiedNonce {
+		s.isAvailable = false
 	}
 	return s.archive
 }
 
-// acceptsLogs reports whether the archive is final and available.
+// acceptsLogs reports whether the archive is final and available, and no other node uses an earlier copy of the bucket.
 func (s *Service) acceptsLogs() bool {
-	return !s.config.Metadata.IsArchiveProvisional() && s.getArchive() != nil && s.isAvailable
+	return !s.config.Metadata.IsArchiveProvisional() && s.getArchive() != nil && s.isAvailable && !s.needsLocation()
 }
 
 // Tick checks a bucket that has failed, and frees the blocks of idle readers.
@@ -136,31 +147,14 @@ func (s *Service) Tick(now time.Duration) {
 	case s.isProbing || now < s.nextProbeAt || s.getArchive() == nil:
 	case !s.isAvailable:
 		s.probeArchive(s.archive)
+	case !s.isAnnouncing && s.needsLocation():
+		s.announceLocation(s.archive)
 	case !s.isAnnouncing && s.config.Metadata.NeedsArchiveAnnouncement(s.config.NodeID):
 		s.isAnnouncing = true
-		s.announceArchive(s.archive.GetID(), "", func() { s.isAnnouncing = false })
+		s.announceArchive(&metadatapb.StartArchive{ArchiveId: s.archive.GetID()}, func() { s.isAnnouncing = false })
 	default:
 		s.trackCatalog(now)
 	}
-}
-
-func (s *Service) probeArchive(probed *archive.Archive) {
-	s.isProbing = true
-	s.runJob(probed.CheckCreated, func(err error) {
-		isCurrent := probed == s.getArchive()
-		s.isProbing, s.isAvailable, s.missingArchiveID = false, err == nil && isCurrent, ""
-		if errors.Is(err, objectstore.ErrMarkerMissing) {
-			s.missingArchiveID = probed.GetID()
-		}
-		s.startUploads()
-	})
-}
-
-// announceArchive records in the metadata that this node's bucket has the archive with id.
-func (s *Service) announceArchive(id, replacedID string, done func()) {
-	request := &metadatapb.StartArchive{ArchiveId: id, NodeId: s.config.NodeID, ReplacedArchiveId: replacedID}
-	start := &metadatapb.Command_StartArchive{StartArchive: request}
-	s.config.Host.ProposeMetadata(&metadatapb.Command{Operation: start}, func(*fairlogv1.Failure) { done() })
 }
 
 // runJob runs work, which accesses the bucket. After an error that is not about one object, uploads pause until the

@@ -129,6 +129,7 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 			op.refuse(failure)
 			return
 		}
+		op.replacesFence = found
 		op.markAccepted()
 		op.checkPredecessor()
 	}
@@ -194,7 +195,9 @@ func (op *operation) makeEnvelope() record.Append {
 func (op *operation) assignOffsets() record.Append {
 	t, request := op.tenant, op.request
 	t.ensureLog()
-	op.firstOffset = t.endOffset
+	if op.firstOffset = t.endOffset; op.replacesFence {
+		op.recordReplacedFence()
+	}
 	envelope := op.makeEnvelope()
 	envelope.CommitTime = t.assignCommitTime()
 	t.advanceEnd(&envelope)

@@ -52,11 +52,12 @@ type operation struct {
 	upload  *upload // Set for a bulk append.
 	item    admission.Item
 
-	key        keyindex.Key
-	stage      stage
-	isAccepted bool // Counted in its tenant's acceptedBytes.
-	holdsLock  bool
-	answered   bool
+	key           keyindex.Key
+	stage         stage
+	isAccepted    bool // Counted in its tenant's acceptedBytes.
+	holdsLock     bool
+	answered      bool
+	replacesFence bool
 
 	arrivedAt, deadline time.Duration
 	queueTime           time.Duration // From arrivedAt to the proposal.

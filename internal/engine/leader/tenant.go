@@ -46,8 +46,9 @@ type tenant struct {
 	isLargest  bool      // Among the first to be refused when space is low.
 	usage      tenantUsage
 
-	isRestoring bool // A step of a restore is in progress.
-	retention   retentionState
+	isRestoring    bool // A step of a restore is in progress.
+	retention      retentionState
+	replacedFences []replacedFence // By offset.
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.

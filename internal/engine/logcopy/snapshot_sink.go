@@ -55,7 +55,7 @@ type snapshotSink struct {
 func (s *snapshotSink) SkipTo(start logstore.Boundary, done func(bool)) {
 	s.commitPages(func(ok bool) {
 		if ok {
-			s.snapshot.group.Store.Logs.Trim(s.logID, start.Offset)
+			s.snapshot.group.Store.Logs.SkipTo(s.logID, start)
 		}
 		done(ok)
 	})

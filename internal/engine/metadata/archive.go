@@ -19,13 +19,22 @@ type archiveState struct {
 	archiveNodeIDs       []uint32              // Copied on write.
 	skippedIDs           []*metadatapb.IDRange // Copied on write.
 	isArchiveProvisional bool
+	archiveLocation      *metadatapb.ArchiveLocation
 }
 
 func decodeArchiveState(cluster *metadatapb.Cluster) archiveState {
 	return archiveState{
 		archiveID: cluster.ArchiveId, idReservation: cluster.IdReservation, erasures: cluster.Erasures,
 		archiveNodeIDs: cluster.ArchiveNodeIds, skippedIDs: cluster.SkippedIds, isArchiveProvisional: cluster.ArchiveProvisional,
+		archiveLocation: cluster.ArchiveLocation,
 	}
+}
+
+// GetArchiveLocation returns the last location that a node has announced, or nil.
+func (s *State) GetArchiveLocation() *metadatapb.ArchiveLocation {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.archiveLocation
 }
 
 // IsArchiveProvisional reports whether the cluster's archive can still be replaced. It must then have no part of a log.
@@ -92,6 +101,11 @@ func (s *State) applyArchiveCommand(command *metadatapb.Command, version uint64)
 func (s *State) startArchive(request *metadatapb.StartArchive) {
 	if s.archiveID == "" || s.isArchiveProvisional && s.archiveID == request.ReplacedArchiveId {
 		s.archiveID, s.archiveNodeIDs, s.isArchiveProvisional = request.ArchiveId, nil, s.HasFormatVersion(FormatVersion3)
+		s.archiveLocation = nil
+	}
+	isSuccessor := s.archiveID == request.ArchiveId && s.archiveLocation.GetNonce() == request.ReplacedLocationNonce
+	if request.Location != nil && isSuccessor && s.HasFormatVersion(FormatVersion3) {
+		s.archiveLocation = request.Location
 	}
 	if s.archiveID == request.ArchiveId && !slices.Contains(s.archiveNodeIDs, request.NodeId) {
 		s.archiveNodeIDs = append(slices.Clip(s.archiveNodeIDs), request.NodeId)

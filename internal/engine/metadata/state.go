@@ -108,7 +108,8 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
 		DeletedNames: slices.Clip(s.deletedNames), SkippedIds: s.skippedIDs, ArchiveProvisional: s.isArchiveProvisional,
-		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
+		ArchiveLocation: s.archiveLocation,
+		Tenants:         make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
 		cluster.Tenants = append(cluster.Tenants, tenant)

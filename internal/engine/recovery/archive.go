@@ -12,13 +12,34 @@ import (
 type Archive interface {
 	// FindChainedLog calls done on the event loop with the result of archive.Archive.FindChainedLog.
 	FindChainedLog(tenantID uint64, done func(chained *groupstate.Log, err error))
+	// InspectChain does the same for archive.Archive.InspectChain.
+	InspectChain(log groupstate.Log, done func(archive.ChainCondition, error))
 	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
 	ReadSegmentKeys(chained *groupstate.Log, offset, afterSequence uint64, done func(archive.SegmentKeys, error))
 }
 
-// adoptChain gives the log the segments that its applied state does not name. A copy skips evicted appends as it skips
-// trimmed ones, and learns which they were only at its end.
+// adoptChain verifies the segments that the applied state names. The lost members can have deleted them.
 func (l *logSalvage) adoptChain() {
+	if l.Archive == nil || l.log.GetArchive().Head.Sequence == 0 {
+		l.adoptLaterSegments()
+		return
+	}
+	l.Archive.InspectChain(l.log, func(condition archive.ChainCondition, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		if condition == archive.ChainErased { // The evicted appends are gone, and the others need a new chain.
+			l.log.Start, l.log.Archive = l.log.GetLocalStart(), nil
+		}
+		l.lacksChain = condition == archive.ChainExpired || l.lacksChain && condition == archive.ChainIntact
+		l.adoptLaterSegments()
+	})
+}
+
+// adoptLaterSegments gives the log the segments that its applied state does not name. A copy skips evicted appends as
+// it skips trimmed ones, and learns which they were only at its end.
+func (l *logSalvage) adoptLaterSegments() {
 	if l.Archive == nil || !l.lacksChain {
 		l.adoptTrim()
 		return

@@ -17,7 +17,9 @@ func (c *Config) getArchiveOptions() (options archiver.Options, err error) {
 	if c.ArchiveURL == "" {
 		return options, nil
 	}
-	options = archiver.Options{Interval: c.ArchiveInterval, LocalAge: c.ArchiveLocalAge, MemoryBytes: c.PlanMemory().ArchiveBytes}
+	options = archiver.Options{
+		URL: c.ArchiveURL, Interval: c.ArchiveInterval, LocalAge: c.ArchiveLocalAge, MemoryBytes: c.PlanMemory().ArchiveBytes,
+	}
 	if options.Bucket, err = objectstore.Open(c.ArchiveURL); err != nil {
 		return options, fmt.Errorf("--archive-url: %w", err)
 	}

@@ -42,3 +42,26 @@ func FilterPage(page []byte, isSelected func(Hash, Value) bool) (filtered []byte
 	}
 	return finishEnvelope(append(filtered, make([]byte, entryPaddingBytes)...)), lastTime, nil
 }
+
+// Fence is a fence of a key, whose token is CommitTime.
+type Fence struct {
+	Key        Key
+	CommitTime int64
+}
+
+// EncodeFences returns a page for Import with fences, which must not be empty, and their highest commit time.
+func EncodeFences(fences []Fence) (page []byte, lastTime int64) {
+	pageBounds := emptyBounds
+	for _, fence := range fences {
+		pageBounds.includeValue(&Value{CommitTime: fence.CommitTime})
+		pageBounds.prefixes.includeRange(prefixRange{fence.Key.Prefix, fence.Key.Prefix})
+	}
+	pageCodec := newEntryCodec(&pageBounds)
+	page = pageBounds.appendEncoded(startEnvelope(maxPageOverheadBytes))
+	var encoded [maxEntryBytes + entryPaddingBytes]byte
+	for _, fence := range fences {
+		pageCodec.encodeEntry(encoded[:], &entry{fence.Key.Hash, Value{CommitTime: fence.CommitTime}})
+		page = append(page, encoded[:pageCodec.entryBytes]...)
+	}
+	return finishEnvelope(append(page, make([]byte, entryPaddingBytes)...)), pageBounds.maxTime
+}

@@ -245,6 +245,14 @@ func (s *Store) Trim(logID, offset uint64) {
 	s.recordFreeingChange()
 }
 
+// SkipTo is Trim for a copy that omits the appends below start. Above the end offset, start becomes the log's end.
+func (s *Store) SkipTo(logID uint64, start Boundary) {
+	isAboveEnd := start.Offset > s.GetEndOffset(logID)
+	if s.Trim(logID, start.Offset); isAboveEnd {
+		s.getOrCreateLog(logID).end = start
+	}
+}
+
 // SetStartBoundary tells the store the byte of the log's start offset, so that it counts the live bytes exactly.
 // It ignores a boundary at another offset, and is not persistent.
 func (s *Store) SetStartBoundary(logID uint64, start Boundary) {

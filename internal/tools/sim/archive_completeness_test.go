@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
@@ -123,5 +124,53 @@ func TestRecoveryKeepsTheArchiveOfALostTenant(t *testing.T) {
 		s.assertTrue(len(s.openBucketView().packed[lost.id]) == 1 && len(s.listObjects("lost/")) == 1,
 			"the packs have %d parts of the lost tenant, and its catalogs are %v, expected one of each",
 			len(s.openBucketView().packed[lost.id]), s.listObjects("lost/"))
+	})
+}
+
+func TestUploadKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.archive, sizes.storage.CheckpointInterval = archiver.Options{Interval: time.Second}, time.Hour
+	runScriptWith(t, sizes, func(s *script) {
+		s.waitForArchive()
+		var writes []*write
+		for range 100 {
+			w := s.newPayment()
+			s.sendKeyQuery(routeTo(s.a), s.tenant, w.key, true,
+				func(response *fairlogv1.KeyResponse, _ *fairlogv1.Failure) { w.fenceToken = response.GetFenceToken() })
+			s.waitFor("the fence", func() bool { return w.fenceToken != 0 })
+			writes = append(writes, w)
+		}
+		s.appendRecords(1)
+		fencedOffset := s.tenant.endOffset
+		for _, w := range writes {
+			s.store(w)
+			s.advance(30 * time.Millisecond)
+			restored, keys := s.openBucketView().restoreTenant(s.tenant)
+			for _, fenced := range writes {
+				_, isRestored := keys[s.tenant.hashKey(fenced.key)]
+				s.assertTrue(isRestored || restored.EndOffset < fencedOffset,
+					"a restore gives %+v, but neither the fence nor the append of key %s", restored, fenced.key.name)
+			}
+		}
+	})
+}
+
+func TestRecoveryReplacesTheErasedChainOfARevivedTenant(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(2)
+		s.waitForArchive()
+		s.bucket.isDown = true
+		s.appendRecords(1)
+		s.waitForRest()
+		s.c.setIsolated(true)
+		a := s.openBucketView().archive // As the lost members do after a deletion:
+		mustSucceed(a.MarkDeleted(s.tenant.id))
+		mustSucceed(a.EraseDeleted(func(uint64) bool { return false }))
+		s.tenant.hasLostAppends, s.tenant.requestedStart, s.bucket.isDown = true, s.tenant.endOffset-1, false
+		s.recoverFromC()
+		s.waitForArchive()
+		restored, _ := s.openBucketView().restoreTenant(s.tenant)
+		s.assertTrue(restored.EndOffset == s.tenant.endOffset && restored.Start.Offset == s.tenant.endOffset-2,
+			"a restore gives %+v, expected the last 2 of %d records", restored, s.tenant.endOffset)
 	})
 }

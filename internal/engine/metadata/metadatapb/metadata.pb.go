@@ -104,8 +104,9 @@ type Cluster struct {
 	// The values that the ID counter has skipped for the first tenant and for restores, in ascending order.
 	SkippedIds []*IDRange `protobuf:"bytes,44,rep,name=skipped_ids,json=skippedIds,proto3" json:"skipped_ids,omitempty"`
 	// Set until a majority of the nodes has found the archive. No log is uploaded meanwhile, and archive_id can change.
-	ArchiveProvisional bool `protobuf:"varint,45,opt,name=archive_provisional,json=archiveProvisional,proto3" json:"archive_provisional,omitempty"`
-	BalancingPaused    bool `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	ArchiveProvisional bool             `protobuf:"varint,45,opt,name=archive_provisional,json=archiveProvisional,proto3" json:"archive_provisional,omitempty"`
+	ArchiveLocation    *ArchiveLocation `protobuf:"bytes,46,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
+	BalancingPaused    bool             `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -271,6 +272,13 @@ func (x *Cluster) GetArchiveProvisional() bool {
 		return x.ArchiveProvisional
 	}
 	return false
+}
+
+func (x *Cluster) GetArchiveLocation() *ArchiveLocation {
+	if x != nil {
+		return x.ArchiveLocation
+	}
+	return nil
 }
 
 func (x *Cluster) GetBalancingPaused() bool {
@@ -2252,8 +2260,11 @@ type StartArchive struct {
 	NodeId    uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// If this is the cluster's archive_id, and that is provisional, archive_id replaces it.
 	ReplacedArchiveId string `protobuf:"bytes,3,opt,name=replaced_archive_id,json=replacedArchiveId,proto3" json:"replaced_archive_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format version 3, location replaces the cluster's archive_location, if that has replaced_location_nonce.
+	Location              *ArchiveLocation `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
+	ReplacedLocationNonce uint64           `protobuf:"fixed64,5,opt,name=replaced_location_nonce,json=replacedLocationNonce,proto3" json:"replaced_location_nonce,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StartArchive) Reset() {
@@ -2307,6 +2318,74 @@ func (x *StartArchive) GetReplacedArchiveId() string {
 	return ""
 }
 
+func (x *StartArchive) GetLocation() *ArchiveLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *StartArchive) GetReplacedLocationNonce() uint64 {
+	if x != nil {
+		return x.ReplacedLocationNonce
+	}
+	return 0
+}
+
+// ArchiveLocation tells the bucket that the cluster uses from earlier copies of it.
+type ArchiveLocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the URL of the node that has stored the object of nonce.
+	UrlHash       uint64 `protobuf:"fixed64,1,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveLocation) Reset() {
+	*x = ArchiveLocation{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveLocation) ProtoMessage() {}
+
+func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
+func (*ArchiveLocation) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ArchiveLocation) GetUrlHash() uint64 {
+	if x != nil {
+		return x.UrlHash
+	}
+	return 0
+}
+
+func (x *ArchiveLocation) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // Origin is what a restored tenant keeps from the cluster that archived it.
 type Origin struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2330,7 +2409,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2421,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2434,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -2434,7 +2513,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2525,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2538,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -2494,7 +2573,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2585,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2598,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -2547,7 +2626,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2638,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2651,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -2603,7 +2682,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2694,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2707,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -2672,7 +2751,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2763,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2776,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -2728,7 +2807,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2819,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2832,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -2798,7 +2877,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2889,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2902,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -2859,7 +2938,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2950,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2963,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -2913,7 +2992,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3004,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3052,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3064,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3108,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3120,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3175,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3187,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3235,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3247,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3299,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3311,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3324,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -3294,7 +3373,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x9d\a\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xeb\a\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -3318,7 +3397,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10archive_node_ids\x18+ \x03(\rR\x0earchiveNodeIds\x12:\n" +
 	"\vskipped_ids\x18, \x03(\v2\x19.fairlog.metadata.IDRangeR\n" +
 	"skippedIds\x12/\n" +
-	"\x13archive_provisional\x18- \x01(\bR\x12archiveProvisional\x12)\n" +
+	"\x13archive_provisional\x18- \x01(\bR\x12archiveProvisional\x12L\n" +
+	"\x10archive_location\x18. \x01(\v2!.fairlog.metadata.ArchiveLocationR\x0farchiveLocation\x12)\n" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\"\xfd\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3506,12 +3586,17 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
 	"endOffsets\x12(\n" +
-	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\"v\n" +
+	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\"\xed\x01\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12.\n" +
-	"\x13replaced_archive_id\x18\x03 \x01(\tR\x11replacedArchiveId\"\xc9\x02\n" +
+	"\x13replaced_archive_id\x18\x03 \x01(\tR\x11replacedArchiveId\x12=\n" +
+	"\blocation\x18\x04 \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocation\x126\n" +
+	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"B\n" +
+	"\x0fArchiveLocation\x12\x19\n" +
+	"\burl_hash\x18\x01 \x01(\x06R\aurlHash\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc9\x02\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
@@ -3582,7 +3667,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -3608,32 +3693,33 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*AdoptLogs)(nil),               // 21: fairlog.metadata.AdoptLogs
 	(*FinishRecovery)(nil),          // 22: fairlog.metadata.FinishRecovery
 	(*StartArchive)(nil),            // 23: fairlog.metadata.StartArchive
-	(*Origin)(nil),                  // 24: fairlog.metadata.Origin
-	(*LogState)(nil),                // 25: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 26: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 27: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 28: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 29: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 30: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 31: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 32: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 33: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 34: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 35: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 36: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 37: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 38: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 39: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 40: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 41: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 42: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 43: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 44: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 45: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 46: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 47: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 48: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 49: fairlog.v1.CancelMoveRequest
+	(*ArchiveLocation)(nil),         // 24: fairlog.metadata.ArchiveLocation
+	(*Origin)(nil),                  // 25: fairlog.metadata.Origin
+	(*LogState)(nil),                // 26: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 27: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 28: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 29: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 30: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 31: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 32: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 33: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 34: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 35: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 36: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 37: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 38: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 39: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 40: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 41: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 42: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 43: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 44: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 45: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 46: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 47: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 48: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 49: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 50: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
@@ -3641,61 +3727,63 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	6,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	8,  // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	9,  // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	28, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	31, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	26, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	0,  // 8: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	4,  // 9: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	5,  // 10: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
-	10, // 11: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	24, // 12: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	7,  // 13: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	39, // 14: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	40, // 15: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	41, // 16: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	42, // 17: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	12, // 18: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	43, // 19: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	44, // 20: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	44, // 21: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	16, // 22: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	17, // 23: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	45, // 24: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	46, // 25: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	15, // 26: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	18, // 27: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	47, // 28: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	48, // 29: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	19, // 30: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	22, // 31: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	21, // 32: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	20, // 33: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	23, // 34: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	29, // 35: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	30, // 36: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	32, // 37: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	27, // 38: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	49, // 39: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	13, // 40: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	14, // 41: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	33, // 42: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	34, // 43: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	35, // 44: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	36, // 45: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	37, // 46: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	6,  // 47: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	25, // 48: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	9,  // 49: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	6,  // 50: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	38, // 51: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	38, // 52: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	32, // 53: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	5,  // 54: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	29, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	32, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	27, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	24, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	0,  // 9: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	4,  // 10: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	5,  // 11: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
+	10, // 12: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	25, // 13: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	7,  // 14: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	40, // 15: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	41, // 16: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	42, // 17: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	43, // 18: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	12, // 19: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	44, // 20: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	45, // 21: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	45, // 22: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	16, // 23: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	17, // 24: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	46, // 25: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	47, // 26: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	15, // 27: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	18, // 28: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	48, // 29: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	49, // 30: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	19, // 31: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	22, // 32: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	21, // 33: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	20, // 34: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	23, // 35: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	30, // 36: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	31, // 37: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	33, // 38: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	28, // 39: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	50, // 40: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	13, // 41: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	14, // 42: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	34, // 43: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	35, // 44: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	36, // 45: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	37, // 46: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	38, // 47: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	24, // 48: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	6,  // 49: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	26, // 50: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	9,  // 51: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	6,  // 52: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	39, // 53: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	39, // 54: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	33, // 55: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	5,  // 56: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -3744,7 +3832,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

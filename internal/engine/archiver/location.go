@@ -1,0 +1,65 @@
+package archiver
+
+import (
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+)
+
+// A copy of the bucket has the marker too, so nodes with different URLs could split the chains between the two.
+// A node with a new URL therefore stores an object and names it in the metadata before it uploads a log, and every node
+// uses only a bucket that has this object.
+
+// probeArchive sets isAvailable if the bucket has the archive and its current location.
+func (s *Service) probeArchive(probed *archive.Archive) {
+	s.isProbing = true
+	nonce := s.config.Metadata.GetArchiveLocation().GetNonce()
+	s.runJob(func() error {
+		if err := probed.CheckCreated(); err != nil || nonce == 0 {
+			return err
+		}
+		return probed.CheckLocation(nonce)
+	}, func(err error) {
+		isCurrent := probed == s.getArchive()
+		s.isProbing, s.isAvailable, s.verifiedNonce, s.missingArchiveID = false, err == nil && isCurrent, nonce, ""
+		if errors.Is(err, objectstore.ErrMarkerMissing) {
+			s.missingArchiveID = probed.GetID()
+		}
+		s.startUploads()
+	})
+}
+
+func (s *Service) needsLocation() bool {
+	if !s.hasAnnouncedURL {
+		s.hasAnnouncedURL = s.config.Metadata.GetArchiveLocation().GetUrlHash() == xxhash.Sum64String(s.config.URL)
+	}
+	return !s.hasAnnouncedURL && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
+}
+
+func (s *Service) announceLocation(a *archive.Archive) {
+	s.isAnnouncing = true
+	request := &metadatapb.StartArchive{ArchiveId: a.GetID(), ReplacedLocationNonce: s.verifiedNonce}
+	urlHash := xxhash.Sum64String(s.config.URL)
+	// A repeated attempt stores the same object, and another node with this URL stores another.
+	nonce := xxhash.Sum64(codec.AppendUvarints(nil, s.verifiedNonce, urlHash, uint64(s.config.NodeID))) | 1
+	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: nonce}
+	s.runJob(func() error { return a.PutLocation(nonce) }, func(err error) {
+		if s.isAnnouncing = err == nil; s.isAnnouncing {
+			s.announceArchive(request, func() { s.isAnnouncing = false })
+		}
+	})
+}
+
+// announceArchive records in the metadata that this node's bucket has the archive of request.
+func (s *Service) announceArchive(request *metadatapb.StartArchive, done func()) {
+	request.NodeId = s.config.NodeID
+	start := &metadatapb.Command_StartArchive{StartArchive: request}
+	s.config.Host.ProposeMetadata(&metadatapb.Command{Operation: start}, func(*fairlogv1.Failure) { done() })
+}
