@@ -75,6 +75,7 @@ func (x *Index) submitBuildStep(b *build) {
 // replaceRuns replaces runs[start:end] with output, which may be nil. It applies droppedLogs and the
 // current horizons to output.
 func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
+	x.skipReplacedRuns(start, end)
 	for _, r := range x.runs[start:end] {
 		r.filters, r.isReplaced = nil, true
 		x.releaseRun(r)

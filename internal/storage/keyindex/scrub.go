@@ -14,9 +14,8 @@ type scrubCursor struct {
 }
 
 // ScrubNext reads and verifies the next 256 KiB of blocks. The calls cycle through the runs. The
-// first call, and the first after a merge has replaced the current run, start at a block that is
-// drawn from random. done receives the bytes read, and an error that wraps vfs.ErrCorrupt for
-// damage. Only one call may run at a time.
+// first call starts at a block that is drawn from random. done receives the bytes read, and an
+// error that wraps vfs.ErrCorrupt for damage. Only one call may run at a time.
 func (x *Index) ScrubNext(random *rand.Rand, done func(sizeBytes int, err error)) {
 	source := x.advanceScrub(random)
 	if source == nil {
@@ -34,6 +33,13 @@ func (x *Index) ScrubNext(random *rand.Rand, done func(sizeBytes int, err error)
 		x.releaseRun(source)
 		done(blockCount*blockBytes, err)
 	})
+}
+
+// skipReplacedRuns moves the cursor past runs[start:end], if it is there. Their merge has verified what it keeps.
+func (x *Index) skipReplacedRuns(start, end int) {
+	if x.scrub != nil && slices.ContainsFunc(x.runs[start:end], func(r *run) bool { return r.id == x.scrub.runID }) {
+		x.scrub = &scrubCursor{runID: x.runs[end%len(x.runs)].id}
+	}
 }
 
 // advanceScrub moves the cursor to an existing block and returns its run, or nil if there is no block.
