@@ -6,6 +6,10 @@
 
 **Fix.** If the search finds nothing below the end offset that the log had at its start, the answer is the empty page of that moment.
 
+**Wrong guess.** The first fix returned that page also when a trim during the search had raised the result to the end, so it skipped
+records that its own start offset still included. New simulator seeds found that (672, 5100474). The search is now repeated after a trim.
+The simulator had excused the original bug, by comparing only records that were acknowledged before the read. It now compares all.
+
 **Cost.** None.
 
-**Test.** `TestReadSinceReturnsNoAppendThatIsAppliedDuringItsSearch`.
+**Tests.** `TestReadSinceReturnsNoAppendThatIsAppliedDuringItsSearch`, `TestReadSinceSkipsNoRecordAboveItsStartOffset`.

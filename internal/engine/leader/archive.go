@@ -79,10 +79,13 @@ func (t *tenant) readSince(request nodeapi.ReadRequest, done func(nodeapi.ReadRe
 				done(nodeapi.ReadResult{}, failure)
 				return
 			}
-			if request.Offset = min(found.Offset, searched.EndOffset); request.Offset == searched.EndOffset {
-				t.readLog(&searched, request, done) // An append that was applied during the search can precede SinceTime.
-			} else {
+			switch request.Offset = min(found.Offset, searched.EndOffset); {
+			case request.Offset < searched.EndOffset:
 				t.readApplied(request, done)
+			case t.getApplied().Start.Offset > searched.Start.Offset: // A trim may have raised the result.
+				t.readSince(request, done)
+			default:
+				t.readLog(&searched, request, done) // An append that was applied during the search can precede SinceTime.
 			}
 		})
 }

@@ -104,6 +104,26 @@ func TestReadSinceReturnsNoAppendThatIsAppliedDuringItsSearch(t *testing.T) {
 	}
 }
 
+func TestReadSinceSkipsNoRecordAboveItsStartOffset(t *testing.T) {
+	f := leadertest.New(t, "a")
+	submitAppend(f, "a", "key")
+	f.Commit()
+	tenantID := f.Metadata.GetTenantByName("a").Id
+	f.Set.Trim(nodeapi.TrimRequest{TenantID: tenantID, Offset: 1}, func(uint64, *fairlogv1.Failure) {})
+	f.Loop.RunUntilIdle()
+	f.ConfirmReadRounds()
+	var actual *nodeapi.ReadResult
+	f.Set.Read(nodeapi.ReadRequest{TenantID: tenantID, MaxBytes: 1 << 20, SinceTime: 1},
+		func(result nodeapi.ReadResult, _ *fairlogv1.Failure) { actual = &result })
+	f.Loop.RunUntilIdle()
+	f.ConfirmReadRounds() // Starts the search, whose result arrives after the trim has been applied.
+	f.ApplyProposals()
+	f.Commit()
+	if actual == nil || actual.Offset != actual.StartOffset {
+		t.Fatalf("page = %+v, expected one at its start offset", actual)
+	}
+}
+
 func TestHoldStopsATrimThatStartedBeforeIt(t *testing.T) {
 	f := leadertest.New(t, "a")
 	submitAppend(f, "a", "key")

@@ -86,7 +86,7 @@ func (s *simulation) checkKeyResponse(t *tenant, k *key, floor logBounds, respon
 func (s *simulation) checkReadResult(t *tenant, request nodeapi.ReadRequest, floor logBounds, result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 	bounds := logBounds{result.StartOffset, result.EndOffset}
 	if request.SinceTime != 0 && failure == nil {
-		s.checkSinceOffset(t, request.SinceTime, floor, result)
+		s.checkSinceOffset(t, request.SinceTime, result)
 		request.Offset = result.Offset
 	}
 	var isConsistent bool
@@ -116,10 +116,10 @@ func (s *simulation) checkReadResult(t *tenant, request nodeapi.ReadRequest, flo
 }
 
 // checkSinceOffset verifies that a read starts at the first retained append with at least sinceTime.
-func (s *simulation) checkSinceOffset(t *tenant, sinceTime int64, floor logBounds, result nodeapi.ReadResult) {
+func (s *simulation) checkSinceOffset(t *tenant, sinceTime int64, result nodeapi.ReadResult) {
 	index := t.findAppendIndex(result.Offset)
 	isTooLate := result.Offset > result.StartOffset && result.TimeCuts.FindDate(t.appends[index-1].CommitTime) >= sinceTime
-	isTooEarly := result.Offset < floor.endOffset && result.TimeCuts.FindDate(t.appends[index].CommitTime) < sinceTime
+	isTooEarly := result.Offset < result.EndOffset && result.TimeCuts.FindDate(t.appends[index].CommitTime) < sinceTime
 	if isTooLate || isTooEarly {
 		s.fail(checkRead, "a read of tenant %d since %d starts at offset %d", t.id, sinceTime, result.Offset)
 	}
