@@ -21,4 +21,12 @@ Copying only the part above 2 GiB would need less space, but the old file would 
 **Tests.** `TestRunOfStagedUploadsIsSplitIntoBoundedDataFiles`, `TestDataWriterRefusesALocationThatItCannotEncode`,
 `TestOpenRecoversTheAppendsOfAnOversizedDataFile` and `TestRewriteOfAnOversizedDataFileSurvivesAFailureAtEachOperation`.
 
+Three directories that 77f9a9b had written, each with a file of 2,245,451,776 bytes, were upgraded in three states. All 280 uploads then read back from each node:
+
+| State | Steps |
+|---|---|
+| No quarantine | None. The start took 7 s on tmpfs |
+| Two nodes quarantined by reads, quorum lost | `node recover` on the third |
+| The third quarantined too, by its marker file | Its `quarantined/1` as the data directory, the others empty, and `node recover` |
+
 **Cost.** No format change. A node with such a file needs its size in free space for one start, and refuses to start without it.
