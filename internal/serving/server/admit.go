@@ -19,6 +19,7 @@ type callHeader struct {
 	source        *connection
 	isLogCall     bool // A method of LogService, or its HTTP route.
 	isMultiplexed bool // Its connection can have other calls at the same time.
+	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
 	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
 
 	forwardedTokenID string // The value of forwardedTokenHeader.
@@ -49,7 +50,7 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 		failure = c.account.TryAcquire(gate.Calls, 1)
 	}
 	// An operator can see and end the cause of a full pool.
-	if isAdministration := c.account.IsShared() && !header.isLogCall; failure != nil && !isAdministration {
+	if isAdministration := c.account.IsShared() && !header.isLogCall && !header.isUnbounded; failure != nil && !isAdministration {
 		c.connection.markRefused()
 		c.finish()
 		return nil, failure

@@ -92,11 +92,18 @@ func (s *Server) checkToken(c *caller) *fairlogv1.Failure {
 	if c.NodeID == 0 {
 		return s.checkClaims(c.Claims, now)
 	}
-	// A removed node no longer receives the metadata, so its checks of tokens and holds prove nothing.
-	if !c.isReportCall && s.metadata.GetNode(c.NodeID).GetLifecycle() == metadatapb.Node_REMOVED {
-		return newUnavailable("node %d has been removed from the cluster: use another node", c.NodeID)
+	if failure := s.checkMembership(c.NodeID); failure != nil && !c.isReportCall {
+		return failure
 	}
 	return cmp.Or(s.checkClaims(c.Claims, now), s.checkRevocation(c.forwardedTokenID))
+}
+
+// checkMembership refuses a removed node. Its metadata may be frozen, so its checks of tokens and holds prove nothing.
+func (s *Server) checkMembership(nodeID uint32) *fairlogv1.Failure {
+	if s.metadata.GetNode(nodeID).GetLifecycle() == metadatapb.Node_REMOVED {
+		return newUnavailable("node %d has been removed from the cluster: use another node", nodeID)
+	}
+	return nil
 }
 
 func (s *Server) checkClaims(claims *auth.Claims, now time.Time) *fairlogv1.Failure {

@@ -68,10 +68,11 @@ func (s *Server) changeTenant(ctx context.Context, name string, command *metadat
 	return s.describeTenant(ctx, name)
 }
 
+// describeTenant follows a committed change, so its failure is never a refusal.
 func (s *Server) describeTenant(ctx context.Context, name string) (*fairlogv1.Tenant, error) {
 	tenant, failure := s.lookUpTenant(getCaller(ctx), name, 0)
 	if failure != nil {
-		return nil, newStatusError(failure)
+		return nil, newStatusError(fairlogv1.NewUnknown(failure.Reason, "the change was committed, but %s any more", failure.Message))
 	}
 	return s.metadata.DescribeTenant(tenant), nil
 }

@@ -1,11 +1,14 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
 )
 
 func TestStatusNamesDownNodeAndSlowDisk(t *testing.T) {
@@ -77,4 +80,11 @@ func TestLocalRouteLookupNeedsNoMetadataQuorum(t *testing.T) {
 	if routes := must(f.leader.cluster.GetRoutes(f.admin, request)).Routes; len(routes) != 1 || routes[0].Tenant != "alpha" {
 		t.Errorf("routes = %v, expected that of alpha", routes)
 	}
+}
+
+func TestChangeOfATenantThatIsThenDeletedIsNotReportedAsRefused(t *testing.T) {
+	f := startFixture(t)
+	ctx := context.WithValue(t.Context(), callerKey{}, &caller{Claims: new(auth.Claims)})
+	_, err := f.leader.describeTenant(ctx, "deleted")
+	f.expectFailure("the answer", client.GetFailure(err), fairlogv1.Outcome_UNKNOWN, fairlogv1.Reason_TENANT_NOT_FOUND)
 }

@@ -111,7 +111,7 @@ func forwardThrough[Request, Response any](
 	method func(*clientcore.Client, context.Context, Request) (*Response, error), request Request,
 ) (*Response, *fairlogv1.Failure) {
 	core, failure := peers.getClient()
-	if failure != nil {
+	if failure = cmp.Or(s.checkMembership(s.options.NodeID), failure); failure != nil {
 		return nil, failure
 	}
 	s.counters.forwardedRequests.Inc()

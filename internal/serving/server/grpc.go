@@ -87,6 +87,7 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 		source:        remote.LocalAddr.(connectionAddress).connection,
 		isLogCall:     strings.Contains(call.FullMethodName, fairlogv1.LogService_ServiceDesc.ServiceName),
 		isMultiplexed: true,
+		isUnbounded:   strings.HasPrefix(call.FullMethodName, "/grpc.") && call.FullMethodName != grpc_health_v1.Health_Check_FullMethodName,
 		isReportCall:  slices.Contains(reportMethods, call.FullMethodName),
 
 		forwardedTokenID: getHeader(forwardedTokenHeader),

@@ -7,16 +7,19 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -151,20 +154,34 @@ func (f *fixture) expectHTTPStatus(socket net.Conn, expected int) {
 	}
 }
 
+// getBufferedBytes returns what the requests that are arriving have in memory.
+func (n *testNode) getBufferedBytes() (bufferedBytes int) {
+	for _, source := range n.connections.listConnections() {
+		for _, c := range source.listCalls() {
+			if receiver := c.receiver.Load(); receiver != nil {
+				receiver.mutex.Lock()
+				bufferedBytes += receiver.bufferedBytes
+				receiver.mutex.Unlock()
+			}
+		}
+	}
+	return bufferedBytes
+}
+
 func TestSlowImportYieldsItsMemoryToAnotherTenant(t *testing.T) {
 	body := `{"idempotencyKey": "key", "records": ["` + base64.StdEncoding.EncodeToString(make([]byte, 6<<20)) + `"]}`
 	// The slow import completes if both fit, and is refused if what it has sent leaves no room.
 	for sentBytes, expected := range map[int]int{1 << 20: http.StatusOK, len(body) - 1: http.StatusTooManyRequests} {
 		f := startFixture(t, useLeastMemory)
 		slow := f.startHTTPAppend("alpha", f.createToken("alpha", "append").Token, len(body), body[:sentBytes])
-		f.waitUntil("the slow import is reserved", func() bool { return f.leader.getUsed(gate.BulkBytes) > 0 })
+		f.waitUntil("the start of the slow import has arrived", func() bool { return f.leader.getBufferedBytes() >= sentBytes })
 		otherBody := strings.Replace(body, `"]}`, `", "`+strings.Repeat("A", 1<<20)+`"]}`, 1)
 		results := make(chan httpResult, 1)
 		go func() { results <- f.callHTTP(f.leader, f.adminToken, "POST /v1/tenants/beta/records", otherBody) }()
-		f.waitUntil("the other import has ended", func() bool {
-			f.leader.sweepConnections(time.Now().Add(evictionDelay))
-			return len(results) > 0
+		f.waitUntil("the other import waits or has ended", func() bool {
+			return f.getLeaderAccount("alpha").GetHolder(gate.BulkBytes).IsDelayingOthers() || len(results) > 0
 		})
+		f.leader.sweepConnections(time.Now().Add(evictionDelay))
 		if result := <-results; result.statusCode != http.StatusOK {
 			t.Fatalf("the other tenant's import = %d %s, expected 200", result.statusCode, result.text)
 		}
@@ -238,8 +255,12 @@ func TestShutdownEndsSilentSocketsAndCallsInDebt(t *testing.T) {
 	}()
 	startTime := time.Now()
 	f.leader.stopNow()
-	if actual := time.Since(startTime); actual > handshakeTimeout/2 || f.leader.connections.getCount() > 0 {
-		t.Errorf("Shutdown took %v and left %d connections, expected no wait for a handshake", actual, f.leader.connections.getCount())
+	if actual := time.Since(startTime); actual > handshakeTimeout/2 {
+		t.Errorf("Shutdown took %v, expected no wait for a handshake", actual)
+	}
+	must(0, silent.SetReadDeadline(time.Now().Add(handshakeTimeout/2)))
+	if _, err := silent.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the silent socket is still open")
 	}
 	select {
 	case <-waiting:
@@ -284,4 +305,15 @@ func TestRequestThatMakesProgressOutlastsTheReceiveTimeout(t *testing.T) {
 		}
 		receiver.startTime = receiver.startTime.Add(-maxReceiveTime)
 	}
+}
+
+func TestHealthWatchesOfAnOperatorAreCounted(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.MaxCalls = 16 })
+	health, request := grpc_health_v1.NewHealthClient(f.leader.connection), new(grpc_health_v1.HealthCheckRequest)
+	var err error
+	for range f.leader.getCapacity(gate.Calls) {
+		_, err = must(health.Watch(f.admin, request)).Recv()
+	}
+	f.expectRefusal("the last Watch", err, fairlogv1.Reason_THROTTLED)
+	must(health.Check(f.admin, request))
 }
