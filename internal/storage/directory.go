@@ -19,17 +19,18 @@ const UsageDirectoryName = "usage"
 
 // The names in a data directory.
 const (
-	lockName        = "fairlog.lock"
-	identityName    = "identity"
-	lineageName     = "lineage"
-	bootsName       = "boots"
-	checkpointName  = "checkpoint"
-	metadataPrefix  = "metadata-"
-	markerName      = "quarantine-reason"
-	quarantinedName = "quarantined"
-	walName         = "wal"
-	logsName        = "offset-index"
-	keysName        = "key-index"
+	lockName         = "fairlog.lock"
+	identityName     = "identity"
+	lineageName      = "lineage"
+	markLocationName = "mark-location"
+	bootsName        = "boots"
+	checkpointName   = "checkpoint"
+	metadataPrefix   = "metadata-"
+	markerName       = "quarantine-reason"
+	quarantinedName  = "quarantined"
+	walName          = "wal"
+	logsName         = "offset-index"
+	keysName         = "key-index"
 	// sentinelDirectoryName exists, unused, in a directory that the first release created.
 	sentinelDirectoryName = "sentinel"
 	// mountPointName exists in the root of an empty ext4 filesystem.
@@ -54,7 +55,7 @@ func isContentName(name string) bool {
 		return err == nil
 	}
 	return slices.Contains([]string{
-		identityName, lineageName, bootsName, checkpointName, walName, logsName, keysName, UsageDirectoryName, sentinelDirectoryName,
+		identityName, lineageName, markLocationName, bootsName, checkpointName, walName, logsName, keysName, UsageDirectoryName, sentinelDirectoryName,
 	}, name)
 }
 

@@ -81,7 +81,7 @@ func openContent(options Options, names []string) (*Store, error) {
 		hasQuarantined: slices.Contains(names, quarantinedName),
 	}
 	err := store.loadIdentity(names)
-	for _, step := range []func() error{store.loadFiles, store.loadLineage, store.openWAL, store.openIndexes, store.recordBoot, store.initializeSpace} {
+	for _, step := range []func() error{store.loadFiles, store.loadOptionalFiles, store.openWAL, store.openIndexes, store.recordBoot, store.initializeSpace} {
 		if err == nil {
 			err = step()
 		}

@@ -61,6 +61,8 @@ type Boot struct {
 	// EndPosition is the durable WAL end that the next boot recovered. For the current boot it is
 	// the durable position now.
 	EndPosition uint64
+	// IsEmpty is set for an earlier boot that left no record in the WAL.
+	IsEmpty bool
 }
 
 // Store is an open data directory.
@@ -76,11 +78,11 @@ type Store struct {
 	lock      io.Closer
 	isStopped bool // Closed or failed.
 
-	identity             Identity
-	lineage              lineageFile
-	history              bootHistory
-	hasQuarantined       bool
-	isListingQuarantined bool
+	identity              Identity
+	lineage, markLocation optionalFile
+	history               bootHistory
+	hasQuarantined        bool
+	isListingQuarantined  bool
 
 	durable     manifest // The last durable checkpoint.
 	metadata    []byte   // Of that checkpoint.
@@ -103,6 +105,7 @@ func (s *Store) GetBoots() []Boot {
 	boots := make([]Boot, len(s.history.boots))
 	for index, boot := range s.history.boots {
 		boots[index] = Boot{ID: boot.id, Number: boot.number, EndPosition: boot.epoch.EndPosition}
+		boots[index].IsEmpty = index < len(boots)-1 && boot.epoch.EndPosition == boot.epoch.StartPosition
 	}
 	boots[len(boots)-1].EndPosition = s.WAL.GetDurablePosition()
 	return boots

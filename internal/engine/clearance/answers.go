@@ -25,7 +25,7 @@ type answer struct {
 func (s *Set) sendQuestions() {
 	groupIDsByNode := map[uint32][]uint32{}
 	for _, m := range s.members {
-		needsNoAnswer := s.getVerdict(m) == continuity.Current && !s.isUnfounded(m)
+		needsNoAnswer := s.getVerdict(m) == continuity.Current && !s.isUnfounded(m) && (m.stage != waiting || m.quorumSince == 0 || s.hasWitnesses(m))
 		if m.stage > catchingUp || m.replica.GetLeaderID() != 0 || needsNoAnswer {
 			continue
 		}

@@ -53,12 +53,13 @@ type Witnesses interface {
 
 // Config holds what a Set is built from.
 type Config struct {
-	NodeID    uint32
-	Host      Host
-	Witnesses Witnesses
-	Mark      *continuity.Mark
-	Metadata  *metadata.State
-	Logger    *slog.Logger
+	NodeID       uint32
+	Host         Host
+	Witnesses    Witnesses
+	Mark         *continuity.Mark
+	MarkLocation continuity.Location
+	Metadata     *metadata.State
+	Logger       *slog.Logger
 	// AssumeNoRollback has the effect of ConfirmDisk at every boot.
 	AssumeNoRollback bool
 	// LacksSeeds is set if --join has the address of no other node.
@@ -219,10 +220,14 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
 			"the disk of node %d is an old copy: start the other nodes of its groups, or add --accept-data-loss", s.NodeID)
 	}
+	if !acceptsDataLoss && slices.ContainsFunc(s.members, s.mayHaveOriginal) {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the data directory of node %d has moved from another machine, "+
+			"where its original could still vote: start the other nodes of its groups, or add --accept-data-loss", s.NodeID)
+	}
 	for _, m := range s.members {
 		if kind, _ := s.describeWait(m); kind == KindUnconfirmed || kind == KindRolledBack {
 			groupIDs = append(groupIDs, m.groupID)
-			if acceptsDataLoss && !s.isDiskConfirmed && s.getVerdict(m) == continuity.Unknown && !s.isUnfounded(m) {
+			if acceptsDataLoss && !s.isVouchedFor(m) && s.getVerdict(m) == continuity.Unknown && !s.isUnfounded(m) {
 				s.setVerdict(m, continuity.Disputed)
 			}
 		}

@@ -89,6 +89,10 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 		return KindRolledBack, fmt.Sprintf("its disk is an old copy, and %s. "+
 			"If no current disk can return, power off the nodes that are down and run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
 	}
+	if s.mayHaveOriginal(m) {
+		return KindUnconfirmed, fmt.Sprintf("its data directory has moved from another machine, and %s. "+
+			"If the nodes that are down cannot return, power them off and run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
+	}
 	return KindUnconfirmed, fmt.Sprintf("it cannot prove that its disk is current, and %s. "+
 		"Start the nodes that are down or, if this disk was not restored from a copy, run 'fairlog node confirm-disk %d'. "+
 		"Confirming a restored disk loses acknowledged appends",

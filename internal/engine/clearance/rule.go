@@ -42,7 +42,7 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	switch {
 	case verdict == continuity.Current && (hasAllMarks || hasWaited && s.hasWitnesses(m)):
 		m.reliesOnMark = !s.isNew(m)
-	case verdict != continuity.Current && !isSoleMember && s.hasAllAnswers(m):
+	case (verdict != continuity.Current || hasWaited) && !isSoleMember && s.hasAllAnswers(m):
 		m.replica.AbstainThrough(m.findHighestTerm())
 		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isVouchedFor(m):
@@ -110,8 +110,14 @@ func (s *Set) isVouchedFor(m *member) bool {
 	case s.acceptsDataLoss && (verdict == continuity.Current || s.isUnfounded(m)):
 		return true
 	default:
-		return s.isDiskConfirmed && len(s.listMissingFounders(m)) == 0
+		return s.isDiskConfirmed && len(s.listMissingFounders(m)) == 0 && !s.mayHaveOriginal(m)
 	}
+}
+
+// mayHaveOriginal reports whether m must be answered by every voter, so that each can refute the mark of the
+// directory from which this one was copied.
+func (s *Set) mayHaveOriginal(m *member) bool {
+	return s.MarkLocation.IsMoved && m.stage == waiting && s.getVerdict(m) != continuity.Current && len(s.listOtherMembers(m)) > 0
 }
 
 // isNew reports whether the replica's ID was allocated during this boot, so that no copy of the disk can have used it.

@@ -26,6 +26,7 @@ type File struct {
 	file         *os.File
 	memory       []byte
 	kernelBootID uint64
+	isVolatile   bool
 }
 
 // OpenFile creates, locks and maps the mark of a node in directory. The error wraps vfs.ErrLocked if another
@@ -34,6 +35,9 @@ func OpenFile(directory string, clusterID [16]byte, nodeID uint32) (*File, error
 	kernelBootID, err := readKernelBootID()
 	if err != nil {
 		return nil, fmt.Errorf("read the kernel's boot ID: %w", err)
+	}
+	if directory, err = filepath.Abs(directory); err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -47,7 +51,15 @@ func OpenFile(directory string, clusterID [16]byte, nodeID uint32) (*File, error
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("continuity mark %q of node %d: %w", path, nodeID, err), file.Close())
 	}
-	return &File{file: file, memory: memory, kernelBootID: xxhash.Sum64String(kernelBootID)}, nil
+	return &File{file: file, memory: memory, kernelBootID: xxhash.Sum64String(kernelBootID), isVolatile: isMemoryFilesystem(int(file.Fd()))}, nil
+}
+
+func lockFile(file *os.File) error {
+	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return fmt.Errorf("another process runs as this node: %w", vfs.ErrLocked)
+	}
+	return err
 }
 
 func mapFile(file *os.File) ([]byte, error) {
@@ -60,9 +72,7 @@ func mapFile(file *os.File) ([]byte, error) {
 	if int(stat.Uid) != os.Geteuid() || stat.Nlink != 1 {
 		return nil, fmt.Errorf("it has owner %d and %d links, expected owner %d and 1 link", stat.Uid, stat.Nlink, os.Geteuid())
 	}
-	if err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("another process runs as this node: %w", vfs.ErrLocked)
-	} else if err != nil {
+	if err := lockFile(file); err != nil {
 		return nil, err
 	}
 	// Writing allocates the pages. On a full filesystem, a store to an unallocated page would raise SIGBUS.
@@ -73,11 +83,16 @@ func mapFile(file *os.File) ([]byte, error) {
 }
 
 // IsInMemory reports whether the file is on a filesystem that no disk snapshot includes.
-func (f *File) IsInMemory() bool { return isMemoryFilesystem(int(f.file.Fd())) }
+func (f *File) IsInMemory() bool { return f.isVolatile }
 
-// ResumeMark calls Resume on the file's content.
+// ResumeMark calls Resume on the file's content. Where the system has a tmpfs, a file elsewhere proves no continuity,
+// because it can have been restored together with the data directory.
 func (f *File) ResumeMark(diskID uint64, boots []storage.Boot) *Mark {
-	return Resume(unsafe.Slice((*uint64)(unsafe.Pointer(&f.memory[0])), WordCount), f.kernelBootID, diskID, boots)
+	mark := Resume(unsafe.Slice((*uint64)(unsafe.Pointer(&f.memory[0])), WordCount), f.kernelBootID, diskID, boots)
+	if HasMemoryFilesystem && !f.isVolatile && boots[len(boots)-1].Number > 1 {
+		mark.replaceCurrentVerdicts(Unknown)
+	}
+	return mark
 }
 
 // Close unmaps and unlocks the file. Its Mark must not be used afterwards.

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// HasMemoryFilesystem is set if the system mounts a tmpfs.
+const HasMemoryFilesystem = false
+
 // getMemoryDirectory returns a directory on disk, because macOS mounts no tmpfs.
 func getMemoryDirectory() string { return os.TempDir() }
 

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// HasMemoryFilesystem is set if the system mounts a tmpfs.
+const HasMemoryFilesystem = true
+
 func getMemoryDirectory() string { return "/dev/shm" }
 
 func readKernelBootID() (string, error) {
@@ -15,5 +18,5 @@ func readKernelBootID() (string, error) {
 
 func isMemoryFilesystem(descriptor int) bool {
 	var stat unix.Statfs_t
-	return unix.Fstatfs(descriptor, &stat) == nil && stat.Type == unix.TMPFS_MAGIC
+	return unix.Fstatfs(descriptor, &stat) == nil && (stat.Type == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.RAMFS_MAGIC)
 }

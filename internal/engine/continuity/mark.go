@@ -72,7 +72,8 @@ func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *
 		}
 	case index < 0 || words[positionIndex] > boots[index].EndPosition:
 		m.replaceCurrentVerdicts(RolledBack)
-	case index != len(boots)-2: // The disk has been used without this mark since.
+	case slices.ContainsFunc(boots[index+1:len(boots)-1], func(boot storage.Boot) bool { return !boot.IsEmpty }):
+		// The disk has been used without this mark since. A start that ended before it resumed the mark has promised nothing.
 		m.replaceCurrentVerdicts(Unknown)
 	}
 	words[bootIndex] = current.ID

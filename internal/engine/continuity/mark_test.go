@@ -2,6 +2,8 @@ package continuity
 
 import (
 	"errors"
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -17,6 +19,19 @@ func makeBoots(endPosition uint64, bootIDs ...uint64) (boots []storage.Boot) {
 	return boots
 }
 
+func setEmpty(boots []storage.Boot, bootIDs ...uint64) []storage.Boot {
+	for index, boot := range boots {
+		boots[index].IsEmpty = slices.Contains(bootIDs, boot.ID)
+	}
+	return boots
+}
+
+func makeMemoryDirectory(t *testing.T) string {
+	directory := disktest.Must(os.MkdirTemp(getMemoryDirectory(), "fairlog-test-"))
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	return directory
+}
+
 func TestVerdictAfterARestart(t *testing.T) {
 	for name, test := range map[string]struct {
 		kernelBootID, diskID uint64
@@ -29,7 +44,9 @@ func TestVerdictAfterARestart(t *testing.T) {
 		"reboot":                    {2, 1, makeBoots(100, 10, 20, 30), Unknown},
 		"other disk":                {1, 2, makeBoots(100, 10, 20, 30), Unknown},
 		"boot without the mark":     {1, 1, makeBoots(100, 10, 20, 25, 30), Unknown},
-		"initialized again":         {1, 1, makeBoots(100, 30), Unknown},
+		"two interrupted starts":    {1, 1, setEmpty(makeBoots(100, 10, 20, 25, 26, 30), 25, 26), Current},
+		"interrupted start and a boot without the mark": {1, 1, setEmpty(makeBoots(100, 10, 20, 25, 26, 30), 26), Unknown},
+		"initialized again":                             {1, 1, makeBoots(100, 30), Unknown},
 	} {
 		words := make([]uint64, WordCount)
 		mark := Resume(words, 1, 1, makeBoots(0, 10, 20))
@@ -50,7 +67,7 @@ func TestVerdictAfterARestart(t *testing.T) {
 }
 
 func TestFileKeepsTheMarkAndExcludesASecondProcess(t *testing.T) {
-	directory := t.TempDir() + "/runtime"
+	directory := makeMemoryDirectory(t) + "/runtime"
 	first := disktest.Must(OpenFile(directory, [16]byte{1}, 2))
 	first.ResumeMark(1, makeBoots(0, 10)).SetVerdict(4096, 500, Current)
 	if _, err := OpenFile(directory, [16]byte{1}, 2); !errors.Is(err, vfs.ErrLocked) {
@@ -62,4 +79,39 @@ func TestFileKeepsTheMarkAndExcludesASecondProcess(t *testing.T) {
 		t.Errorf("verdict after reopening = %d, expected Current", actual)
 	}
 	disktest.Check(second.Close())
+}
+
+func TestMarkOnADiskProvesNoContinuity(t *testing.T) {
+	file := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	file.isVolatile = false
+	if mark := file.ResumeMark(1, makeBoots(0, 10)); mark.IsFromFirstBoot() {
+		mark.SetVerdict(1, 500, Current)
+	} else {
+		t.Error("IsFromFirstBoot at the first boot = false, expected true")
+	}
+	if actual := file.ResumeMark(1, makeBoots(0, 10, 20)).GetVerdict(1, 500); (actual == Unknown) != HasMemoryFilesystem {
+		t.Errorf("verdict = %d, expected Unknown if HasMemoryFilesystem", actual)
+	}
+	disktest.Check(file.Close())
+}
+
+func TestDirectoryCountsAsMovedWhileAnotherMarkCanExist(t *testing.T) {
+	original, other := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2)), disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	stored := original.FindLocation("first", nil)
+	expectMoved := func(description string, location Location, expected bool) {
+		if location.IsMoved != expected {
+			t.Errorf("%s: IsMoved = %t, expected %t", description, location.IsMoved, expected)
+		}
+	}
+	expectMoved("first start", stored, false)
+	expectMoved("restart", original.FindLocation("first", stored.Encode()), false)
+	expectMoved("other machine", other.FindLocation("second", stored.Encode()), true)
+	expectMoved("restart on the other machine", other.FindLocation("second", other.FindLocation("second", stored.Encode()).Encode()), true)
+	expectMoved("beside the running original", other.FindLocation("first", stored.Encode()), true)
+	disktest.Check(original.Close())
+	expectMoved("other runtime directory", other.FindLocation("first", stored.Encode()), false)
+	if _, err := os.Stat(stored.Path); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("stat of the original's mark: error = %v, expected os.ErrNotExist", err)
+	}
+	disktest.Check(other.Close())
 }

@@ -20,7 +20,7 @@ type Gate struct {
 	mutex        sync.Mutex
 	lineage      lineage
 	introduction []byte
-	foreignIDs   map[uint32]bool // The nodes whose last introduction conflicted.
+	foreignIDs   map[uint32]bool // The nodes whose last introduction conflicted; true if it had another founding directory of this node.
 }
 
 var _ transport.Gate = (*Gate)(nil)
@@ -66,7 +66,8 @@ func (g *Gate) CheckPeer(nodeID uint32, introduction []byte) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if conflict := g.lineage.findConflict(other); conflict != "" {
-		g.foreignIDs[nodeID] = true
+		own, known := g.lineage[g.nodeID], other[g.nodeID]
+		g.foreignIDs[nodeID] = own != 0 && known != 0 && own != known
 		return fmt.Errorf("the data directory of node %d belongs to another cluster than that of node %d: %s",
 			nodeID, g.nodeID, conflict)
 	}
@@ -83,6 +84,19 @@ func (g *Gate) CheckFormatVersion(nodeID uint32, introduction []byte) error {
 			nodeID, supported, required)
 	}
 	return nil
+}
+
+// CountInitializationWitnesses returns how many of the nodes that TakeForeignNodes would return know another run of
+// 'fairlog init' for this node.
+func (g *Gate) CountInitializationWitnesses() (witnessCount int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, isWitness := range g.foreignIDs {
+		if isWitness {
+			witnessCount++
+		}
+	}
+	return witnessCount
 }
 
 // TakeForeignNodes returns the sorted IDs of the nodes that have shown another lineage since the last call.

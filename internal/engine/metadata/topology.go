@@ -185,36 +185,35 @@ func (s *State) checkQuorumsAfterRemoval(nodeID uint32) *fairlogv1.Failure {
 	return nil
 }
 
-// CheckDiskRegistration refuses a new disk for nodeID while each of its groups is replacing the disk of
-// another node. No group could refill the new disk then, and the registration would end the use of the
+// CheckDiskRegistration refuses a new disk for nodeID while any of its groups is replacing the disk of
+// another node. That group would lose its quorum, because the registration would end the use of the
 // previous one, which may only be unmounted. It is no part of Apply, whose results must not change.
 func (s *State) CheckDiskRegistration(nodeID uint32) *fairlogv1.Failure {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	var failure *fairlogv1.Failure
 	for _, group := range s.groups {
 		if !hasReplicaOn(group.MemberReplicas, nodeID) {
 			continue
 		}
-		otherNodeID := s.findOtherReplacedDisk(group, nodeID)
-		if otherNodeID == 0 {
-			return nil
+		if otherNodeID := s.findOtherReplacedDisk(group, nodeID); otherNodeID != 0 {
+			return newPreconditionFailure("group %d needs the previous data directory of node %d, because it has not yet replaced that of node %d",
+				group.Id, nodeID, otherNodeID)
 		}
-		failure = newPreconditionFailure("group %d needs the previous data directory of node %d, because it has not yet refilled node %d",
-			group.Id, nodeID, otherNodeID)
 	}
-	return failure
+	return nil
 }
 
 // findOtherReplacedDisk returns a node whose lost replica group is replacing, or 0. It also returns 0 if the
-// group has a change that can wait for a replica on nodeID: a change of nodes, or of that node's own disk.
+// group has a change that can wait for a replica on nodeID: a change of nodes in its zone, or of its own disk.
 func (s *State) findOtherReplacedDisk(group *metadatapb.Group, nodeID uint32) (otherNodeID uint32) {
 	for _, replicaID := range group.MemberReplicas {
-		switch memberNodeID, isLost := GetNodeID(replicaID), !s.isOnCurrentDisk(replicaID); {
-		case !hasReplicaOn(group.DesiredReplicas, memberNodeID), isLost && memberNodeID == nodeID:
+		member := findNode(s.nodes, GetNodeID(replicaID))
+		isLeavingOwnZone := !hasReplicaOn(group.DesiredReplicas, member.Id) && member.Zone == findNode(s.nodes, nodeID).Zone
+		switch isLost := IsReplicaLost(member, replicaID); {
+		case isLeavingOwnZone, isLost && member.Id == nodeID:
 			return 0
 		case isLost:
-			otherNodeID = memberNodeID
+			otherNodeID = member.Id
 		}
 	}
 	return otherNodeID

@@ -58,6 +58,13 @@ func (l *leadership) CheckNodeAddition() *fairlogv1.Failure {
 	return l.node.clearance.CheckNodeAddition()
 }
 
+// saveMarkLocation stores where the continuity mark is, and whether every voter has met the directory there.
+func (n *Node) saveMarkLocation() {
+	location := &n.clearance.MarkLocation
+	location.IsMoved = location.IsMoved && (!n.membership.hasOwnReplicas || !n.clearance.AreAllCleared())
+	n.store.SaveMarkLocation(location.Encode())
+}
+
 // advanceMarks makes the continuity mark, and the mark that peers witness, cover the replicas' durable writes.
 func (n *Node) advanceMarks() {
 	position := min(n.store.WAL.GetDurablePosition(), n.raftPosition)

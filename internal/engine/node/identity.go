@@ -25,12 +25,14 @@ func (n *Node) openGate() {
 // tickIdentity stores the lineage, and stops a node that does not belong to the cluster around it.
 func (n *Node) tickIdentity() {
 	n.store.SaveLineage(n.gate.GetLineage())
+	n.saveMarkLocation()
 	// A node that is removed while it runs is left for the operator to stop. One that returns later is a mistake.
 	if n.isRemoved() && !n.membership.cleanedUp {
 		n.stop(fmt.Errorf("node %d %w: add this machine under a new ID, with an empty data directory", n.id, ErrRemoved))
 	}
 	if n.isTickDue(ticksPerSecond, 0) {
-		n.stopIfOutnumbered(n.gate.TakeForeignNodes())
+		witnessCount := n.gate.CountInitializationWitnesses()
+		n.stopIfOutnumbered(n.gate.TakeForeignNodes(), witnessCount)
 	}
 }
 
@@ -46,7 +48,10 @@ func (n *Node) isRemoved() bool {
 
 // stopIfOutnumbered stops the node if most nodes of its own metadata have another lineage. It would
 // otherwise go on giving clients the tenants and routes of a cluster that no longer exists.
-func (n *Node) stopIfOutnumbered(foreignIDs []uint32) {
+//
+// The nodes of a spec can have been replaced since. So an unused directory that no node admits also stops once two
+// nodes of any ID, witnessCount, know an earlier founding directory of this node.
+func (n *Node) stopIfOutnumbered(foreignIDs []uint32, witnessCount int) {
 	if len(foreignIDs) == 0 {
 		return
 	}
@@ -60,6 +65,10 @@ func (n *Node) stopIfOutnumbered(foreignIDs []uint32) {
 			connectedCount++
 			foreignIDs = slices.DeleteFunc(foreignIDs, func(id uint32) bool { return id == record.Id })
 		}
+	}
+	if connectedCount == 0 && witnessCount >= min(2, max(len(memberIDs)-1, 1)) && n.hasNoEntries() {
+		n.stop(n.newForeignDirectoryError(foreignIDs))
+		return
 	}
 	// A node without metadata cannot tell whose lineage it should have adopted. It has nothing to lose, and starts again.
 	if len(memberIDs) > 0 {
@@ -75,9 +84,13 @@ func (n *Node) stopIfOutnumbered(foreignIDs []uint32) {
 	}
 }
 
+func (n *Node) hasNoEntries() bool {
+	return !slices.ContainsFunc(n.groups, func(g *group) bool { return g.replica.GetLastIndex() > 1 })
+}
+
 func (n *Node) newForeignDirectoryError(foreignIDs []uint32) error {
 	err := fmt.Errorf("the data directory of node %d %w than nodes %v, with the same key", n.id, ErrForeignDirectory, foreignIDs)
-	if !slices.ContainsFunc(n.groups, func(g *group) bool { return g.replica.GetLastIndex() > 1 }) {
+	if n.hasNoEntries() {
 		// It has no entry to lose, as after 'fairlog init' on a replaced disk, so the node refills.
 		return fmt.Errorf("%w: %w", vfs.ErrCorrupt, err)
 	}

@@ -38,17 +38,18 @@ const (
 
 // Config holds what a node is built from. Every field but Archive and Observer is required.
 type Config struct {
-	NodeID     uint32
-	Loop       eventloop.Loop
-	Store      *storage.Store
-	Transport  transport.Transport
-	Metadata   *metadata.State // Empty; the node is its only writer.
-	HashSecret [16]byte
-	Random     *rand.Rand
-	Logger     *slog.Logger
-	Admission  admission.Policy
-	Archive    archiver.Options
-	Continuity *continuity.Mark // Resumed for this boot of Store.
+	NodeID       uint32
+	Loop         eventloop.Loop
+	Store        *storage.Store
+	Transport    transport.Transport
+	Metadata     *metadata.State // Empty; the node is its only writer.
+	HashSecret   [16]byte
+	Random       *rand.Rand
+	Logger       *slog.Logger
+	Admission    admission.Policy
+	Archive      archiver.Options
+	Continuity   *continuity.Mark    // Resumed for this boot of Store.
+	MarkLocation continuity.Location // Of Continuity.
 	// AssumeNoRollback lets a majority clear a disk that may be an old copy. See journal/restart-rule.md.
 	AssumeNoRollback bool
 	// ReplicationBytes, unless 0, is memorylimit.Plan.ReplicationBytes.
@@ -140,7 +141,7 @@ func New(config Config) (*Node, error) {
 	})
 	n.clearance = clearance.NewSet(clearance.Config{
 		NodeID: n.id, Host: clearanceHost{n}, Witnesses: n.marks, Mark: config.Continuity, Metadata: n.metadata,
-		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback,
+		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback, MarkLocation: config.MarkLocation,
 	})
 	n.copies = logcopy.NewService(logcopy.Config{
 		NodeID: n.id, Loop: n.loop, Store: n.store, Metadata: n.metadata, Random: n.random, Logger: n.logger,

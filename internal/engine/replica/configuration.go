@@ -85,15 +85,17 @@ func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTran
 		addChange(raftpb.ConfChangeAddLearnerNode, desired[absentIndex])
 	default:
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		// A sole voter commits on one disk, so it does not wait for a learner whose node may never return.
+		isPartial := len(current.Voters) == 1 && slices.Contains(desired, r.id)
 		for _, replicaID := range members {
 			switch {
 			case !slices.Contains(desired, replicaID):
 				addChange(raftpb.ConfChangeRemoveNode, replicaID)
-			case !current.IsVoter(replicaID):
+			case !current.IsVoter(replicaID) && (!isPartial || r.IsCurrent(replicaID)):
 				addChange(raftpb.ConfChangeAddNode, replicaID)
 			}
 		}
-		if len(change.Changes) == 0 || !r.canSwitchTo(desired) {
+		if len(change.Changes) == 0 || !isPartial && !r.canSwitchTo(desired) {
 			return false
 		}
 	}

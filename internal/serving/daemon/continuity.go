@@ -32,7 +32,11 @@ func (d *daemon) openContinuityFile() error {
 	if err != nil {
 		return fmt.Errorf("--runtime-dir: %w", err)
 	}
-	if !d.continuityFile.IsInMemory() {
+	switch {
+	case d.continuityFile.IsInMemory():
+	case continuity.HasMemoryFilesystem:
+		d.config.Logger.Warn("--runtime-dir is not on tmpfs, so every restart waits for all other voters, as a reboot does", "directory", directory)
+	default:
 		d.config.Logger.Warn("--runtime-dir is not on tmpfs: never restore it from a snapshot or backup", "directory", directory)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 )
 
@@ -20,6 +21,7 @@ func (d *daemon) newEngine() (*node.Node, error) {
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
 		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
+		MarkLocation:     d.continuityFile.FindLocation(continuity.ReadMachineID(), d.store.GetMarkLocation()),
 		ReplicationBytes: d.config.PlanMemory().ReplicationBytes,
 	})
 	if err == nil {

@@ -87,7 +87,6 @@ func (s *simulation) finishRun() {
 	s.workload.isRunning, s.workload.isErratic = false, false
 	s.healFaults()
 	s.repeat(confirmationPeriod, s.confirmWaitingDisks)
-	s.repeat(confirmationPeriod, s.emptyRefusedDirectories)
 	s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)
 	for _, t := range s.listLiveTenants() {
 		s.workload.activeCount++

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
 // A false confirmation of b discards metadata changes that only a has.
@@ -47,5 +48,21 @@ func TestNodeWithDivergedMetadataLeadsNoGroup(t *testing.T) {
 		}
 		s.appendRecords(1)
 		s.a.eraseDisk()
+	})
+}
+
+func TestRecoveryReplacesAnOldDiskAndPromotesItWhileTheLostNodeIsDown(t *testing.T) {
+	runScript(t, func(s *script) {
+		keptOffset := s.tenant.endOffset
+		s.advance(3 * time.Second)
+		s.loseCommitsOnB(false)
+		s.a.stopForGood()
+		s.c.process.crash(false) // The mark then covers its new replicas, but this boot does not know them to be new.
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.appendRecords(30)
+		discarded := nodeapi.ReadRequest{Offset: keptOffset + 20, LogEpoch: metadata.FirstLogEpoch, MaxBytes: 1}
+		s.readFrom(s.waitForLeader(), discarded).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
+		s.waitFor("two voters", func() bool { return s.b.process.engine.GetReport().Ready && s.c.process.engine.GetReport().Ready })
 	})
 }

@@ -76,21 +76,3 @@ func (s *simulation) reinitializeDisk(m *machine) bool {
 	m.isDamaged, m.hasWrongLineage = true, true
 	return true
 }
-
-// emptyRefusedDirectories follows the runbook for a refused node. Such a node discards its directory by itself only
-// if most founding nodes refuse it, and too many of them can have been removed.
-func (s *simulation) emptyRefusedDirectories() {
-	refusingCount := 0
-	for _, founder := range s.machines[:s.settings.nodeCount] {
-		if !founder.isRetired && !founder.hasWrongLineage {
-			refusingCount++
-		}
-	}
-	for _, m := range s.listMachines() {
-		if m.hasWrongLineage && 2*refusingCount <= s.settings.nodeCount {
-			s.recordEvent("refused directory emptied by the operator", m.id)
-			m.eraseDisk()
-			m.restartNode()
-		}
-	}
-}

@@ -61,3 +61,16 @@ func TestRemovedNodeStopsWhenItReturns(t *testing.T) {
 		s.waitFor("the exit of node C", func() bool { return returned.isExiting })
 	})
 }
+
+func TestInitOnWipedDiskRefillsAfterAnotherFounderWasReplaced(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.addNode(s.c.zone)
+		s.removeNode(s.c)
+		s.waitFor("the replacement of node C", func() bool { return !s.c.hasAnyMember() })
+		s.b.eraseDisk()
+		s.b.initializeDirectory()
+		s.b.isDamaged = true
+		s.b.restartNode()
+		s.waitFor("the refill", func() bool { return !s.b.hasLostDisk() })
+	})
+}

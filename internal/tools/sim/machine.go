@@ -38,6 +38,7 @@ type machine struct {
 	isDamaged bool   // A fault has changed the content of diskID.
 
 	runtimeMemory [continuity.WordCount]uint64 // The content of the runtime directory.
+	isMoved       bool                         // The directory has come from another machine.
 	backups       []*backup
 	isRolledBack  bool // The node has not been ready in all its groups since a rollback.
 	hasForked     bool // Peers can hold the mark of a boot that the disk has lost.
@@ -87,6 +88,7 @@ func (m *machine) startProcess() {
 			Archive:          s.getArchiveOptions(),
 			AssumeNoRollback: s.settings.assumesNoRollback,
 			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
+			MarkLocation:     continuity.Location{IsMoved: m.isMoved},
 			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
 		})

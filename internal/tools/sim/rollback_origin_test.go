@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/clearance"
+	"github.com/hollowmere/fairlog/internal/engine/continuity"
 )
 
 func runFromFirstBoot(t *testing.T, nodeCount int, body func(s *script, isReboot bool)) {
@@ -148,7 +150,26 @@ func TestConfirmedDisksFoundNoClusterWithoutItsSecondNode(t *testing.T) {
 	})
 }
 
-// The moved directory is confirmed while c is down, so only a has witnessed it.
+// Otherwise the original, with its continuity mark, would later start beside c, which has never met the copy.
+func TestMovedDirectoryIsNotConfirmed(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.assumesNoRollback = true
+	runScriptWith(t, sizes, func(s *script) {
+		s.c.stopNode(false)
+		s.b.stopNode(true)
+		s.b.isMoved = true
+		s.b.restartNode()
+		s.advance(2 * time.Second)
+		s.expectNoLeader(5 * time.Second)
+		s.requestConfirmation(s.b, false).expectReason(fairlogv1.Reason_FAILED_PRECONDITION)
+		s.expectProblem(s.b, clearance.KindUnconfirmed, "has moved from another machine")
+		s.assertTrue(bytes.Equal(s.b.process.store.GetMarkLocation(), continuity.Location{IsMoved: true}.Encode()), "the move is not stored")
+		s.c.restartNode()
+		s.waitFor("the end of the move", func() bool { return bytes.Equal(s.b.process.store.GetMarkLocation(), continuity.Location{}.Encode()) })
+	})
+}
+
+// A machine without an ID hides the move. The moved directory is confirmed while c is down, so only a has witnessed it.
 func TestLateWitnessStopsTheOriginalOfAMovedDirectory(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.c.stopNode(false)

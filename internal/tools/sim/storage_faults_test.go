@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -169,8 +170,47 @@ func TestGroupRecoversWhenTwoNodesStartOnEmptyDirectoriesByMistake(t *testing.T)
 			mountVolume()
 		}
 		s.advance(time.Second)
+		if s.metadata.GetNode(machines[0].id).DiskId == metadata.InitialDiskID {
+			slices.Reverse(machines)
+		}
 		s.expectProblem(machines[1], clearance.KindUnconfirmed, fmt.Sprintf("the disk of node %d is lost", machines[0].id))
 		s.requestConfirmation(machines[1], false).expectSuccess()
+		s.appendRecords(1)
+	})
+}
+
+func TestSecondEmptyDirectoryIsNotRegisteredWhileAnyGroupRefillsTheFirst(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, source := range []*machine{s.a, s.b} {
+			s.getLink(s.c.id, source.id).dropsFrame = func(class transport.Class, frame []byte) bool {
+				envelope := &peerpb.Envelope{}
+				return class == transport.Bulk && envelope.UnmarshalVT(frame[1:]) == nil && envelope.GetRequest().GetGroupId() == scriptGroupID
+			}
+		}
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.advance(5 * time.Second)
+		s.assertTrue(len(s.metadata.GetGroup(metadata.GroupID).MemberReplicas) == 3 && s.c.hasLostDisk(), "expected only the metadata group to be refilled")
+		s.b.stopNode(false)
+		volume, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
+		s.b.eraseDisk()
+		s.b.restartNode()
+		s.advance(3 * time.Second)
+		s.expectProblem(s.b, "node_unregistered", "needs the previous data directory")
+		s.b.rollBackDisk(volume, false)
+		s.b.runtimeMemory, s.b.isDamaged = runtimeMemory, false
+	})
+}
+
+func TestRestartThatEndsBeforeItResumesTheMarkKeepsItsContinuity(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.stopNode(false)
+		s.b.stopNode(false)
+		runtimeMemory := s.b.runtimeMemory
+		s.b.restartNode()
+		s.b.stopNode(false)
+		s.b.runtimeMemory = runtimeMemory
+		s.b.restartNode()
 		s.appendRecords(1)
 	})
 }
