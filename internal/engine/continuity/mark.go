@@ -12,6 +12,9 @@
 //	5      lowest replica ID that no earlier state of the disk can have held; 0 if unknown
 //	6      1 if the mark has existed since the data directory's first boot
 //	7 + G  for group G: replica ID << 2 | Verdict
+//
+// A second mark of the same layout follows. It keeps that of a disk while the node runs on another one, as when its
+// volume is not mounted.
 package continuity
 
 import (
@@ -31,8 +34,9 @@ const (
 	firstBootIndex
 	firstGroupIndex
 
-	// WordCount is the length of a mark's memory.
-	WordCount = firstGroupIndex + metadata.MaxGroupCount + 1
+	markWordCount = firstGroupIndex + metadata.MaxGroupCount + 1
+	// WordCount is the length of the memory of both marks.
+	WordCount = 2 * markWordCount
 
 	magic       = 1<<32 | 'F' | 'L'<<8 | 'C'<<16 | 'M'<<24
 	verdictBits = 2
@@ -59,8 +63,19 @@ type Mark struct{ words []uint64 }
 // Resume compares the mark in words, which has WordCount elements, with a disk that has just been opened, and
 // continues the mark for the last of boots.
 func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *Mark {
-	m, current := &Mark{words}, boots[len(boots)-1]
-	isOwn := words[magicIndex] == magic && words[kernelBootIndex] == kernelBootID && words[diskIndex] == diskID
+	m, spare, current := &Mark{words[:markWordCount]}, &Mark{words[markWordCount:]}, boots[len(boots)-1]
+	words = m.words
+	switch {
+	case m.belongsTo(kernelBootID, diskID):
+	case spare.belongsTo(kernelBootID, diskID):
+		m.copyFrom(spare)
+	case m.belongsTo(kernelBootID, words[diskIndex]) && m.hasVerdicts():
+		spare.copyFrom(m)
+	}
+	if spare.belongsTo(kernelBootID, diskID) {
+		spare.words[magicIndex] = 0
+	}
+	isOwn := m.belongsTo(kernelBootID, diskID)
 	index := slices.IndexFunc(boots, func(boot storage.Boot) bool { return boot.ID == words[bootIndex] })
 	switch {
 	case !isOwn || current.Number == 1:
@@ -80,6 +95,20 @@ func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *
 	words[positionIndex] = 0
 	words[magicIndex] = magic
 	return m
+}
+
+func (m *Mark) belongsTo(kernelBootID, diskID uint64) bool {
+	return m.words[magicIndex] == magic && m.words[kernelBootIndex] == kernelBootID && m.words[diskIndex] == diskID
+}
+
+func (m *Mark) hasVerdicts() bool {
+	return slices.ContainsFunc(m.words[firstGroupIndex:], func(word uint64) bool { return Verdict(word&verdictMask) != Unknown })
+}
+
+func (m *Mark) copyFrom(source *Mark) {
+	m.words[magicIndex] = 0
+	copy(m.words[magicIndex+1:], source.words[magicIndex+1:])
+	m.words[magicIndex] = magic
 }
 
 func (m *Mark) replaceCurrentVerdicts(verdict Verdict) {

@@ -66,6 +66,23 @@ func TestVerdictAfterARestart(t *testing.T) {
 	}
 }
 
+func TestMarkOutlivesStartsOnEmptyDirectories(t *testing.T) {
+	for endPosition, expected := range map[uint64]Verdict{100: Current, 99: RolledBack} {
+		words := make([]uint64, WordCount)
+		mark := Resume(words, 1, 1, makeBoots(0, 10))
+		mark.SetVerdict(1, 500, Current)
+		mark.Advance(100)
+		for _, diskID := range []uint64{7, 8} {
+			if actual := Resume(words, 1, diskID, makeBoots(0, 50)).GetVerdict(1, 500); actual != Unknown {
+				t.Errorf("verdict on disk %d = %d, expected Unknown", diskID, actual)
+			}
+		}
+		if actual := Resume(words, 1, 1, makeBoots(endPosition, 10, 20)).GetVerdict(1, 500); actual != expected {
+			t.Errorf("verdict at WAL position %d = %d, expected %d", endPosition, actual, expected)
+		}
+	}
+}
+
 func TestFileKeepsTheMarkAndExcludesASecondProcess(t *testing.T) {
 	directory := makeMemoryDirectory(t) + "/runtime"
 	first := disktest.Must(OpenFile(directory, [16]byte{1}, 2))

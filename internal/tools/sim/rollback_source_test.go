@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -67,11 +68,12 @@ func TestSnapshotCopiesNoKeysFromARolledBackSource(t *testing.T) {
 	})
 }
 
-// The WAL of the running node c is copied after it has installed a snapshot, and its other files before.
-func TestCopyWithASnapshotButWithoutItsCheckpointIsQuarantined(t *testing.T) {
+// runWithCopyOfTwoTimes copies the WAL of the running node c after it has installed a snapshot with the effect of
+// changeState, and its other files before.
+func runWithCopyOfTwoTimes(t *testing.T, changeState func(s *script)) {
 	runScript(t, func(s *script) {
 		s.c.setIsolated(true)
-		s.appendRecords(5)
+		changeState(s)
 		s.advance(3 * time.Second)
 		for _, m := range []*machine{s.a, s.b} {
 			m.process.crash(false) // Its next boot has no entry from before its checkpoint.
@@ -93,4 +95,12 @@ func TestCopyWithASnapshotButWithoutItsCheckpointIsQuarantined(t *testing.T) {
 		s.c.restartNode()
 		s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
 	})
+}
+
+func TestCopyWithASnapshotButWithoutItsRecordsIsQuarantined(t *testing.T) {
+	runWithCopyOfTwoTimes(t, func(s *script) { s.appendRecords(5) })
+}
+
+func TestCopyWithASnapshotButWithoutItsMetadataIsQuarantined(t *testing.T) {
+	runWithCopyOfTwoTimes(t, func(s *script) { s.addTenant(&fairlogv1.CreateTenantRequest{}) })
 }

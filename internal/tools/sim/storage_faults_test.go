@@ -194,11 +194,14 @@ func TestSecondEmptyDirectoryIsNotRegisteredWhileAnyGroupRefillsTheFirst(t *test
 		s.b.stopNode(false)
 		volume, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
 		s.b.eraseDisk()
+		s.b.runtimeMemory = runtimeMemory
 		s.b.restartNode()
 		s.advance(3 * time.Second)
 		s.expectProblem(s.b, "node_unregistered", "needs the previous data directory")
 		s.b.rollBackDisk(volume, false)
-		s.b.runtimeMemory, s.b.isDamaged = runtimeMemory, false
+		s.b.isDamaged = false
+		s.b.restartNode()
+		s.appendRecords(1)
 	})
 }
 
