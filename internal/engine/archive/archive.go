@@ -2,7 +2,8 @@
 //
 // A segment has consecutive appends of one tenant, and names earlier segments, so that a log's last segment leads to
 // all of them: its chain. A pack has the latest changes of many tenants of one group, and lasts until their chains
-// have them. A catalog lists the tenants and their settings. Objects are immutable. In format version 1 each is:
+// have them. A catalog lists the tenants and their settings. Only a redaction changes an object.
+// In format version 1 each is:
 //
 //	blocks    Zstandard frames with content checksums
 //	manifest  one such frame, of an archivepb.Manifest
@@ -127,24 +128,36 @@ func (b Block) GetStoredBytes() int { return int(b.End.GetByte() - b.Start.GetBy
 
 // ReadBlock returns the content of a block.
 func (a *Archive) ReadBlock(block Block) ([]byte, error) {
+	data, _, err := a.readFrame(block)
+	return data, err
+}
+
+func (a *Archive) readFrame(block Block) (data []byte, lacksAppends bool, err error) {
 	frame := bufferpool.Allocate(int(min(block.SizeBytes, maxFrameBytes)))
 	defer frame.Release()
 	if err := a.bucket.Get(a.root+block.ObjectName, int64(block.Position), frame.Data); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	data, err := getDecoder().DecodeAll(frame.Data, nil)
-	if err != nil {
-		return nil, newCorruptError(block.ObjectName, "has an invalid block at position %d: %v", block.Position, err)
+	if data, err = getDecoder().DecodeAll(frame.Data, nil); err != nil {
+		return nil, false, newCorruptError(block.ObjectName, "has an invalid block at position %d: %v", block.Position, err)
 	}
-	return data, nil
+	return data, isRedacted(frame.Data), nil
 }
 
-// ReadAppends returns the content of a block of appends, and the verified appends.
+// ReadAppends returns the content of a block of appends, and the verified appends, which are not nil. A redacted block
+// lacks its first appends, or all.
 func (a *Archive) ReadAppends(block Block) (data []byte, appends []record.Append, err error) {
-	if data, err = a.ReadBlock(block); err != nil {
+	data, lacksAppends, err := a.readFrame(block)
+	if err != nil {
 		return nil, nil, err
 	}
 	offset, rest := block.Start.GetOffset(), data
+	if lacksAppends {
+		offset = block.End.GetOffset()
+		if first, _, err := record.DecodeEnvelope(data); err == nil {
+			offset = min(max(first.FirstOffset, block.Start.GetOffset()), offset)
+		}
+	}
 	appends = make([]record.Append, 0, min(block.End.GetOffset()-offset, uint64(len(data))/uint64(unsafe.Sizeof(record.Append{}))))
 	for len(rest) > 0 {
 		stored, sizeBytes, err := record.Decode(rest)

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -89,30 +90,46 @@ func (b *Builder) addBlock(content []byte) *archivepb.Block {
 	return &archivepb.Block{Position: uint64(position), SizeBytes: uint32(len(b.data) - position)}
 }
 
-// PutObject ends b with manifest, stores it, and compares what the bucket then returns. It returns the object's size.
-func (a *Archive) PutObject(b *Builder, manifest *archivepb.Manifest) (sizeBytes int, err error) {
+// endObject appends manifest and the footer to the blocks.
+func (b *Builder) endObject(manifest *archivepb.Manifest) ([]byte, error) {
 	encoded, err := manifest.MarshalVT()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	manifestBytes := b.addBlock(encoded).SizeBytes
 	data := binary.LittleEndian.AppendUint32(b.data, manifestBytes)
-	data = append(binary.LittleEndian.AppendUint32(data, formatVersion), magic...)
+	return append(binary.LittleEndian.AppendUint32(data, formatVersion), magic...), nil
+}
+
+// PutObject ends b with manifest, and stores and verifies it as a new object. It returns the object's size.
+func (a *Archive) PutObject(b *Builder, manifest *archivepb.Manifest) (sizeBytes int, err error) {
 	defer b.Release()
-	if err := a.bucket.Put(a.root+manifest.Name, data); err != nil {
+	data, err := b.endObject(manifest)
+	if err != nil {
 		return 0, err
 	}
-	received := b.allocateBuffer(min(len(data), verifiedRangeBytes))
+	if err = a.putVerified(manifest.Name, data); errors.Is(err, ErrCorrupt) {
+		_ = a.bucket.Delete(a.root + manifest.Name) // No entry will name it.
+	}
+	return len(data), err
+}
+
+// putVerified stores an object, and compares what the bucket then returns. A difference is ErrCorrupt.
+func (a *Archive) putVerified(name string, data []byte) error {
+	if err := a.bucket.Put(a.root+name, data); err != nil {
+		return err
+	}
+	received, position := bufferpool.Allocate(min(len(data), verifiedRangeBytes)), 0
+	defer received.Release()
 	for expected := range slices.Chunk(data, verifiedRangeBytes) {
-		actual := received[:len(expected)]
-		if err := a.bucket.Get(a.root+manifest.Name, int64(sizeBytes), actual); err != nil {
-			return 0, err
+		actual := received.Data[:len(expected)]
+		if err := a.bucket.Get(a.root+name, int64(position), actual); err != nil {
+			return err
 		}
 		if !bytes.Equal(actual, expected) {
-			_ = a.bucket.Delete(a.root + manifest.Name) // No entry will name it.
-			return 0, newCorruptError(manifest.Name, "differs from what was uploaded, after position %d", sizeBytes)
+			return newCorruptError(name, "differs from what was uploaded, after position %d", position)
 		}
-		sizeBytes += len(expected)
+		position += len(expected)
 	}
-	return sizeBytes, nil
+	return nil
 }

@@ -42,7 +42,7 @@ type ChainCondition int
 // The conditions. The last two follow changes that the replica has missed.
 const (
 	ChainIntact  ChainCondition = iota
-	ChainExpired                // Some of the segments have been deleted, which a later trim permits.
+	ChainExpired                // Some of the segments have been deleted or redacted, which a later trim permits.
 	ChainErased                 // The tenant has been deleted.
 )
 
@@ -50,8 +50,17 @@ const (
 func (a *Archive) InspectChain(log *groupstate.Log) (ChainCondition, error) {
 	uncached := *a
 	uncached.manifests, _ = lru.New[string, *archivepb.Manifest](1)
-	_, err := Chain{Archive: &uncached, TenantID: log.TenantID, Head: log.Archive.Head}.findFirstNeeded(log)
-	if errors.Is(err, ErrCorrupt) { // Nothing else has the evicted appends, and a repaired object is readable again.
+	chain, hasStart := Chain{Archive: &uncached, TenantID: log.TenantID, Head: log.Archive.Head}, true
+	first, err := chain.findFirstNeeded(log)
+	if err == nil {
+		first, err = chain.findSegment(func(link *archivepb.Link) bool { return link.End.GetOffset() > log.Start.Offset })
+	}
+	if err == nil {
+		hasStart, err = a.hasOffset(first, log.Start.Offset)
+	}
+	if err == nil && !hasStart {
+		return ChainExpired, nil
+	} else if errors.Is(err, ErrCorrupt) { // Nothing else has the evicted appends, and a repaired object is readable again.
 		return ChainIntact, nil
 	} else if !errors.Is(err, objectstore.ErrNotFound) {
 		return ChainIntact, err

@@ -6,9 +6,10 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
-// deleteExpiredSegments deletes, once in maxSegmentDelayIntervals, the segments that the logs' heads no longer need.
+// deleteExpiredSegments removes, once in maxSegmentDelayIntervals, what the logs' heads no longer need.
 func (g *Group) deleteExpiredSegments(now time.Duration) {
 	if now >= g.nextExpiryAt {
 		g.nextExpiryAt = math.MaxInt64
@@ -31,12 +32,35 @@ func (g *Group) expireLogs(logIDs []uint64) {
 		state := t.log.GetArchive()
 		chain := archive.Chain{Archive: s.archive, TenantID: t.log.TenantID, Head: state.Head}
 		s.runJob(func() error { return chain.DeleteExpired(state.Chained) }, func(err error) {
-			if err == nil {
-				t.expired = state.Chained
+			if err != nil || !s.config.Metadata.HasFormatVersion(metadata.FormatVersion3) { // Version 2 cannot read a redacted block.
+				g.expireLogs(logIDs[index+1:])
+				return
 			}
-			g.expireLogs(logIDs[index+1:])
+			s.uploads.redactions = append(s.uploads.redactions, func() {
+				g.redactChain(t, chain, state.Chained, func() { g.expireLogs(logIDs[index+1:]) })
+			})
+			s.startUploads()
 		})
 		return
 	}
 	g.nextExpiryAt = s.config.Loop.Now() + maxSegmentDelayIntervals*s.config.Interval
+}
+
+// redactChain holds one segment at a time, so it counts as an upload.
+func (g *Group) redactChain(t *tracker, chain archive.Chain, chained groupstate.Progress, done func()) {
+	s, previous := g.service, t.expired
+	if !g.isArchivable(t) {
+		done()
+		return
+	}
+	s.uploads.runningCount++
+	s.uploads.reservedBytes += s.getObjectBytes()
+	s.runJob(func() error { return chain.RedactExpired(chained, previous) }, func(err error) {
+		s.uploads.runningCount--
+		if s.uploads.reservedBytes -= s.getObjectBytes(); err == nil {
+			t.expired = chained
+		}
+		done()
+		s.startUploads()
+	})
 }

@@ -53,7 +53,7 @@ func (s *Service) ReadAppends(log *groupstate.Log, offset uint64, maxBytes int, 
 		}
 		appends := block.appends[sort.Search(len(block.appends),
 			func(index int) bool { return block.appends[index].GetEndOffset() > offset }):]
-		if appends[0].FirstOffset > offset {
+		if len(appends) == 0 || appends[0].FirstOffset > offset {
 			done(nil, fmt.Errorf("%w: object %s lacks offset %d", archive.ErrCorrupt, block.ObjectName, offset))
 			return
 		}
@@ -83,6 +83,9 @@ func (s *Service) FindBoundary(
 			return
 		}
 		found := archive.DecodeBoundary(block.Start)
+		if len(block.appends) == 0 || block.appends[0].FirstOffset > found.Offset { // A redaction has removed trimmed appends.
+			found = log.Start
+		}
 		for index := range block.appends {
 			end := archive.AdvanceBoundary(found, &block.appends[index])
 			if !limit.SelectsAppend(found, end) {

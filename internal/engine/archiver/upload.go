@@ -7,6 +7,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 )
 
 // maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
@@ -23,6 +24,7 @@ const (
 // uploadQueue has a node's uploads.
 type uploadQueue struct {
 	waiting       [classCount][]*upload
+	redactions    []func() // At most one of each group. They precede classFullSegment, so that a backlog does not stop them.
 	runningCount  int
 	reservedBytes int
 	rate          uploadRate
@@ -68,16 +70,18 @@ func (q *uploadQueue) removeGroup(g *Group) {
 	}
 }
 
-func (s *Service) canStartUpload(class int) bool {
+func (s *Service) canStartUpload() bool {
 	q := &s.uploads
-	hasRoom := q.runningCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2
-	return len(q.waiting[class]) > 0 && hasRoom && s.acceptsLogs()
+	return q.runningCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2 && s.acceptsLogs()
 }
 
 func (s *Service) startUploads() {
 	q := &s.uploads
 	for class := range q.waiting {
-		for waiting := &q.waiting[class]; s.canStartUpload(class); {
+		for class == classFullSegment && len(q.redactions) > 0 && s.canStartUpload() {
+			fifo.PopFirst(&q.redactions)()
+		}
+		for waiting := &q.waiting[class]; len(*waiting) > 0 && s.canStartUpload(); {
 			next := (*waiting)[0]
 			(*waiting)[0], *waiting = nil, (*waiting)[1:]
 			next.start()

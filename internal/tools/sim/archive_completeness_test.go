@@ -2,12 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
 func (s *script) getArchiveLag() (lag time.Duration) {
@@ -58,6 +61,8 @@ func TestMoveDoesNotDelayAnErasure(t *testing.T) {
 		t.Run(fmt.Sprint("isNeighborMoved=", isNeighborMoved), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
 				deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+				s.store(s.newWrite(deleted, 1, 10))
+				s.waitForArchive()
 				s.bucket.isDown = true // So that one pack has both tenants.
 				s.store(s.newWrite(deleted, 1, 10))
 				s.appendRecords(1)
@@ -65,7 +70,10 @@ func TestMoveDoesNotDelayAnErasure(t *testing.T) {
 				s.bucket.isDown = false
 				s.waitForArchive()
 				s.moveTenantAndWait(map[bool]*tenant{true: s.tenant, false: deleted}[isNeighborMoved], 2)
-				s.assertTrue(len(s.openBucketView().packed[deleted.id]) > 0, "no pack has tenant %d", deleted.id)
+				packed := s.openBucketView().packed
+				s.assertTrue(slices.ContainsFunc(packed[deleted.id], func(part archive.Part) bool {
+					return slices.ContainsFunc(packed[s.tenant.id], func(other archive.Part) bool { return other.ObjectName == part.ObjectName })
+				}), "no pack has both tenants")
 				s.deleteTenant(deleted, nil)
 				s.advance(20 * archiveInterval)
 				s.assertTrue(len(s.metadata.ListUnerased(metadata.ArchiveNodeID)) == 0 && s.openBucketView().packed[deleted.id] == nil,
@@ -129,7 +137,7 @@ func TestRecoveryKeepsTheArchiveOfALostTenant(t *testing.T) {
 
 func TestUploadKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
 	sizes := makeScriptSettings()
-	sizes.archive, sizes.storage.CheckpointInterval = archiver.Options{Interval: time.Second}, time.Hour
+	sizes.archive, sizes.storage.CheckpointInterval = archiver.Options{Interval: time.Second}, 50*time.Millisecond
 	runScriptWith(t, sizes, func(s *script) {
 		s.waitForArchive()
 		var writes []*write
@@ -172,5 +180,73 @@ func TestRecoveryReplacesTheErasedChainOfARevivedTenant(t *testing.T) {
 		restored, _ := s.openBucketView().restoreTenant(s.tenant)
 		s.assertTrue(restored.EndOffset == s.tenant.endOffset && restored.Start.Offset == s.tenant.endOffset-2,
 			"a restore gives %+v, expected the last 2 of %d records", restored, s.tenant.endOffset)
+	})
+}
+
+// archiveAppendsOfTwoAges archives one segment with a fence. It returns an offset after the first of its newer appends.
+func (s *script) archiveAppendsOfTwoAges() (startOffset uint64) {
+	s.bucket.isDown = true
+	s.appendRecords(7)
+	startOffset = s.tenant.endOffset
+	s.skipIdleTime(2 * time.Hour)
+	s.appendRecords(1) // Without max_key_age, the key horizon stops at the last trimmed append.
+	s.sendKeyQuery(routeTo(s.getTenantLeader()), s.tenant, s.newPayment().key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+	s.appendRecords(2)
+	s.bucket.isDown = false
+	s.archiveSegments(1)
+	return startOffset + 1
+}
+
+func (s *script) findFirstArchivedOffset() uint64 {
+	v := s.openBucketView()
+	history, err := v.archive.FindHistory(s.metadata.GetTenant(s.tenant.id), nil)
+	v.requireReadable(err)
+	for block, err := range history.IterateBlocks(0) {
+		if v.requireReadable(err); block.Start != nil {
+			_, appends, err := v.archive.ReadAppends(block)
+			if v.requireReadable(err); len(appends) > 0 {
+				return appends[0].FirstOffset
+			}
+		}
+	}
+	return s.tenant.endOffset
+}
+
+func TestExpiredAppendsLeaveASegmentThatRetainedOnesKeep(t *testing.T) {
+	for _, faultChance := range []float64{0, 0.1} {
+		t.Run(fmt.Sprint("faultChance=", faultChance), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				startOffset := s.archiveAppendsOfTwoAges()
+				s.trimAt(s.getTenantLeader(), startOffset).expectSuccess()
+				s.bucket.faultChance = faultChance
+				s.skipIdleTime(26 * time.Hour)
+				for passCount := 0; s.findFirstArchivedOffset() != startOffset-1; passCount++ {
+					s.assertTrue(passCount < 2 || faultChance > 0 && passCount < 30, "the bucket has the appends from offset %d, expected %d",
+						s.findFirstArchivedOffset(), startOffset-1)
+					s.advance(250 * archiveInterval)
+				}
+				s.bucket.faultChance = 0
+				s.moveLeader(s.c) // It has cached no block.
+				s.expectReadable(startOffset, s.tenant.endOffset)
+				s.readFrom(s.c, nodeapi.ReadRequest{SinceTime: 1, MaxBytes: 1}).expectSuccess()
+				s.trimAt(s.c, startOffset+1).expectSuccess()
+			})
+		})
+	}
+}
+
+func TestRecoveryAdoptsATrimWhoseAppendsHaveBeenRedacted(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		startOffset := s.archiveAppendsOfTwoAges()
+		s.waitForRest()
+		s.c.setIsolated(true)
+		s.advance(2 * time.Second)
+		s.trimAt(s.getTenantLeader(), startOffset).expectSuccess()
+		s.skipIdleTime(26 * time.Hour)
+		s.advance(500 * archiveInterval)
+		s.assertTrue(s.findFirstArchivedOffset() > 0, "no append has been redacted")
+		s.recoverFromC()
+		s.expectReadable(startOffset, s.tenant.endOffset)
+		s.readFrom(s.getTenantLeader(), nodeapi.ReadRequest{MaxBytes: 1}).expectReason(fairlogv1.Reason_OFFSET_TRIMMED)
 	})
 }

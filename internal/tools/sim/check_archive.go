@@ -97,8 +97,15 @@ func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash
 		}
 		_, appends, err := v.archive.ReadAppends(block)
 		v.requireReadable(err)
-		v.checkAppends(checkArchive, t, block.Start.Offset, appends)
-		for _, stored := range t.appends[t.findAppendIndex(block.Start.Offset):][:len(appends)] {
+		firstOffset := block.End.Offset
+		if len(appends) > 0 {
+			firstOffset = appends[0].FirstOffset
+		}
+		if firstOffset > max(block.Start.Offset, history.Log.Start.Offset) {
+			v.fail(checkArchive, "a redaction of tenant %d has removed offset %d, which its log %+v retains", t.id, firstOffset-1, history.Log)
+		}
+		v.checkAppends(checkArchive, t, firstOffset, appends)
+		for _, stored := range t.appends[t.findAppendIndex(firstOffset):][:len(appends)] {
 			addKey(t.hashKey(stored.attempt.write.key), stored.getKeyValue())
 		}
 		endOffset = max(endOffset, block.End.Offset)
