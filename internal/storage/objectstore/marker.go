@@ -6,7 +6,7 @@ import (
 )
 
 // ErrMarkerMissing reports a bucket that lacks the object of RequireMarker.
-var ErrMarkerMissing = errors.New("the marker does not exist, so the volume is not mounted, " +
+var ErrMarkerMissing = errors.New("the bucket lacks the cluster's archive, so its volume is not mounted, " +
 	"or --archive-url differs between nodes or has changed")
 
 // RequireMarker returns a view of bucket whose operations fail with ErrMarkerMissing unless the object markerName exists.
