@@ -26,7 +26,7 @@ func TestAdministrationCommandsSendTheirRequests(t *testing.T) {
 			&fairlogv1.CreateTenantRequest{Name: "a", Weight: 2, ReservedRate: 5e6, StorageQuota: 1 << 30, RetentionAge: durationpb.New(48 * time.Hour), GroupId: 3}},
 		{"tenant update a --limit-rate 0 --retention-age 0", "UpdateTenant",
 			&fairlogv1.UpdateTenantRequest{Name: "a", LimitRate: proto.Uint64(0), RetentionAge: durationpb.New(0)}},
-		{"tenant get a", "GetTenant", &fairlogv1.GetTenantRequest{Name: "a"}},
+		{"tenant get a", "GetTenant", &fairlogv1.GetTenantRequest{Name: "a", RequireCurrent: true}},
 		{"tenant move a 2 --no-wait", "MoveTenant", &fairlogv1.MoveTenantRequest{Name: "a", GroupId: 2}},
 		{"tenant cancel-move a", "CancelMove", &fairlogv1.CancelMoveRequest{Name: "a"}},
 		{"balance pause", "UpdateCluster", &fairlogv1.UpdateClusterRequest{BalancingPaused: new(true)}},

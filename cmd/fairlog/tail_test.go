@@ -48,3 +48,11 @@ func TestTailOfNewRecordsReadsNoOldRecord(t *testing.T) {
 		t.Errorf("exit code after a signal before --limit = %d, expected %d", actual, exitInterrupted)
 	}
 }
+
+func TestReadThatTimesOutHasNoUnknownOutcome(t *testing.T) {
+	_, runner := startMockCluster(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
+		<-t.Context().Done()
+		return nil
+	}})
+	runner.checkCommand("read payments --timeout 2s", "", exitFailure, "TIMEOUT")
+}
