@@ -176,10 +176,8 @@ func (s *State) ListGroupTenants(groupID uint32) []*metadatapb.Tenant {
 }
 
 func (s *State) listGroupTenants(groupID uint32) (tenants []*metadatapb.Tenant) {
-	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
-		if tenant.GroupId == groupID {
-			tenants = append(tenants, tenant)
-		}
+	s.tenantsByGroup.AscendRange(&metadatapb.Tenant{GroupId: groupID}, &metadatapb.Tenant{GroupId: groupID + 1}, func(tenant *metadatapb.Tenant) bool {
+		tenants = append(tenants, tenant)
 		return true
 	})
 	return tenants

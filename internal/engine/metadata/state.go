@@ -46,6 +46,7 @@ type State struct {
 	nodes              []*metadatapb.Node  // Sorted by ID. Copied on write.
 	groups             []*metadatapb.Group // Indexed by ID. Copied on write.
 	orderedTenants     *btree.BTreeG[*metadatapb.Tenant]
+	tenantsByGroup     *btree.BTreeG[*metadatapb.Tenant] // By group, and then by name.
 	tenantsByID        map[uint64]*metadatapb.Tenant
 	tenantsByName      map[string]*metadatapb.Tenant
 	tenantsByLog       map[uint64]*metadatapb.Tenant
@@ -76,6 +77,9 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.isBalancingPaused.Store(cluster.BalancingPaused)
 	s.latencyTargetNs.Store(cluster.LatencyTargetNs)
 	s.orderedTenants = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool { return a.Name < b.Name })
+	s.tenantsByGroup = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool {
+		return a.GroupId < b.GroupId || a.GroupId == b.GroupId && a.Name < b.Name
+	})
 	s.tenantsByID = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.tenantsByName = make(map[string]*metadatapb.Tenant, len(cluster.Tenants))
 	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))

@@ -45,6 +45,7 @@ func CheckHold(tenant *metadatapb.Tenant) *fairlogv1.Failure {
 
 func (s *State) insertTenant(tenant *metadatapb.Tenant) {
 	s.orderedTenants.ReplaceOrInsert(tenant)
+	s.tenantsByGroup.ReplaceOrInsert(tenant)
 	s.tenantsByID[tenant.Id], s.tenantsByName[tenant.Name], s.tenantsByLog[tenant.LogId] = tenant, tenant, tenant
 	if tenant.TargetLogId != 0 {
 		s.tenantsByLog[tenant.TargetLogId] = tenant
@@ -56,6 +57,7 @@ func (s *State) insertTenant(tenant *metadatapb.Tenant) {
 
 func (s *State) removeTenant(tenant *metadatapb.Tenant) {
 	s.orderedTenants.Delete(tenant)
+	s.tenantsByGroup.Delete(tenant)
 	delete(s.tenantsByID, tenant.Id)
 	delete(s.tenantsByName, tenant.Name)
 	delete(s.tenantsByLog, tenant.LogId)

@@ -15,7 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/placement"
 )
 
-// Limits of the metadata. The counts keep a snapshot within one transport frame.
+// Limits of the metadata.
 const (
 	MaxNodeID            = 1<<nodeIDBits - 1
 	MaxGroupCount        = 4096

@@ -105,7 +105,7 @@ func (l *leadership) tick(now time.Duration) {
 		l.group.copies.AbandonScatteredReplays()
 	}
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {
-		l.MaintainLogs(n.findLargeLogBytes())
+		l.MaintainLogs(n.getLargeLogBytes(now))
 		l.group.copies.AbandonLongReplays()
 	}
 	if l.group.hasQuorumWithSpace(storage.SpaceFull) {

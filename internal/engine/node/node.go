@@ -106,6 +106,8 @@ type Node struct {
 	copies   *logcopy.Service
 	archiver *archiver.Service
 	erasure  erasureWatch
+
+	largeLog largeLogThreshold
 }
 
 var _ nodeapi.Engine = (*Node)(nil)

@@ -29,6 +29,20 @@ func (g *group) publishRetention() {
 	}
 }
 
+// largeLogThreshold is the last result of findLargeLogBytes.
+type largeLogThreshold struct {
+	sizeBytes uint64
+	expiresAt time.Duration
+}
+
+// getLargeLogBytes shares one scan of all logs in each second between the groups that the node leads.
+func (n *Node) getLargeLogBytes(now time.Duration) uint64 {
+	if now >= n.largeLog.expiresAt {
+		n.largeLog = largeLogThreshold{sizeBytes: n.findLargeLogBytes(), expiresAt: now + time.Second}
+	}
+	return n.largeLog.sizeBytes
+}
+
 // findLargeLogBytes returns the size from which a log is among the largest on this node's disk: 1.5 times the mean, or the maximum.
 func (n *Node) findLargeLogBytes() uint64 {
 	var totalBytes, maxBytes, logCount uint64

@@ -48,7 +48,7 @@ func (c *call) isLost(now time.Duration) bool {
 
 func getTransportClass(method peerpb.Request_Method) transport.Class {
 	switch {
-	case method == peerpb.Request_GET_METADATA || isFetch(method):
+	case isFetch(method):
 		return transport.Bulk
 	case method == peerpb.Request_PING:
 		return transport.Live
@@ -154,7 +154,7 @@ func (s *Set) handleRequest(callerID uint32, request *peerpb.Request) {
 			response = &peerpb.Response{}
 		}
 		response.Id, response.Failure = request.Id, failure
-		if request.AcceptsParts && len(response.Data) > 0 {
+		if needsParts(request, response) {
 			s.queuePage(s.GetPeer(callerID), response)
 			return
 		}

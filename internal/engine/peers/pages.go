@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,7 +24,14 @@ type outgoingPage struct {
 }
 
 func isFetch(method peerpb.Request_Method) bool {
-	return method == peerpb.Request_FETCH_RECORDS || method == peerpb.Request_FETCH_KEYS || method == peerpb.Request_FETCH_CHUNKS
+	return method == peerpb.Request_GET_METADATA ||
+		method == peerpb.Request_FETCH_RECORDS || method == peerpb.Request_FETCH_KEYS || method == peerpb.Request_FETCH_CHUNKS
+}
+
+// needsParts exempts metadata that fits a frame from the pacing, because votes and new leaders can wait for it.
+func needsParts(request *peerpb.Request, response *peerpb.Response) bool {
+	isExempt := request.Method == peerpb.Request_GET_METADATA && len(response.Data) <= transport.MaxFrameBytes/2
+	return request.AcceptsParts && len(response.Data) > 0 && !isExempt
 }
 
 func (s *Set) queuePage(p *Peer, response *peerpb.Response) {
@@ -73,7 +81,7 @@ func (c *call) addPart(now time.Duration, part *peerpb.Response) *peerpb.Respons
 		return part
 	case receivedBytes > 0 && part.PageId != c.pageID, part.DataOffset < receivedBytes: // A repeated request or frame.
 		return nil
-	case part.DataOffset > receivedBytes || part.RemainingBytes > transport.MaxFrameBytes:
+	case part.DataOffset > receivedBytes || part.RemainingBytes > math.MaxInt32:
 		return &peerpb.Response{Id: part.Id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST,
 			"a part of the response has data_offset=%d and remaining_bytes=%d, expected data_offset=%d",
 			part.DataOffset, part.RemainingBytes, receivedBytes)}

@@ -191,6 +191,28 @@ func TestOnlyARepeatableCallEndsWhenItsCalleeRestarts(t *testing.T) {
 	}
 }
 
+func TestMetadataAboveTheFrameLimitIsSentInParts(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	source, expected := network.nodes[2], bytes.Repeat([]byte{7}, transport.MaxFrameBytes+1<<20)
+	source.respond = func(respond Responder) { respond(&peerpb.Response{Data: expected}, nil) }
+	network.nodes[1].respond = func(respond Responder) { respond(nil, nil) }
+	var actual *peerpb.Response
+	network.nodes[1].set.Call(2, &peerpb.Request{Method: peerpb.Request_GET_METADATA}, time.Second,
+		func(response *peerpb.Response) { actual = response })
+	for actual == nil {
+		source.set.SendPages(1)
+		source.set.ConfirmSpareBytes()
+		network.loop.Advance(time.Millisecond)
+		network.nodes[1].set.ExpireCalls(network.loop.Now())
+	}
+	isOversized := func(frame []byte) bool { return len(frame) > transport.MaxFrameBytes }
+	if !bytes.Equal(actual.Data, expected) || slices.ContainsFunc(source.sentFrames, isOversized) {
+		t.Fatalf("received %d bytes in %d frames with failure %v, expected %d in frames within the limit",
+			len(actual.Data), len(source.sentFrames), actual.Failure, len(expected))
+	}
+}
+
 func TestPageIsAssembledOnlyFromAllPartsOfOneResponse(t *testing.T) {
 	splitPage := func(pageID uint64, data string) (parts []*peerpb.Response) {
 		page := outgoingPage{response: &peerpb.Response{PageId: pageID, Data: []byte(data), Cursor: []byte(data)}}
