@@ -167,6 +167,8 @@ func (g *group) reportTransfer(t *transfer) {
 		t.done(nil)
 	case leaderID == 0 && g.node.loop.Now() < t.startedAt+transferTimeout:
 		g.node.loop.After(leaderPollInterval, func() { g.reportTransfer(t) })
+	case leaderID == 0 && g.replica.GetVote() == t.targetID: // Slow disks delay the result of the election.
+		t.done(nil)
 	default:
 		t.done(t.newTimeout(g.id))
 	}

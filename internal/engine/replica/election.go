@@ -127,6 +127,9 @@ func (r *Replica) observeMessage(message *Message) {
 	}
 }
 
+// GetVote returns the replica that this one has voted for in the current term, or 0.
+func (r *Replica) GetVote() uint64 { return r.log.vote }
+
 // observePreVote shortens an election in which this replica and the sender have both lost their leader.
 func (r *Replica) observePreVote(message *Message) {
 	last := r.GetLastPosition()
