@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
@@ -147,4 +148,27 @@ func TestFirstSentTimeOfAnAppendDefaultsToTheTimeOfItsUUID(t *testing.T) {
 			t.Errorf("first sent time = %d, failure = %v, expected %d", converted.FirstSentTime, failure, expected)
 		}
 	}
+}
+
+// trimEngine refuses the trim of a tenant that its metadata lacks, as the real engine does.
+type trimEngine struct {
+	nodeapi.Engine
+	state *metadata.State
+}
+
+func (e trimEngine) Trim(request nodeapi.TrimRequest, done func(uint64, *fairlogv1.Failure)) {
+	if e.state.GetTenant(request.TenantID) == nil {
+		done(0, fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "the tenant with that tenant_id does not exist"))
+		return
+	}
+	e.Engine.Trim(request, done)
+}
+
+func TestTrimByNameAtANodeWithStaleMetadataCanBeRepeated(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.Engine = trimEngine{options.Engine, options.Metadata} })
+	request := &fairlogv1.TrimRequest{Tenant: "alpha"}
+	must(f.follower.log.Trim(f.admin, request))
+	f.runOnLoop(func() { f.recreateTenant("alpha") })
+	f.expectRefusal("first trim", getError(f.follower.log.Trim(f.admin, request)), fairlogv1.Reason_UNAVAILABLE)
+	must(f.follower.log.Trim(f.admin, request))
 }

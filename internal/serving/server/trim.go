@@ -32,7 +32,7 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 		response, failure = s.runTrim(ctx, request)
 	}
 	s.auditTrim(ctx, request, response, failure)
-	return response, failure
+	return response, s.convertLocalFailure(ctx, request.Tenant, failure)
 }
 
 func (s *Server) runTrim(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, *fairlogv1.Failure) {
