@@ -1,5 +1,7 @@
 # The limits of the restart rule
 
+Several of these limits have been narrowed since: [one node](bug-one-node-image-leads-alone.md), [a moved directory](bug-moved-directory-original-votes.md) and [an upgrade](bug-old-disk-votes-beside-first-release.md).
+
 ## Problem
 
 After the [review](rollback-review.md), the guarantees still listed five ways to lose a write. Each had a part that no protocol can

@@ -74,7 +74,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.Uint32Var(&config.NodeID, "node-id", 0, "this node's ID, as in the cluster spec or in 'fairlog node add' (required)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory from 'fairlog init', or an empty one for a node that joins (required)")
 	flags.StringVar(&config.ClusterKeyFile, "cluster-key-file", "", "file from 'fairlog key create' (required)")
-	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "directory on tmpfs that outlives the process, for the continuity mark (default: one in /dev/shm)")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "directory on tmpfs that outlives the process, for the continuity mark; restoring it or the machine's memory with a disk loses writes (default: one in /dev/shm)")
 	flags.BoolVar(&config.AssumeNoRollback, "assume-no-rollback", false, "trust the disk after a reboot once a majority answers; a restored disk then loses writes")
 	flags.StringVar(&config.GRPCAddress, "grpc-address", "127.0.0.1:7400", "listen address for gRPC clients")
 	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:7401", "listen address for HTTP clients, metrics and the status page")
