@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -19,7 +20,8 @@ func newNodeRecoverCommand() *cobra.Command {
 
 Acknowledged writes that NODE lacks are lost. The disks of the groups' missing nodes are given up, and are
 quarantined if they return. Power those machines off first: two that still run can go on acknowledging writes.
-Without --accept-data-loss, the command only prints what it would do.`,
+Without --accept-data-loss, the command only prints what it would do. With no group to rebuild, it prints
+the offsets of the earlier recoveries again.`,
 		Example: "  fairlog node recover 3\n  fairlog node recover 3 --accept-data-loss",
 	}
 	request := &fairlogv1.RecoverNodeRequest{}
@@ -30,16 +32,24 @@ Without --accept-data-loss, the command only prints what it would do.`,
 		if err != nil {
 			return err
 		}
-		return printTable(command, response, func(table io.Writer) {
+		err = printTable(command, response, func(table io.Writer) {
 			writeRecovery(table, request, response)
 			writeRemainingGroups(table, response)
 		})
+		if err == nil && response.Unfinished {
+			return errors.New("the recovery is still running, so the offsets are incomplete: see 'fairlog status', and repeat the command")
+		}
+		return err
 	})
 }
 
 func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, response *fairlogv1.RecoverNodeResponse) {
 	if len(response.Groups) == 0 {
 		fmt.Fprintf(table, "Node %d has no group to recover.\n", request.NodeId)
+		if len(response.EarlierLosses) > 0 {
+			fmt.Fprintln(table, "\nEarlier recoveries may have lost writes:")
+			writeLosses(table, response.EarlierLosses)
+		}
 		return
 	}
 	var groupIDs []uint32
@@ -60,15 +70,20 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 			fmt.Fprintf(table, "Group %d has no replica left: all its records are lost.\n", group.Id)
 		}
 	}
-	fmt.Fprintf(table, "\n%s may have lost writes:\nTENANT\tGROUP\tLOST FROM OFFSET\n", formatCount(len(response.Tenants), "tenant"))
-	for _, tenant := range response.Tenants {
+	fmt.Fprintf(table, "\n%s may have lost writes:\n", formatCount(len(response.Tenants), "tenant"))
+	writeLosses(table, response.Tenants)
+	fmt.Fprintf(table, "\n%s\n", nextStep)
+}
+
+func writeLosses(table io.Writer, tenants []*fairlogv1.RecoverNodeResponse_Tenant) {
+	fmt.Fprintln(table, "TENANT\tGROUP\tLOST FROM OFFSET")
+	for _, tenant := range tenants {
 		offsetText := "-"
 		if tenant.EndOffset != nil {
 			offsetText = fmt.Sprint(*tenant.EndOffset)
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\n", escapeText(tenant.Name), tenant.GroupId, offsetText)
 	}
-	fmt.Fprintf(table, "\n%s\n", nextStep)
 }
 
 func writeRemainingGroups(table io.Writer, response *fairlogv1.RecoverNodeResponse) {

@@ -31,6 +31,7 @@ func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
 	c.checkCommand("node recover 2 --accept-data-loss", "", 0, "Group 1 has no quorum, and needs 'fairlog node recover 5'")
 	c.checkCommand("node recover 5", "", 0, "Would rebuild groups [0 1] on node 5, and give up the disks of nodes [1 3]")
 	c.checkCommand("node recover 5 --accept-data-loss", "", 0, "payments  1      1\n")
+	c.checkCommand("node recover 5", "", 0, "payments  1      1\n")
 	c.checkCommand("status", "", 0, "Writes commit on one disk only in groups [0 1]")
 	c.checkCommand("tenant create later", "", 0, "")
 	c.checkCommand("append payments", "second\nthird\n", 0, "")

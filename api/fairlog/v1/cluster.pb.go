@@ -1515,8 +1515,12 @@ type RecoverNodeResponse struct {
 	Tenants []*RecoverNodeResponse_Tenant `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// The groups without a quorum that must be recovered from another node.
 	RemainingGroups []*RecoverNodeResponse_Group `protobuf:"bytes,4,rep,name=remaining_groups,json=remainingGroups,proto3" json:"remaining_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If there is no group to rebuild: one element for each tenant and earlier recovery, oldest first.
+	EarlierLosses []*RecoverNodeResponse_Tenant `protobuf:"bytes,5,rep,name=earlier_losses,json=earlierLosses,proto3" json:"earlier_losses,omitempty"`
+	// A recovery is still running, so some end offsets are missing. A later request returns them in earlier_losses.
+	Unfinished    bool `protobuf:"varint,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverNodeResponse) Reset() {
@@ -1575,6 +1579,20 @@ func (x *RecoverNodeResponse) GetRemainingGroups() []*RecoverNodeResponse_Group 
 		return x.RemainingGroups
 	}
 	return nil
+}
+
+func (x *RecoverNodeResponse) GetEarlierLosses() []*RecoverNodeResponse_Tenant {
+	if x != nil {
+		return x.EarlierLosses
+	}
+	return nil
+}
+
+func (x *RecoverNodeResponse) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
 }
 
 type CheckSafeToStopResponse struct {
@@ -2273,7 +2291,9 @@ type RecoverNodeResponse_Tenant struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	GroupId uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// Set once the group is rebuilt. Acknowledged records from this offset on may be lost.
-	EndOffset     *uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3,oneof" json:"end_offset,omitempty"`
+	EndOffset *uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3,oneof" json:"end_offset,omitempty"`
+	// The log epoch that starts at end_offset.
+	LogEpoch      uint64 `protobuf:"varint,4,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2325,6 +2345,13 @@ func (x *RecoverNodeResponse_Tenant) GetGroupId() uint32 {
 func (x *RecoverNodeResponse_Tenant) GetEndOffset() uint64 {
 	if x != nil && x.EndOffset != nil {
 		return *x.EndOffset
+	}
+	return 0
+}
+
+func (x *RecoverNodeResponse_Tenant) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
 	}
 	return 0
 }
@@ -2467,20 +2494,25 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"recoveries\"W\n" +
 	"\x12RecoverNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xb7\x03\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xc4\x04\n" +
 	"\x13RecoverNodeResponse\x12=\n" +
 	"\x06groups\x18\x01 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x06groups\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\rR\vlostNodeIds\x12@\n" +
 	"\atenants\x18\x03 \x03(\v2&.fairlog.v1.RecoverNodeResponse.TenantR\atenants\x12P\n" +
-	"\x10remaining_groups\x18\x04 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x0fremainingGroups\x1a=\n" +
+	"\x10remaining_groups\x18\x04 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x0fremainingGroups\x12M\n" +
+	"\x0eearlier_losses\x18\x05 \x03(\v2&.fairlog.v1.RecoverNodeResponse.TenantR\rearlierLosses\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x06 \x01(\bR\n" +
+	"unfinished\x1a=\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
-	"\x0esource_node_id\x18\x02 \x01(\rR\fsourceNodeId\x1aj\n" +
+	"\x0esource_node_id\x18\x02 \x01(\rR\fsourceNodeId\x1a\x87\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\"\n" +
 	"\n" +
-	"end_offset\x18\x03 \x01(\x04H\x00R\tendOffset\x88\x01\x01B\r\n" +
+	"end_offset\x18\x03 \x01(\x04H\x00R\tendOffset\x88\x01\x01\x12\x1b\n" +
+	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpochB\r\n" +
 	"\v_end_offset\"G\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x18\n" +
@@ -2650,78 +2682,79 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	33, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
 	34, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
 	33, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	36, // 21: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	38, // 22: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	36, // 23: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	36, // 24: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	35, // 25: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
-	1,  // 26: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 27: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 28: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 29: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 30: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 31: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 32: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 33: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
-	12, // 34: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	39, // 35: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	40, // 36: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	41, // 37: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
-	13, // 38: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	42, // 39: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	43, // 40: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	44, // 41: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	45, // 42: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	46, // 43: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	15, // 44: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	18, // 45: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	18, // 46: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	18, // 47: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	19, // 48: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	21, // 49: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
-	16, // 50: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
-	17, // 51: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	24, // 52: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	25, // 53: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	26, // 54: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	28, // 55: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	29, // 56: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 57: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 58: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 59: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 60: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 61: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 62: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 63: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	3,  // 64: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
-	0,  // 65: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	47, // 66: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
-	3,  // 67: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	48, // 68: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
-	14, // 69: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	49, // 70: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	50, // 71: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 72: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	51, // 73: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	52, // 74: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 75: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 76: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 77: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	23, // 78: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	20, // 79: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
-	22, // 80: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 81: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 82: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 83: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 84: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	27, // 85: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 86: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
-	0,  // 87: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	57, // [57:88] is the sub-list for method output_type
-	26, // [26:57] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	34, // 21: fairlog.v1.RecoverNodeResponse.earlier_losses:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	36, // 22: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	38, // 23: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	36, // 24: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	36, // 25: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	35, // 26: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	1,  // 27: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 28: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 29: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 30: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 31: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 32: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 33: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 34: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
+	12, // 35: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	39, // 36: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	40, // 37: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	41, // 38: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	13, // 39: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	42, // 40: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	43, // 41: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	44, // 42: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	45, // 43: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	46, // 44: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	15, // 45: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	18, // 46: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	18, // 47: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	18, // 48: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 49: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	21, // 50: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	16, // 51: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	17, // 52: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	24, // 53: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	25, // 54: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	26, // 55: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	28, // 56: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	29, // 57: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 58: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 59: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 60: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 61: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 62: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 63: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 64: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	3,  // 65: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
+	0,  // 66: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	47, // 67: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 68: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	48, // 69: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	14, // 70: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	49, // 71: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	50, // 72: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 73: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	51, // 74: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	52, // 75: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 76: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 77: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 78: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	23, // 79: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	20, // 80: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
+	22, // 81: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 82: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 83: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 84: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 85: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	27, // 86: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	0,  // 87: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	0,  // 88: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	58, // [58:89] is the sub-list for method output_type
+	27, // [27:58] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }

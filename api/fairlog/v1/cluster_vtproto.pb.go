@@ -611,6 +611,7 @@ func (m *RecoverNodeResponse_Tenant) CloneVT() *RecoverNodeResponse_Tenant {
 	r := new(RecoverNodeResponse_Tenant)
 	r.Name = m.Name
 	r.GroupId = m.GroupId
+	r.LogEpoch = m.LogEpoch
 	if rhs := m.EndOffset; rhs != nil {
 		tmpVal := *rhs
 		r.EndOffset = &tmpVal
@@ -631,6 +632,7 @@ func (m *RecoverNodeResponse) CloneVT() *RecoverNodeResponse {
 		return (*RecoverNodeResponse)(nil)
 	}
 	r := new(RecoverNodeResponse)
+	r.Unfinished = m.Unfinished
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*RecoverNodeResponse_Group, len(rhs))
 		for k, v := range rhs {
@@ -656,6 +658,13 @@ func (m *RecoverNodeResponse) CloneVT() *RecoverNodeResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RemainingGroups = tmpContainer
+	}
+	if rhs := m.EarlierLosses; rhs != nil {
+		tmpContainer := make([]*RecoverNodeResponse_Tenant, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierLosses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2397,6 +2406,11 @@ func (m *RecoverNodeResponse_Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EndOffset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EndOffset))
 		i--
@@ -2446,6 +2460,28 @@ func (m *RecoverNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unfinished {
+		i--
+		if m.Unfinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.EarlierLosses) > 0 {
+		for iNdEx := len(m.EarlierLosses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierLosses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.RemainingGroups) > 0 {
 		for iNdEx := len(m.RemainingGroups) - 1; iNdEx >= 0; iNdEx-- {
@@ -3590,6 +3626,9 @@ func (m *RecoverNodeResponse_Tenant) SizeVT() (n int) {
 	if m.EndOffset != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EndOffset))
 	}
+	if m.LogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3624,6 +3663,15 @@ func (m *RecoverNodeResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.EarlierLosses) > 0 {
+		for _, e := range m.EarlierLosses {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Unfinished {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7655,6 +7703,25 @@ func (m *RecoverNodeResponse_Tenant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndOffset = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7884,6 +7951,60 @@ func (m *RecoverNodeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierLosses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierLosses = append(m.EarlierLosses, &RecoverNodeResponse_Tenant{})
+			if err := m.EarlierLosses[len(m.EarlierLosses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unfinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12986,6 +13107,25 @@ func (m *RecoverNodeResponse_Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndOffset = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogEpoch", wireType)
+			}
+			m.LogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13215,6 +13355,60 @@ func (m *RecoverNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierLosses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierLosses = append(m.EarlierLosses, &RecoverNodeResponse_Tenant{})
+			if err := m.EarlierLosses[len(m.EarlierLosses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unfinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

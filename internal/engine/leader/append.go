@@ -119,7 +119,7 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 	case op.tenant.isKeyExpired(request.FirstSentTime):
 		op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_KEY_EXPIRED,
 			"first_sent_time is older than the keys that are still held, so an earlier attempt may have been stored"))
-	case found && request.FenceToken != uint64(value.CommitTime):
+	case found && value.IsFence() && request.FenceToken != uint64(value.CommitTime):
 		op.refuseConfirmed(refuseAsFenced())
 	default:
 		if op.refuseWithoutSpace() {

@@ -105,6 +105,10 @@ type Group struct {
 	// copiedLogs has the logs that an uninstalled snapshot has added data to, each with the time up
 	// to which its keys have been copied.
 	copiedLogs map[uint64]int64
+	// offeredIndex is the highest index of a snapshot that this boot has accepted.
+	offeredIndex uint64
+	// freedLogIDs are logs of the applied state whose records were freed, untrimmed, because a snapshot lacked them.
+	freedLogIDs []uint64
 }
 
 // AddGroup registers this node's replica of a group.
@@ -142,3 +146,20 @@ func (g *Group) SetCopiedLogs(logIDs []uint64) {
 		g.copiedLogs[logID] = 0
 	}
 }
+
+// HandleCaughtUp records that the replica has applied all that the current leader is known to have committed.
+// The applied state then names all that abandoned snapshots have copied.
+func (g *Group) HandleCaughtUp(appliedIndex uint64) {
+	if appliedIndex >= g.offeredIndex && !g.IsReceiving() {
+		clear(g.copiedLogs)
+		g.freedLogIDs = g.ListFreedLogs()
+	}
+}
+
+// ListFreedLogs returns the logs of the applied state that have lost records which were not trimmed.
+func (g *Group) ListFreedLogs() []uint64 {
+	return slices.DeleteFunc(slices.Clone(g.freedLogIDs), func(logID uint64) bool { return g.member.GetState().Logs[logID] == nil })
+}
+
+// SetFreedLogs replaces the result of ListFreedLogs.
+func (g *Group) SetFreedLogs(logIDs []uint64) { g.freedLogIDs = logIDs }

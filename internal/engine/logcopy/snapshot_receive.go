@@ -2,6 +2,7 @@ package logcopy
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -32,7 +33,8 @@ type incomingSnapshot struct {
 	sourceID uint64
 	bootID   uint64 // Of the source.
 	// missingBytes is the size of the records and chunks that this replica lacked when the snapshot was offered.
-	missingBytes uint64
+	missingBytes    uint64
+	hasFreedDropped bool
 
 	isStarted     bool
 	hasKeys       bool     // The keys of all logs precede the first record; see CopyLog.
@@ -48,6 +50,7 @@ func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.Stat
 		return false
 	}
 	g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: sourceID, bootID: bootID}
+	g.offeredIndex = max(g.offeredIndex, snapshot.Index)
 	g.incoming.freeTrimmed()
 	g.incoming.missingBytes = g.incoming.countMissingBytes()
 	g.service.startSnapshotCopies()
@@ -71,17 +74,32 @@ func (g *Group) listCopiedLog(logID uint64) {
 	}
 }
 
-// freeTrimmed frees the records that the snapshot no longer has, which lets a full disk recover.
+// freeTrimmed frees the records that the snapshot has trimmed or evicted, which lets a full disk recover.
 func (s *incomingSnapshot) freeTrimmed() {
 	logs := s.group.Store.Logs
 	for _, logID := range s.group.member.GetState().ListLogIDs() {
-		offset := logs.GetEndOffset(logID)
 		if log := s.state.Logs[logID]; log != nil {
-			offset = min(offset, log.GetLocalStart().Offset)
-		}
-		logs.Trim(logID, offset)
-		if log := s.state.Logs[logID]; log != nil {
+			logs.Trim(logID, min(logs.GetEndOffset(logID), log.GetLocalStart().Offset))
 			logs.SetStartBoundary(logID, log.GetLocalStart())
+		}
+	}
+}
+
+// freeDropped frees the logs that the snapshot lacks, once the disk needs their space. Until then the source of a move
+// is kept, because a recovery can need it.
+func (s *incomingSnapshot) freeDropped() {
+	g := s.group
+	if s.hasFreedDropped || g.Host.GetNodeSpaceLevel(g.NodeID) == storage.SpaceAvailable {
+		return
+	}
+	s.hasFreedDropped = true
+	for _, logID := range g.member.GetState().ListLogIDs() {
+		if s.state.Logs[logID] != nil {
+			continue
+		}
+		g.Store.Logs.Trim(logID, g.Store.Logs.GetEndOffset(logID))
+		if !slices.Contains(g.freedLogIDs, logID) {
+			g.freedLogIDs = append(g.freedLogIDs, logID)
 		}
 	}
 }
@@ -105,6 +123,9 @@ func (s *incomingSnapshot) getMemoryBytes() uint64 {
 func (s *Service) startSnapshotCopies() {
 	runningCount, memoryBytes, countsBySource := 0, uint64(0), map[uint32]int{}
 	for _, g := range s.groups {
+		if g.incoming != nil {
+			g.incoming.freeDropped()
+		}
 		if g.incoming != nil && g.incoming.isStarted {
 			runningCount, memoryBytes = runningCount+1, memoryBytes+g.incoming.getMemoryBytes()
 			countsBySource[metadata.GetNodeID(g.incoming.sourceID)]++

@@ -77,11 +77,7 @@ func (c *Cache) ApplyCommand(version, term uint64, encoded []byte) {
 		c.lastResult = fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "the metadata leader changed")
 		return
 	}
-	command := &metadatapb.Command{}
-	if err := command.UnmarshalVT(encoded); err != nil {
-		panic(fmt.Sprintf("decode committed metadata command of version %d: %v", version, err))
-	}
-	c.lastResult = c.state.Apply(version, command)
+	c.lastResult = c.state.Apply(version, DecodeCommand(version, encoded))
 	c.history = append(c.history, &peerpb.MetadataChange{
 		PreviousVersion: previousVersion, PreviousTerm: c.state.GetTerm(), Version: version, Term: term, Command: slices.Clone(encoded),
 	})
@@ -89,6 +85,21 @@ func (c *Cache) ApplyCommand(version, term uint64, encoded []byte) {
 	for c.historyBytes += len(encoded) + historyChangeBytes; c.historyBytes > maxHistoryBytes; c.history = c.history[1:] {
 		c.historyBytes -= len(c.history[0].Command) + historyChangeBytes
 	}
+}
+
+// DecodeCommand decodes the command of the entry at version, which its leader has validated.
+func DecodeCommand(version uint64, encoded []byte) *metadatapb.Command {
+	command := &metadatapb.Command{}
+	if err := command.UnmarshalVT(encoded); err != nil {
+		panic(fmt.Sprintf("decode committed metadata command of version %d: %v", version, err))
+	}
+	return command
+}
+
+// ReplaceMetadata installs cluster, which has a higher version. Other nodes then fetch it whole.
+func (c *Cache) ReplaceMetadata(cluster *metadatapb.Cluster) {
+	c.state.Restore(cluster)
+	c.history, c.historyBytes = nil, 0
 }
 
 // FetchIfNewer fetches the metadata from a node that has version, unless this node has that version too.
@@ -118,8 +129,7 @@ func (c *Cache) fetchMetadata(nodeID uint32) {
 		}
 		cluster := &metadatapb.Cluster{}
 		if cluster.UnmarshalVT(response.Data) == nil && c.isSupersededBy(cluster) {
-			c.state.Restore(cluster)
-			c.history, c.historyBytes = nil, 0
+			c.ReplaceMetadata(cluster)
 		}
 		for _, change := range response.Changes {
 			if c.isContinuedBy(change) {

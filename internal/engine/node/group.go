@@ -123,6 +123,9 @@ func (g *group) tick(now time.Duration) {
 	g.replica.Compact(n.store.WAL.GetFirstPosition())
 	g.observeRole()
 	g.hasCaughtUp = g.hasCaughtUp || g.replica.HasAppliedCurrentTerm() && g.replica.GetAppliedIndex() >= g.leaderCommit
+	if g.replica.HasAppliedCurrentTerm() && (g.replica.IsLeader() || g.leaderCommit != 0 && g.replica.GetAppliedIndex() >= g.leaderCommit) {
+		g.copies.HandleCaughtUp(g.replica.GetAppliedIndex())
+	}
 	n.ExpireDeferred(g.id, now)
 	g.state.TrackElapsed(now)
 	if n.isTickDue(ticksPerSecond, g.id) {

@@ -69,6 +69,9 @@ func (n *Node) CaptureState() storage.Capture {
 		capture.RetainPosition = g.state.LimitToStaged(min(capture.RetainPosition, replayPosition))
 		capture.RetainPosition = min(capture.RetainPosition, g.copies.GetPinnedPosition())
 	}
+	for _, g := range n.groups { // Earlier releases neither write nor read these lists.
+		state = codec.AppendList(state, g.copies.ListFreedLogs())
+	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -173,6 +176,11 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 		}
 		g.copies.SetCopiedLogs(reader.ReadList())
 		g.restoreHorizons()
+	}
+	if reader.Len() > 0 {
+		for _, g := range n.groups {
+			g.copies.SetFreedLogs(reader.ReadList())
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)

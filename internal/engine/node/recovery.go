@@ -10,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
 const (
@@ -21,7 +20,11 @@ const (
 
 // RecoverGroups implements nodeapi.Engine.
 func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
-	failure := n.metadata.CheckRecovery(request)
+	state := n.metadata
+	if request.Groups[0].Id == metadata.GroupID {
+		state = n.SalvageMetadata()
+	}
+	failure := state.CheckRecovery(request)
 	for _, lost := range request.LostNodes {
 		if p := n.getPeer(lost.Id); p.IsHeard(n.loop.Now(), minLostSilence) && p.Status.DiskId == lost.DiskId {
 			failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
@@ -43,11 +46,24 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 	case request.Groups[0].Id != metadata.GroupID:
 		n.ProposeMetadata(command, done)
 	default: // Nothing can commit the command. Its version makes every other node fetch it, the lost members too.
-		start := recovery.SkipLostHistory(n.getMetadataPosition(), n.random)
-		n.metadataCache.ApplyCommand(start.Index, start.Term, codec.MustMarshal(command))
+		start := recovery.SkipLostHistory(replica.Position{Term: state.GetTerm(), Index: state.GetVersion()}, n.random)
+		n.metadataCache.ReplaceMetadata(recovery.RecoverMetadata(state, n.metadata.GetVersion(), command.CloneVT(), start))
 		n.clearance.HandleRecovery()
 		n.store.RequestCheckpoint(func() { done(nil) })
 	}
+}
+
+// SalvageMetadata implements nodeapi.Engine.
+func (n *Node) SalvageMetadata() *metadata.State {
+	var maxLogID uint64
+	for _, g := range n.groups {
+		maxLogID = slices.Max(append(g.state.ListLogIDs(), maxLogID))
+	}
+	var r *replica.Replica
+	if g := n.groupsByID[metadata.GroupID]; g != nil {
+		r = g.replica
+	}
+	return recovery.SalvageMetadata(n.metadata, r, maxLogID)
 }
 
 func (n *Node) getMetadataPosition() replica.Position {
@@ -80,18 +96,23 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		n.membership.requiredVersion = metadataVersion
 		n.clearance.DissolveReplica(g.id)
 		g.replica.Dissolve()
-		if g.copies.AbandonSnapshot(); !g.hasSnapshotData() {
+		if g.copies.AbandonSnapshot(); g.replica.EndsInCurrentTerm() || !g.hasSnapshotData() {
 			g.state.KeepsLogs = true
 			g.replica.ApplyWholeLog()
 			g.state.KeepsLogs = false
 		}
+		for _, logID := range g.copies.ListFreedLogs() {
+			delete(g.state.Logs, logID)
+			n.indexes.DropLog(logID)
+		}
+		g.copies.SetFreedLogs(nil)
 		n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
 	}
 	g.recoveredReplicaID = replicaID
 }
 
 // hasSnapshotData reports whether an uninstalled snapshot has taken a log beyond the applied state. What it has
-// stored is committed, and unapplied entries can contradict it.
+// stored is committed, and unapplied entries can contradict it, unless they are from its sender or a later leader.
 func (g *group) hasSnapshotData() bool {
 	return len(g.copies.ListCopiedLogs()) > 0 || slices.ContainsFunc(g.state.ListLogIDs(), func(logID uint64) bool {
 		logs, log := g.node.store.Logs, g.state.Logs[logID]

@@ -11,6 +11,8 @@ const (
 	// maxCurrentLag is the age of its oldest unacknowledged entry at which a follower is reported as lagging.
 	// It is below the 1 s for which admission remembers an entry.
 	maxCurrentLag = 750 * time.Millisecond
+	// maxUnsharedStatusAge replaces maxStatusAge for a peer that shares no group, and so sends one status per second.
+	maxUnsharedStatusAge = time.Second + maxStatusAge
 )
 
 func convertToMilliseconds(duration time.Duration) float64 {
@@ -51,7 +53,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 		}
 	}
 	for _, p := range n.peers.ListPeers() {
-		if p.SharesGroup && p != n.self && p.IsHeard(n.loop.Now(), maxStatusAge) {
+		if p != n.self && (p.IsHeard(n.loop.Now(), maxStatusAge) || !p.SharesGroup && p.IsHeard(n.loop.Now(), maxUnsharedStatusAge)) {
 			report.RunningPeerIds = append(report.RunningPeerIds, p.ID)
 		}
 		if outstandingBytes, isFed := outstandingByNode[p.ID]; isFed {

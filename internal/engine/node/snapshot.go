@@ -23,6 +23,7 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 	case snapshot.Index <= g.replica.GetAppliedIndex():
 		g.replica.StepSnapshot(message.From, message.Term, snapshot)
 		g.observeRole()
+	case message.Term > g.replica.GetTerm(): // A recovery judges copied data by the replica's term. The leader repeats its offer.
 	case !g.replica.IsLeader():
 		bootID := g.node.marks.GetAdmittedBootID(metadata.GetNodeID(message.From))
 		if g.copies.OfferSnapshot(snapshot, state, message.From, bootID) {

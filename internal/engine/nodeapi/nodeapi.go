@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
@@ -65,6 +66,8 @@ type Engine interface {
 	GetLeader(groupID uint32) uint32
 	// TransferLeader hands a group that this node leads to nodeID, or to its best follower if nodeID is 0.
 	TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure))
+	// SalvageMetadata returns the metadata that a recovery of the metadata group on this node starts from. It changes nothing.
+	SalvageMetadata() *metadata.State
 	// RecoverGroups starts a recovery on this node. On success this node's metadata includes it.
 	RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known

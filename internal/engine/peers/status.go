@@ -2,6 +2,7 @@ package peers
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -13,6 +14,8 @@ import (
 const (
 	// ContactTimeout is how long a node counts as a contact after its last status.
 	ContactTimeout = 3 * time.Second
+	// groupSilenceTimeout is several times the interval of the statuses between nodes that share a group.
+	groupSilenceTimeout = 250 * time.Millisecond
 	// broadcastTimeout is the silence of a metadata node after which its next status is overdue.
 	broadcastTimeout = 1200 * time.Millisecond
 )
@@ -92,12 +95,14 @@ func (s *Set) broadcastStatus(now time.Duration) {
 }
 
 // contactMetadataGroup sends a status to each metadata node that is silent or has not witnessed this node's mark.
+// While a peer that shares a group is silent, it sends one to all, so that a recovery on that peer finds this node running.
 func (s *Set) contactMetadataGroup(now time.Duration) {
 	isAnyHeard, ownMark := false, s.config.Marks.GetOwnMark().Encode(nil)
+	hasSilentPeer := slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.SharesGroup && !p.IsHeard(now, groupSilenceTimeout) })
 	for _, replicaID := range s.config.Metadata.GetGroup(metadata.GroupID).GetDesiredReplicas() {
 		p := s.GetPeer(metadata.GetNodeID(replicaID))
 		isSilent := !p.IsHeard(now, broadcastTimeout)
-		if !p.isSelf && !p.SharesGroup && (isSilent || !bytes.Equal(p.Status.WitnessedMark, ownMark)) {
+		if !p.isSelf && !p.SharesGroup && (isSilent || hasSilentPeer || !bytes.Equal(p.Status.WitnessedMark, ownMark)) {
 			s.SendStatus(p, isSilent)
 		}
 		isAnyHeard = isAnyHeard || !p.isSelf && p.IsHeard(now, ContactTimeout)

@@ -186,6 +186,21 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 	return plan, cmp.Or(s.checkSilence(lostNodeIDs), checkRemainingGroups(plan, lostNodeIDs))
 }
 
+// PlanFromMetadata returns the plan for nodeID, and the metadata that it applies to. That is state or, if the plan
+// rebuilds the metadata group, the result of salvageMetadata.
+func (s *Survey) PlanFromMetadata(
+	nodeID uint32, state *metadata.State, salvageMetadata func() (*metadata.State, *fairlogv1.Failure),
+) (*Plan, *metadata.State, *fairlogv1.Failure) {
+	plan, failure := s.PlanRecovery(nodeID)
+	if failure != nil || !plan.RebuildsGroup(metadata.GroupID) {
+		return plan, state, failure
+	}
+	if state, failure = salvageMetadata(); failure == nil {
+		plan, failure = NewSurvey(state.GetNodes(), state.GetGroups(), s.reports).PlanRecovery(nodeID)
+	}
+	return plan, state, failure
+}
+
 // checkSilence refuses to give up a node without a report while any other node still hears it. It could go on serving.
 func (s *Survey) checkSilence(lostNodeIDs []uint32) *fairlogv1.Failure {
 	for _, id := range slices.Sorted(maps.Keys(s.reports)) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -8,7 +9,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
-func (p *Plan) rebuildsGroup(groupID uint32) bool {
+// RebuildsGroup reports whether the command has groupID.
+func (p *Plan) RebuildsGroup(groupID uint32) bool {
 	return slices.ContainsFunc(p.Command.Groups, func(group *metadatapb.RecoverGroups_LostGroup) bool { return group.Id == groupID })
 }
 
@@ -27,14 +29,38 @@ func (p *Plan) ListAffectedTenants(state *metadata.State, firstEpochID uint64) (
 	for _, group := range state.GetGroups() {
 		for _, tenant := range state.ListGroupTenants(group.Id) {
 			described := &fairlogv1.RecoverNodeResponse_Tenant{Name: tenant.Name, GroupId: group.Id}
-			if metadata.GetLogEpoch(tenant) >= firstEpochID {
-				described.EndOffset = new(tenant.Epochs[len(tenant.Epochs)-1].StartOffset)
+			for _, epoch := range listRecoveryEpochs(tenant) {
+				if epoch.Id >= firstEpochID && (described.EndOffset == nil || epoch.StartOffset <= *described.EndOffset) {
+					described.EndOffset, described.LogEpoch = new(epoch.StartOffset), epoch.Id
+				}
 			}
-			mayHaveMoved := p.rebuildsGroup(metadata.GroupID) && (tenant.TargetGroupId != 0 || tenant.SurvivingVersion != 0)
-			if described.EndOffset != nil || mayHaveMoved || p.rebuildsGroup(group.Id) {
+			mayHaveMoved := p.RebuildsGroup(metadata.GroupID) && (tenant.TargetGroupId != 0 || tenant.SurvivingVersion != 0)
+			if described.EndOffset != nil || mayHaveMoved || p.RebuildsGroup(group.Id) {
 				tenants = append(tenants, described)
 			}
 		}
 	}
 	return tenants
+}
+
+// ListEarlierLosses returns the epochs that recoveries have started in the present tenants, oldest first.
+func ListEarlierLosses(state *metadata.State) (losses []*fairlogv1.RecoverNodeResponse_Tenant) {
+	for _, tenant := range state.Snapshot().Tenants {
+		for _, epoch := range listRecoveryEpochs(tenant) {
+			losses = append(losses, &fairlogv1.RecoverNodeResponse_Tenant{
+				Name: tenant.Name, GroupId: tenant.GroupId, EndOffset: new(epoch.StartOffset), LogEpoch: epoch.Id,
+			})
+		}
+	}
+	slices.SortStableFunc(losses, func(a, b *fairlogv1.RecoverNodeResponse_Tenant) int { return cmp.Compare(a.LogEpoch, b.LogEpoch) })
+	return losses
+}
+
+// listRecoveryEpochs omits the epoch of a restore, and those that the restore has copied from another cluster.
+func listRecoveryEpochs(tenant *metadatapb.Tenant) []*metadatapb.LogEpoch {
+	if metadata.IsRestoring(tenant) {
+		return nil
+	}
+	index := slices.IndexFunc(tenant.Epochs, func(epoch *metadatapb.LogEpoch) bool { return epoch.Id == tenant.Origin.GetLogEpoch() })
+	return tenant.Epochs[index+1:]
 }

@@ -152,11 +152,11 @@ func (l *logSalvage) adoptTrim() {
 		l.log.Archive = new(*l.log.Archive)
 		l.log.Archive.Uploaded = l.log.Archive.Chained
 	}
-	l.fenceLaterKeys(nil)
+	l.discardLaterKeys(nil)
 }
 
-// fenceLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.
-func (l *logSalvage) fenceLaterKeys(cursor []byte) {
+// discardLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.
+func (l *logSalvage) discardLaterKeys(cursor []byte) {
 	sinceTime := l.State.Logs[l.id].LastTime + 1
 	if l.log.Phase == groupstate.Importing { // A move fills a log out of time order.
 		sinceTime = 0
@@ -164,14 +164,14 @@ func (l *logSalvage) fenceLaterKeys(cursor []byte) {
 	l.Indexes.Keys.Export(l.id, sinceTime, cursor, readBytes, func(page, nextCursor []byte, err error) {
 		if err == nil && len(page) > 0 {
 			var lastTime int64
-			lastTime, err = l.Indexes.Keys.FenceKeysFrom(l.id, page, l.log.EndOffset)
+			lastTime, err = l.Indexes.Keys.DiscardKeysFrom(l.id, page, l.log.EndOffset)
 			l.State.AdvanceTime(&l.log, lastTime)
 		}
 		switch {
 		case err != nil:
 			l.done(err)
 		case len(nextCursor) > 0:
-			l.fenceLaterKeys(nextCursor)
+			l.discardLaterKeys(nextCursor)
 		default:
 			l.log.Phase = groupstate.Active
 			l.log.RecordFence(l.log.LastTime)

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// recoveryWaitTimeout is how long RecoverNode waits for the end offsets. The recovery goes on after that.
-	recoveryWaitTimeout  = 3 * time.Second
-	recoveryPollInterval = 20 * time.Millisecond
+	// defaultRecoveryWaitTimeout is how long a RecoverNode without a deadline waits for the end offsets. The recovery
+	// goes on after that.
+	defaultRecoveryWaitTimeout = 20 * time.Second
+	recoveryPollInterval       = 20 * time.Millisecond
 )
 
 // RecoverNode runs on the node that the request names, so it needs no quorum.
@@ -58,28 +59,53 @@ func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fair
 	if failure != nil {
 		return nil, failure
 	}
-	plan, failure := view.newSurvey().PlanRecovery(s.options.NodeID)
+	plan, planned, failure := view.newSurvey().PlanFromMetadata(s.options.NodeID, s.metadata, func() (*metadata.State, *fairlogv1.Failure) {
+		return callEngine(ctx, s, func(done func(*metadata.State, *fairlogv1.Failure)) { done(s.engine.SalvageMetadata(), nil) })
+	})
 	if failure != nil {
 		return nil, failure
 	}
-	firstEpochID := s.metadata.GetNextID()
-	if !acceptsDataLoss || len(plan.Command.Groups) == 0 {
-		return s.describeRecovery(plan, firstEpochID), nil
+	firstEpochID := planned.GetNextID()
+	if len(plan.Command.Groups) == 0 {
+		isFinished := s.waitForRecovery(ctx, plan, acceptsDataLoss)
+		response := describeRecovery(plan, planned, planned.GetNextID())
+		response.EarlierLosses, response.Unfinished = recovery.ListEarlierLosses(planned), !isFinished
+		return response, nil
 	}
-	s.writeAuditStart(ctx, describeRecoveryAudit(s.options.NodeID, s.describeRecovery(plan, firstEpochID)))
+	preview := describeRecovery(plan, planned, firstEpochID)
+	if !acceptsDataLoss {
+		return preview, nil
+	}
+	s.writeAuditStart(ctx, describeRecoveryAudit(s.options.NodeID, preview))
 	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
 	if failure != nil {
 		return nil, failure
 	}
-	deadline := time.Now().Add(recoveryWaitTimeout)
-	for !plan.IsFinished(s.metadata) && time.Now().Before(deadline) {
-		time.Sleep(recoveryPollInterval)
-	}
-	return s.describeRecovery(plan, firstEpochID), nil
+	isFinished := s.waitForRecovery(ctx, plan, true)
+	response := describeRecovery(plan, s.metadata, firstEpochID)
+	response.Unfinished = !isFinished
+	return response, nil
 }
 
-func (s *Server) describeRecovery(plan *recovery.Plan, firstEpochID uint64) *fairlogv1.RecoverNodeResponse {
-	response := &fairlogv1.RecoverNodeResponse{Tenants: plan.ListAffectedTenants(s.metadata, firstEpochID)}
+// waitForRecovery reports whether plan is finished. With mayWait it waits for most of the time that the call has left.
+func (s *Server) waitForRecovery(ctx context.Context, plan *recovery.Plan, mayWait bool) bool {
+	timeout := defaultRecoveryWaitTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline) / 10 * 9
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for !plan.IsFinished(s.metadata) {
+		if !mayWait || ctx.Err() != nil {
+			return false
+		}
+		time.Sleep(recoveryPollInterval)
+	}
+	return true
+}
+
+func describeRecovery(plan *recovery.Plan, state *metadata.State, firstEpochID uint64) *fairlogv1.RecoverNodeResponse {
+	response := &fairlogv1.RecoverNodeResponse{Tenants: plan.ListAffectedTenants(state, firstEpochID)}
 	for _, lost := range plan.Command.LostNodes {
 		response.LostNodeIds = append(response.LostNodeIds, lost.Id)
 	}
@@ -104,6 +130,9 @@ func (v *clusterView) findQuorumProblems() (problems problemList) {
 	groupIDsByCause := map[string][]uint32{}
 	for _, lost := range survey.ListLostGroups() {
 		cause := describeQuorumLoss(lost, survey.FindFallbackNode())
+		if index := slices.IndexFunc(lost.DownNodeIDs, v.isHeardByPeers); index >= 0 {
+			cause = fmt.Sprintf("node %d is running, but cannot be reached. Repair the network", lost.DownNodeIDs[index])
+		}
 		groupIDsByCause[cause] = append(groupIDsByCause[cause], lost.ID)
 	}
 	for _, cause := range slices.Sorted(maps.Keys(groupIDsByCause)) {
@@ -120,7 +149,7 @@ func (v *clusterView) findQuorumProblems() (problems problemList) {
 		}
 	}
 	if len(soleVoterGroupIDs) > 0 {
-		problems.add("single_voter", severityCritical, "Writes commit on one disk only in %s, until every other replica is refilled. "+
+		problems.add("single_voter", severityCritical, "Writes commit on one disk only in %s, until another replica is refilled. "+
 			"Start the lost nodes on empty directories, or remove them.", formatGroups(soleVoterGroupIDs))
 	}
 	return problems

@@ -283,3 +283,5 @@ func (e *mockEngine) RecoverGroups(_ *metadatapb.RecoverGroups, done func(*fairl
 }
 
 func (e *mockEngine) PrepareAppend(*nodeapi.Append) {}
+
+func (e *mockEngine) SalvageMetadata() *metadata.State { return e.metadata }

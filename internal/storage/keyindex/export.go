@@ -129,12 +129,12 @@ func visitPage(page []byte, visit func(*entry, *bounds)) error {
 	return nil
 }
 
-// FenceKeysFrom replaces each key of a page from Export whose append starts at or above offset by a fence.
+// DiscardKeysFrom marks each key of a page from Export whose append starts at or above offset as absent.
 // It returns a commit time that no key of the page exceeds.
-func (x *Index) FenceKeysFrom(logID uint64, page []byte, offset uint64) (lastTime int64, err error) {
+func (x *Index) DiscardKeysFrom(logID uint64, page []byte, offset uint64) (lastTime int64, err error) {
 	err = visitPage(page, func(current *entry, pageBounds *bounds) {
 		if value := &current.value; value.RecordCount > 0 && value.FirstOffset >= offset {
-			*value = Value{CommitTime: value.CommitTime + 1}
+			*value = Value{CommitTime: value.CommitTime + 1, Digest: discardedDigest}
 			x.putEntry(logID, current.hash, *value, pageBounds.prefixes)
 		}
 		lastTime = max(lastTime, current.value.CommitTime)

@@ -28,6 +28,12 @@ type Value struct {
 	RecordCount uint32 // 0 marks a fence, whose token is CommitTime.
 }
 
+// discardedDigest, with RecordCount 0, marks a key whose append a recovery has lost. Such a key counts as absent.
+const discardedDigest = 1
+
+// IsFence reports whether an append of the key needs CommitTime as its fence token.
+func (v Value) IsFence() bool { return v.RecordCount == 0 && v.Digest != discardedDigest }
+
 // Hasher derives keys with SipHash-2-4-128. It is safe for concurrent use.
 type Hasher struct{ secret [2]uint64 }
 

@@ -21,10 +21,10 @@ import (
 
 var recoverySeedCount = flag.Uint64("recovery-seeds", 24, "number of seeds of TestRecoveryUnderLoad")
 
-func (s *simulation) surveyCluster() *recovery.Survey {
+func (s *simulation) surveyCluster(unreachable ...*machine) *recovery.Survey {
 	reports := map[uint32]*fairlogv1.NodeReport{}
 	for _, m := range s.listMachines() {
-		if m.process.isServing() {
+		if m.process.isServing() && !slices.Contains(unreachable, m) {
 			reports[m.id] = m.process.engine.GetReport()
 		}
 	}
@@ -35,7 +35,9 @@ func (s *simulation) surveyCluster() *recovery.Survey {
 func (s *simulation) recoverLostGroups() {
 	s.waitUntil(checkProgress, progressTimeout, func() string {
 		for _, m := range s.listMachines() {
-			plan, failure := s.surveyCluster().PlanRecovery(m.id)
+			plan, _, failure := s.surveyCluster().PlanFromMetadata(m.id, s.metadata, func() (*metadata.State, *fairlogv1.Failure) {
+				return m.process.engine.SalvageMetadata(), nil
+			})
 			if failure != nil || len(plan.Command.Groups) == 0 {
 				continue
 			}
@@ -260,7 +262,7 @@ func TestRecoveryFromAPartialCopyKeepsTheKeysOfTrimmedAppends(t *testing.T) {
 }
 
 // A snapshot's keys come from the source's newest checkpoint, so they can be ahead of its records.
-func TestRecoveryFencesKeysOfLostAppends(t *testing.T) {
+func TestRecoveryDiscardsKeysOfLostAppends(t *testing.T) {
 	sizes := makeScriptSettings()
 	sizes.storage.CheckpointInterval = 50 * time.Millisecond
 	runScriptWith(t, sizes, func(s *script) {
@@ -279,7 +281,7 @@ func TestRecoveryFencesKeysOfLostAppends(t *testing.T) {
 		s.advance(2 * time.Second)
 		s.recoverLostGroups()
 		s.appendRecords(1)
-		s.store(lost)
+		s.submitTo(s.waitForLeader(), lost).expectSuccess() // Without a fence token.
 	})
 }
 

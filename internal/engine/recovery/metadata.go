@@ -1,0 +1,69 @@
+package recovery
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/metasync"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// unconfirmedIDSkip exceeds the IDs that a lost history can have allocated, also with a recovery of its own.
+const unconfirmedIDSkip = 1 << 26
+
+// SalvageMetadata returns a copy of committed with the commands of the unapplied entries of r, which is the survivor's
+// replica of the metadata group, or nil. The lost members may have committed any of them. maxLogID is the highest ID of
+// the survivor's logs.
+func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uint64) *metadata.State {
+	salvaged := copyMetadata(committed)
+	if r == nil {
+		return salvaged
+	}
+	// Only a leader has entries that no majority has. A later leader can have given their IDs to other tenants,
+	// so they keep an ID only if a log shows that it was in use.
+	mayReuseIDs := r.MayHaveLedLastTerm()
+	indexes := &groupstate.Indexes{ApplyMetadata: func(index, term uint64, encoded []byte) {
+		if mayReuseIDs && salvaged.GetNextID() > maxLogID {
+			cluster := salvaged.Snapshot()
+			cluster.NextId, mayReuseIDs = cluster.NextId+unconfirmedIDSkip, false
+			salvaged.Restore(cluster)
+		}
+		_ = salvaged.Apply(index, metasync.DecodeCommand(index, encoded))
+		salvaged.SetTerm(term)
+	}}
+	state := groupstate.New()
+	r.VisitEntriesAfter(replica.Position{Term: committed.GetTerm(), Index: committed.GetVersion()}, func(index uint64, entry replica.Entry) {
+		state.Apply(indexes, index, entry.Term, entry.Data, nil, wal.Location{Length: uint32(len(entry.Data))})
+	})
+	isMember := slices.Contains(salvaged.GetGroup(metadata.GroupID).GetMemberReplicas(), r.GetID())
+	if !isMember || metadata.IsReplicaLost(salvaged.GetNode(metadata.GetNodeID(r.GetID())), r.GetID()) {
+		return copyMetadata(committed) // Otherwise no replica could rebuild the group.
+	}
+	return salvaged
+}
+
+func copyMetadata(state *metadata.State) *metadata.State {
+	copied := metadata.NewState()
+	copied.Restore(state.Snapshot())
+	return copied
+}
+
+// RecoverMetadata applies command at start to salvaged, and returns the result. The lost history can differ from
+// salvaged at any version above committedVersion.
+func RecoverMetadata(salvaged *metadata.State, committedVersion uint64, command *metadatapb.Command, start replica.Position) *metadatapb.Cluster {
+	_ = salvaged.Apply(start.Index, command)
+	salvaged.SetTerm(start.Term)
+	cluster := salvaged.Snapshot()
+	for index, tenant := range cluster.Tenants {
+		if tenant.SurvivingVersion > committedVersion {
+			cluster.Tenants[index] = proto.CloneOf(tenant)
+			cluster.Tenants[index].SurvivingVersion = committedVersion
+		}
+	}
+	return cluster
+}

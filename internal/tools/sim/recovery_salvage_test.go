@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+func (s *script) moveMetadataLeader(successor *machine) {
+	s.waitFor("the transfer of the metadata group", func() bool {
+		leader := s.findLeader(metadata.GroupID)
+		if leader != nil && leader != successor {
+			s.transferLeader(leader, metadata.GroupID, successor.id)
+		}
+		return leader == successor
+	})
+}
+
+func (s *script) expectEpochStart(expected uint64) {
+	actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+	s.assertTrue(actual == expected, "the first epoch ends at offset %d, expected %d", actual, expected)
+}
+
+// After its restart, c does not know that the last entry of the metadata group is committed.
+func TestRecoveryKeepsATenantFromTheUnappliedMetadataLog(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isLeader=%t", isLeader), func(t *testing.T) {
+			sizes := makeScriptSettings()
+			sizes.storage.CheckpointInterval = time.Minute
+			runScriptWith(t, sizes, func(s *script) {
+				s.moveMetadataLeader(map[bool]*machine{false: s.a, true: s.c}[isLeader])
+				s.advance(3 * time.Second)
+				s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
+				s.appendRecords(3)
+				s.advance(5 * time.Millisecond)
+				s.a.stopForGood()
+				s.b.stopForGood()
+				s.c.stopNode(false)
+				s.c.restartNode()
+				s.advance(2 * time.Second)
+				s.assertTrue(s.c.process.metadata.GetTenant(s.tenant.id) == nil, "node C has applied the creation")
+				s.recoverLostGroups()
+				s.assertTrue(s.c.process.metadata.GetTenant(s.tenant.id) != nil, "the recovery has dropped the tenant")
+				s.appendRecords(1)
+				s.expectReadable(0, 4)
+			})
+		})
+	}
+}
+
+// With the other tenant's ID, it would get that tenant's archive.
+func TestRecoveryGivesAnUncommittedTenantNoIDOfTheLostHistory(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.moveMetadataLeader(s.c)
+		create := func(m *machine, name string) {
+			creation := &fairlogv1.CreateTenantsRequest{Tenants: []*fairlogv1.CreateTenantRequest{{Name: name}}}
+			command := &metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: creation}}
+			m.process.Post(func() { m.process.engine.ProposeMetadata(command, func(*fairlogv1.Failure) {}) })
+		}
+		s.advance(time.Second)
+		s.c.setIsolated(true)
+		create(s.c, "uncommitted")
+		s.advance(3 * time.Second)
+		create(s.a, "committed")
+		s.advance(time.Second)
+		lostID := s.a.process.metadata.GetTenantByName("committed").GetId()
+		actual := s.c.process.engine.SalvageMetadata().GetTenantByName("uncommitted").GetId()
+		s.assertTrue(lostID != 0 && actual > lostID, "tenant ID = %d, expected more than %d", actual, lostID)
+	})
+}
+
+// abandonSnapshot makes c start to copy a snapshot from a, and then catch up by the entries of b.
+func (s *script) abandonSnapshot() {
+	s.c.setIsolated(true)
+	s.moveLeader(s.b)
+	s.appendRecords(3)
+	s.advance(3 * time.Second)
+	s.a.stopNode(false) // It replays no entry below its checkpoint.
+	s.a.restartNode()
+	s.moveLeader(s.a)
+	s.getLink(s.c.id, s.a.id).extraDelay = 200 * time.Millisecond
+	s.c.setIsolated(false)
+	s.waitFor("the copy", func() bool { return s.counts["log: copying a snapshot"] > 0 })
+	s.moveLeader(s.b)
+	s.waitFor("the catch-up", func() bool { return s.c.getReplicaReport().AppliedIndex == s.b.getReplicaReport().AppliedIndex })
+	s.assertTrue(s.counts["log: copied a snapshot"] == 0, "node C has installed a snapshot")
+	s.getLink(s.c.id, s.a.id).extraDelay = 0
+}
+
+func TestRecoveryAfterAnAbandonedSnapshotKeepsUnappliedEntries(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.abandonSnapshot()
+		s.a.stopForGood()
+		s.appendRecords(1)
+		s.b.stopForGood()
+		acknowledgedOffset := s.tenant.endOffset
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.appendRecords(1)
+		s.assertTrue(s.tenant.endOffset == acknowledgedOffset+1, "the log ends at offset %d, expected %d", s.tenant.endOffset, acknowledgedOffset+1)
+	})
+}
+
+func TestErasureIsConfirmedAfterAnAbandonedSnapshot(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.abandonSnapshot()
+		s.deleteTenant(s.tenant, nil)
+		s.waitFor("the deletion", func() bool { return len(s.metadata.ListUnerased(s.c.id)) > 0 })
+		s.advance(time.Minute)
+		s.assertTrue(len(s.metadata.ListUnerased(s.c.id)) == 0, "node C has not confirmed the erasure")
+	})
+}
+
+// c leads the source with one append in flight, misses the move, and is offered a snapshot without the log.
+func TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks(t *testing.T) {
+	for _, isSpaceLow := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isSpaceLow=%t", isSpaceLow), func(t *testing.T) {
+			runTwoGroupScript(t, func(s *script) {
+				other := s.addTenant(&fairlogv1.CreateTenantRequest{})
+				s.moveLeader(s.c)
+				s.waitForRest()
+				keptOffset := s.tenant.endOffset
+				s.c.setIsolated(true)
+				s.submitTo(s.c, s.newPayment())
+				s.waitForLeader(s.c)
+				for range 8 {
+					s.store(s.newWrite(other, 20, 60000))
+				}
+				s.advance(3 * time.Second)
+				s.waitFor("the end of the move", func() bool {
+					s.moveTenant(s.tenant, scriptGroupID+1)
+					s.advance(100 * time.Millisecond)
+					return s.metadata.GetTenant(s.tenant.id).GroupId != scriptGroupID
+				})
+				s.advance(45 * time.Second)
+				for isSpaceLow && s.c.process.store.GetSpace().Level == storage.SpaceAvailable {
+					s.c.disk.setFreeBytes(3 << 20)
+					s.advance(100 * time.Millisecond)
+				}
+				s.dropPeerRequests(s.c)
+				s.c.setIsolated(false)
+				s.waitFor("the offer", func() bool { return s.counts["log: copying a snapshot"] > 0 })
+				s.advance(2 * time.Second)
+				s.a.stopForGood()
+				s.b.stopForGood()
+				s.c.disk.setFreeBytes(diskBytes)
+				s.c.stopNode(false)
+				s.c.restartNode()
+				s.healNetwork()
+				s.advance(2 * time.Second)
+				s.metadata = s.c.process.metadata
+				if isSpaceLow {
+					keptOffset = 0
+					s.discardAppendsFrom(s.tenant, 0)
+				}
+				s.recoverLostGroups()
+				s.appendRecords(1)
+				s.expectEpochStart(keptOffset)
+				s.readFrom(s.c, nodeapi.ReadRequest{MaxBytes: 1}).expectSuccess()
+			})
+		})
+	}
+}
+
+func TestRecoveryGivesUpNoNodeThatAnotherCellHears(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		s.healNetwork()
+		members := s.listMemberMachines(sourceGroupID)
+		for _, m := range members[1:] {
+			s.getLink(m.id, members[0].id).isCut, s.getLink(members[0].id, m.id).isCut = true, true
+		}
+		s.advance(5 * time.Second)
+		plan, failure := s.surveyCluster(members[1:]...).PlanRecovery(members[0].id)
+		s.assertTrue(strings.Contains(failure.GetMessage(), "still hears it"), "plan = %+v, failure = %v, expected a refusal", plan, failure)
+	})
+}
