@@ -95,9 +95,11 @@ func (g *group) describeReplica() *fairlogv1.ReplicaReport {
 		}
 	}
 	if report.LeaderNodeId == 0 {
-		last, configuration := r.GetLastPosition(), r.GetConfiguration()
+		last := r.GetLastPosition()
 		report.RolledBack = g.node.clearance.IsRolledBack(g.id)
 		report.LastTerm, report.LastIndex = last.Term, last.Index
+	}
+	if configuration := r.GetConfiguration(); report.LeaderNodeId == 0 || r.IsLeader() && len(configuration.OutgoingVoters) > 0 {
 		report.Voters, report.OutgoingVoters = configuration.Voters, configuration.OutgoingVoters
 	}
 	return report
