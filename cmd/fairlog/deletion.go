@@ -108,6 +108,9 @@ func (g deletionGuard) confirmTrim(connection *client.Client, name string, offse
 	if tenant.Hold {
 		return 0, fmt.Errorf("tenant %q has a hold, so its records cannot be deleted", name)
 	}
+	if tenant.Restoring && offset == allRecordsOffset { // It answers no count.
+		return tenant.TenantId, g.confirmEffect(fmt.Sprintf("this permanently deletes the unfinished restore of tenant %s", name), name)
+	}
 	return tenant.TenantId, g.confirmDeletion(connection, &fairlogv1.CheckDeletionRequest{Name: name, TenantId: tenant.TenantId, TrimOffset: offset})
 }
 

@@ -270,3 +270,8 @@ func TestNodesLeaveABucketOnceOneUsesACopyOfIt(t *testing.T) {
 	c.waitForEviction("payments")
 	c.checkStdout("read payments", string(record)+"\n")
 }
+
+func TestUnfinishedRestoreIsDeletedWithoutACount(t *testing.T) {
+	c, _ := startRestoreOfOneTenant(t)
+	c.checkCommand("tenant delete payments --yes", "", 0, "deletes the unfinished restore")
+}

@@ -25,7 +25,7 @@ const (
 // ArchiveReport describes the archiving of the groups that a node leads.
 type ArchiveReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An upper bound of the age of the oldest change that the bucket lacks.
+	// An upper bound of the age of the oldest change that the bucket lacks. It also covers the node's groups without a leader.
 	LagSeconds float64 `protobuf:"fixed64,1,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// Stored appends that the bucket lacks.
 	UnarchivedBytes uint64 `protobuf:"varint,2,opt,name=unarchived_bytes,json=unarchivedBytes,proto3" json:"unarchived_bytes,omitempty"`

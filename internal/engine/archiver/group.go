@@ -174,7 +174,7 @@ func (t *tracker) getPendingAge(kind objectKind, elapsed int64) time.Duration {
 	progress := kind.getProgress(t.log)
 	coveredTime := progress.KeyTime
 	if progress.End.Offset < t.log.EndOffset {
-		coveredTime = progress.End.PreviousCommitTime
+		coveredTime = min(coveredTime, progress.End.PreviousCommitTime)
 	}
 	return time.Duration(elapsed - max(t.coveredAt[kind], t.log.Timeline.FindElapsed(max(coveredTime, t.log.FirstTime))))
 }
@@ -196,15 +196,15 @@ func (s *Service) fillsSegment(t *tracker) bool {
 
 // lacksEpoch reports whether the head of a log's chain is from before a recovery. Until a segment follows, a restore
 // takes the objects of that epoch, which can have a trim that the recovery has undone.
-func (g *Group) lacksEpoch(t *tracker) bool {
-	head := t.log.GetArchive().Head
-	return t.log.Phase == groupstate.Active && head.Sequence != 0 &&
-		head.LogEpoch < metadata.GetLogEpoch(g.service.config.Metadata.GetTenant(t.log.TenantID))
+func (g *Group) lacksEpoch(log *groupstate.Log) bool {
+	head := log.GetArchive().Head
+	return log.Phase == groupstate.Active && head.Sequence != 0 &&
+		head.LogEpoch < metadata.GetLogEpoch(g.service.config.Metadata.GetTenant(log.TenantID))
 }
 
 func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 	s := g.service
-	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.lacksEpoch(t) {
+	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.lacksEpoch(t.log) {
 		return true
 	}
 	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt
@@ -247,29 +247,34 @@ func (g *Group) evictTo(t *tracker, localStart logstore.Boundary) {
 	}
 }
 
-// isCurrent reports whether a log has its tenant's last changes. A sealed one does until its move has ended.
-func (g *Group) isCurrent(logID uint64, log *groupstate.Log) bool {
-	return log.Phase == groupstate.Active ||
-		log.Phase == groupstate.Sealed && g.service.config.Metadata.GetTenantByLog(logID).GetLogId() == logID
-}
-
 // measureLag returns the age of the oldest change that the bucket lacks, and the size of those changes.
 func (g *Group) measureLag() (lag time.Duration, sizeBytes uint64) {
 	if g.coordinator != nil {
 		return g.coordinator.measureLag(), 0
 	}
-	elapsed := g.term.GetElapsed()
-	for logID, log := range g.state.Logs {
-		t := g.trackers[logID]
+	lag, sizeBytes = g.service.measureLogs(g.state, g.trackers, g.term.GetElapsed())
+	for _, log := range g.state.Logs {
+		if g.lacksEpoch(log) {
+			lag = max(lag, g.service.config.Loop.Now()-g.startedAt, 1)
+		}
+	}
+	return lag, sizeBytes
+}
+
+// measureLogs is measureLag for the records and keys of state. trackers may lack any log.
+func (s *Service) measureLogs(state *groupstate.State, trackers map[uint64]*tracker, elapsed int64) (lag time.Duration, sizeBytes uint64) {
+	for logID, log := range state.Logs {
+		// A sealed log has its tenant's last changes until its move has ended.
+		isCurrent := log.Phase == groupstate.Active ||
+			log.Phase == groupstate.Sealed && s.config.Metadata.GetTenantByLog(logID).GetLogId() == logID
+		if !isCurrent || kindPack.getProgress(log).Covers(log) {
+			continue
+		}
+		t := trackers[logID]
 		if t == nil {
 			t = &tracker{log: log}
 		}
-		if g.lacksEpoch(t) {
-			lag = max(lag, g.service.config.Loop.Now()-g.startedAt, 1)
-		}
-		if g.isCurrent(logID, log) && !kindPack.getProgress(log).Covers(log) {
-			lag, sizeBytes = max(lag, t.getPendingAge(kindPack, elapsed)), sizeBytes+uint64(kindPack.estimatePendingBytes(log))
-		}
+		lag, sizeBytes = max(lag, t.getPendingAge(kindPack, elapsed)), sizeBytes+uint64(kindPack.estimatePendingBytes(log))
 	}
 	return lag, sizeBytes
 }

@@ -18,6 +18,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -184,6 +185,20 @@ func (s *Service) getError() error {
 		return nil
 	}
 	return s.lastError
+}
+
+// ReportLeaderlessGroup follows FillReport, and raises the lag to that of a replica's applied state. No other node
+// reports the lag of a group without a leader.
+func (s *Service) ReportLeaderlessGroup(report *fairlogv1.NodeReport, groupID uint32, state *groupstate.State) {
+	if report.Archive == nil {
+		return
+	}
+	now := s.config.Loop.Now()
+	lag, _ := s.measureLogs(state, nil, state.TrackElapsed(now))
+	if groupID == metadata.GroupID && s.catalog.archivedVersion < s.config.Metadata.GetVersion() {
+		lag = now - s.catalog.currentAt
+	}
+	report.Archive.LagSeconds = max(report.Archive.LagSeconds, lag.Seconds())
 }
 
 // FillReport sets report.Archive, and adds the archive's problems.

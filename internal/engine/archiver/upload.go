@@ -142,7 +142,7 @@ func (u *upload) startNextPart() {
 // listUsefulParts returns the finished parts that have made progress.
 func (u *upload) listUsefulParts() []*part {
 	return slices.DeleteFunc(slices.Clone(u.parts[:u.startedCount]), func(p *part) bool {
-		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.lacksEpoch(p.tracker))
+		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.lacksEpoch(p.tracker.log))
 		return isEmpty || !u.group.isArchivable(p.tracker)
 	})
 }

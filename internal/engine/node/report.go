@@ -45,6 +45,9 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	for _, g := range n.groups {
 		replicaReport := g.describeReplica()
 		report.Replicas = append(report.Replicas, replicaReport)
+		if replicaReport.LeaderNodeId == 0 {
+			n.archiver.ReportLeaderlessGroup(report, g.id, g.state)
+		}
 		for _, progress := range replicaReport.Progress {
 			if progress.Reachable {
 				replicaReport.OutstandingBytes += progress.LagBytes

@@ -88,8 +88,10 @@ func OpenSource(bucket objectstore.Bucket, selection Selection) (*Source, error)
 	var sources []*Source
 	for _, id := range ids {
 		source := &Source{ID: id, archive: archive.Open(bucket, id, cachedManifestCount), recoveryCount: selection.RecoveryCount}
-		if err := source.selectTenants(selection.Names); err != nil {
-			return nil, fmt.Errorf("archive %s: %w", id, err)
+		if err := source.selectTenants(selection.Names); err != nil && len(ids) > 1 {
+			return nil, fmt.Errorf("archive %s, one of %v that --archive-id can select: %w", id, ids, err)
+		} else if err != nil {
+			return nil, err
 		}
 		if len(source.tenants) > 0 {
 			sources = append(sources, source)

@@ -250,3 +250,17 @@ func TestRecoveryAdoptsATrimWhoseAppendsHaveBeenRedacted(t *testing.T) {
 		s.readFrom(s.getTenantLeader(), nodeapi.ReadRequest{MaxBytes: 1}).expectReason(fairlogv1.Reason_OFFSET_TRIMMED)
 	})
 }
+
+func TestGroupWithoutALeaderKeepsItsArchiveLag(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.waitForArchive()
+		s.bucket.isDown = true
+		s.appendRecords(1)
+		appendedAt := s.now
+		s.advance(time.Second)
+		s.a.setIsolated(true)
+		s.b.setIsolated(true)
+		s.advance(10 * time.Second)
+		s.assertTrue(s.getArchiveLag() > s.now-appendedAt-archiveInterval, "lag = %v, expected %v", s.getArchiveLag(), s.now-appendedAt)
+	})
+}
