@@ -156,10 +156,22 @@ func TestVoterBesideALostDiskWaitsForTheOperator(t *testing.T) {
 }
 
 func TestLearnerBesideALostDiskIsClearedByAnswers(t *testing.T) {
-	f := newFixture(t, 1, 2, 4, 3)
+	for _, verdict := range []continuity.Verdict{continuity.Unknown, continuity.RolledBack} {
+		f := newFixture(t, 1, 2, 4, 3)
+		f.set.Mark.SetVerdict(0, 1, verdict)
+		f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
+		f.receiveAnswers(makeState(2, 10, 2, 3, 4), makeState(4, 10, 2, 3, 4))
+		f.expectStarted(true)
+	}
+}
+
+// Voter 2 has missed that the replica has replaced voter 4, which has been deleted since.
+func TestReplacementOfADeletedVoterWaitsBesideALostDisk(t *testing.T) {
+	f := newFixture(t, 1, 2, 3, 5)
 	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
-	f.receiveAnswers(makeState(2, 10, 2, 3, 4), makeState(4, 10, 2, 3, 4))
-	f.expectStarted(true)
+	f.receiveAnswers(makeState(2, 10, 2, 3, 4), makeState(5, 0))
+	f.expectStarted(false)
+	f.expectProblem("the disk of node 3 is lost")
 }
 
 func TestReplacementOfALostVoterMustAnswer(t *testing.T) {

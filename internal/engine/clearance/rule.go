@@ -166,20 +166,25 @@ func (s *Set) assessEarlierReplicas() {
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
 func (s *Set) hasAllAnswers(m *member) bool {
 	// An entry that only failed disks have committed is in no answer.
-	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0
+	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
 	hasSoleVoterFailed := s.getVerdict(m).IsOld() && m.isSoleVoter()
 	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && s.findLostVoterNode(m) == 0
+}
+
+// mayBeVoter reports whether m can have been part of a quorum. If it is in no known configuration, its promotion
+// needed a voter that would have answered with it, unless that voter has been deleted.
+func (s *Set) mayBeVoter(m *member) bool {
+	members := s.Metadata.GetGroup(m.groupID).GetMemberReplicas()
+	return slices.ContainsFunc(m.listVoters(), func(replicaID uint64) bool {
+		return replicaID == m.replica.GetID() || !slices.Contains(members, replicaID)
+	})
 }
 
 // findLostVoterNode returns another node whose lost voter can have been a quorum with m, or 0. What the two have
 // committed is in no answer, so it is lost if the disk of m is an old copy.
 func (s *Set) findLostVoterNode(m *member) uint32 {
-	voters := m.listVoters()
-	if !slices.Contains(voters, m.replica.GetID()) {
-		return 0
-	}
-	for _, replicaID := range voters {
-		if nodeID := metadata.GetNodeID(replicaID); nodeID != s.NodeID && s.isLost(replicaID) {
+	for _, replicaID := range m.listVoters() {
+		if nodeID := metadata.GetNodeID(replicaID); nodeID != s.NodeID && s.isLost(replicaID) && s.mayBeVoter(m) {
 			return nodeID
 		}
 	}

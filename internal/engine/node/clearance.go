@@ -24,8 +24,10 @@ func (h clearanceHost) GetPeerMetadataVersion(nodeID uint32) uint64 {
 }
 
 // IsMetadataCurrent also waits for the newer metadata of a peer, in which a recovery may have given up this disk.
+// A removed node exits at its next tick, and must not start an election before that.
 func (h clearanceHost) IsMetadataCurrent() bool {
-	return h.isMetadataCurrent() && !h.metadataCache.IsFetching() && h.metadata.GetNode(h.id).GetDiskId() == h.store.GetDiskID()
+	isCurrent := h.isMetadataCurrent() && !h.metadataCache.IsFetching()
+	return isCurrent && !h.isRemoved() && h.metadata.GetNode(h.id).GetDiskId() == h.store.GetDiskID()
 }
 
 func (h clearanceHost) WaitUntilDurable(done func()) {

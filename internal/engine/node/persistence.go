@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -193,11 +194,7 @@ func (n *Node) replayRecord(record []byte, location wal.Location) error {
 	switch kind := reader.ReadUvarint(); {
 	case kind == recordReplica:
 		if g := n.groupsByID[uint32(reader.ReadUvarint())]; g != nil {
-			if slices.Contains(n.persistence.unsavedSnapshots, g.id) && replica.IsSnapshotRecord(reader.PeekRest()) {
-				return fmt.Errorf("%w: group %d: the snapshot at WAL position %d needs a later checkpoint than that at %d: "+
-					"the files were copied at different times", vfs.ErrCorrupt, g.id, location.Position, n.persistence.checkpointPosition)
-			}
-			return g.replica.Replay(reader.PeekRest(), location)
+			return g.replayRecord(reader.PeekRest(), location)
 		}
 	case kind == recordCopiedData || location.Position < n.persistence.checkpointPosition:
 	case kind == recordSnapshotCopied:
@@ -213,6 +210,20 @@ func (n *Node) replayRecord(record []byte, location wal.Location) error {
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: WAL record at position %d: %w", vfs.ErrCorrupt, location.Position, err)
+	}
+	return nil
+}
+
+// replayRecord refuses a snapshot whose records, keys or metadata are not in the checkpoint.
+func (g *group) replayRecord(record []byte, location wal.Location) error {
+	n := g.node
+	if err := g.replica.Replay(record, location); err != nil || !replica.IsSnapshotRecord(record) {
+		return err
+	}
+	lacksMetadata := g.id == metadata.GroupID && n.metadata.GetVersion() < g.state.MetadataVersion
+	if lacksMetadata || slices.Contains(n.persistence.unsavedSnapshots, g.id) {
+		return fmt.Errorf("%w: group %d: the snapshot at WAL position %d needs a later checkpoint than that at %d: "+
+			"the files were copied at different times", vfs.ErrCorrupt, g.id, location.Position, n.persistence.checkpointPosition)
 	}
 	return nil
 }

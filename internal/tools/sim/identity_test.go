@@ -6,6 +6,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
 )
 
 // The recovery check fails the run if any node quarantines an undamaged directory or stops without a cause.
@@ -72,5 +74,26 @@ func TestInitOnWipedDiskRefillsAfterAnotherFounderWasReplaced(t *testing.T) {
 		s.b.isDamaged = true
 		s.b.restartNode()
 		s.waitFor("the refill", func() bool { return !s.b.hasLostDisk() })
+	})
+}
+
+// A supervisor restarts the removed node after each exit, while its replica is still a voter.
+func TestRemovedNodeStartsNoReplicaBeforeItStops(t *testing.T) {
+	runScript(t, func(s *script) {
+		replacement := s.addNode(s.c.zone)
+		s.waitFor("the registration", func() bool { return s.metadata.GetNode(replacement.id).GetDiskId() != 0 })
+		for _, m := range s.machines {
+			s.getLink(replacement.id, m.id).dropsFrame = func(_ transport.Class, frame []byte) bool { return frame[0] == raftFrameKind }
+		}
+		s.c.stopNode(false)
+		runtimeMemory := s.c.runtimeMemory
+		s.removeNode(s.c)
+		s.waitFor("the removal", func() bool { return s.metadata.GetNode(s.c.id).Lifecycle == metadatapb.Node_REMOVED })
+		s.getLink(replacement.id, s.c.id).extraDelay = 5 * time.Millisecond // Its mark arrives after the metadata.
+		s.c.isStillRunning, s.c.runtimeMemory = true, runtimeMemory
+		s.c.restartNode()
+		for end := s.now + 3*time.Second; s.now < end; s.advance(time.Millisecond) {
+			s.assertTrue(!s.c.process.isServing() || s.c.getReplicaReport().Role == "unconfirmed", "the removed node has started its replica")
+		}
 	})
 }
