@@ -21,7 +21,10 @@ func (t *Tenant) schedulePoints() {
 		g.schedule(inShareQueue, &t.shareEntry, t.getInShareTag())
 	case t.pointEntry.queue == nil:
 		g.schedule(pointQueue, &t.pointEntry, max(t.pointEntry.tag, s.pointTime))
-		t.schedulePromotion(s.promotionTime)
+		if t.promotionStartedAt != s.now {
+			t.promotionStart = s.promotionTime
+		}
+		t.schedulePromotion()
 	}
 }
 
@@ -37,9 +40,9 @@ func (t *Tenant) getInShareTag() float64 {
 	return s.now.Seconds() + leadSeconds
 }
 
-// schedulePromotion makes the oldest append due once the share has covered it, counted from startTime.
-func (t *Tenant) schedulePromotion(startTime float64) {
-	t.group.schedule(promotionQueue, &t.shareEntry, startTime+float64(t.points.GetFirst().Cost)/t.shareRate)
+// schedulePromotion makes the oldest append due once the share has covered it, counted from promotionStart.
+func (t *Tenant) schedulePromotion() {
+	t.group.schedule(promotionQueue, &t.shareEntry, t.promotionStart+float64(t.points.GetFirst().Cost)/t.shareRate)
 }
 
 // dequeueWaitingPoint is dequeuePoint for a tenant in a queue. The lead that it gains in each is bounded.
@@ -54,8 +57,9 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	if t.pointEntry.queue != nil {
 		startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
 		t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
-		if !t.points.IsEmpty() {
-			t.schedulePromotion(min(t.shareEntry.tag, s.promotionTime))
+		t.promotionStart = min(max(t.shareEntry.tag, s.promotionTime-s.getSeconds(maxLagTime)), s.promotionTime)
+		if t.promotionStartedAt = s.now; !t.points.IsEmpty() {
+			t.schedulePromotion()
 		}
 	}
 	t.schedulePoints()

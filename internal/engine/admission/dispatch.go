@@ -40,7 +40,7 @@ func (s *Scheduler) refreshPaths(elapsed time.Duration) {
 		p.windows[OverShare].outstandingBytes, p.windows[Bulk].outstandingBytes = 0, 0
 	}
 	for _, g := range s.groups {
-		g.readSource()
+		g.readSource(elapsed)
 	}
 	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return p.groupCount == 0 })
 	for _, p := range s.paths {
@@ -51,6 +51,9 @@ func (s *Scheduler) refreshPaths(elapsed time.Duration) {
 func (s *Scheduler) advanceClocks(elapsed time.Duration) {
 	promotionTime := s.promotionTime + elapsed.Seconds()
 	s.hasOverduePromotion = false
+	for kind := promotionQueue; kind <= pointQueue; kind++ { // A stalled group must not stop the clocks of the others.
+		s.removeCandidates(kind, func(g *Group) bool { return g.isStalled && s.policy != None })
+	}
 	if first := s.findLowestTag(promotionQueue); first != nil {
 		s.hasOverduePromotion = promotionTime > first.tag+s.latencyTarget.Seconds()
 		promotionTime = min(promotionTime, first.tag+s.getSeconds(maxLagTime))
@@ -154,12 +157,16 @@ func (s *Scheduler) findNextTenant(kind queueKind) *Tenant {
 		if first := s.findLowestTag(kind); first != nil && first.tenant.group.canServe(kind) {
 			return first.tenant
 		}
-		s.candidates[kind] = slices.DeleteFunc(s.candidates[kind], func(g *Group) bool {
-			g.isCandidate[kind] = g.canServe(kind)
-			return !g.isCandidate[kind]
-		})
+		s.removeCandidates(kind, func(g *Group) bool { return !g.canServe(kind) })
 	}
 	return nil
+}
+
+func (s *Scheduler) removeCandidates(kind queueKind, shouldRemove func(*Group) bool) {
+	s.candidates[kind] = slices.DeleteFunc(s.candidates[kind], func(g *Group) bool {
+		g.isCandidate[kind] = !shouldRemove(g)
+		return !g.isCandidate[kind]
+	})
 }
 
 // findLowestTag returns the first entry in the queues of kind among the candidates that are not blocked, or nil.

@@ -194,3 +194,15 @@ func TestWorkBeyondTheSharesYieldsToAReplicaThatIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestImportsKeepTheLeastWindowWhileTheLeadersSlowDiskIsBehind(t *testing.T) {
+	f := newFixture()
+	f.members[0].State, f.members[0].Window.Slow = admission.Behind, true
+	tenant := f.credits.AddTenant(largeShare)
+	for range 100 {
+		tenant.EnqueueChunk(&admission.Item{Cost: 16 << 10, Owner: f.manualGroup})
+	}
+	if actual := len(f.runRound()); actual != 1 {
+		t.Errorf("%d chunks of 16 KiB were admitted, expected 1", actual)
+	}
+}

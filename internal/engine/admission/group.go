@@ -54,6 +54,7 @@ type Group struct {
 	isCandidate      [queueKindCount]bool // The group is in Scheduler.candidates.
 	limitedTenants   tenantQueue          // Over their limit_rate, by the time at which they no longer are.
 	queuedChunkBytes int
+	interruptedTime  time.Duration // The total time for which it was blocked or stalled, or its node ran no round.
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
 	inShareBytes   int            // Of the next entry.
@@ -135,7 +136,7 @@ func (g *Group) getAgeAfter(now time.Duration, position int) time.Duration {
 }
 
 // readSource brings the group's state up to date, and adds what it has outstanding to its path.
-func (g *Group) readSource() {
+func (g *Group) readSource(elapsed time.Duration) {
 	s := g.scheduler
 	g.isBlocked, g.members = g.source.IsBlocked(), g.source.AppendMembers(g.members[:0])
 	if g.path == nil || !g.path.hasMembers(g.members) {
@@ -150,20 +151,23 @@ func (g *Group) readSource() {
 			g.path.windows[band].addOutstanding(g.cumulative[band] - g.ledger[committed].cumulative[band])
 		}
 	}
+	if g.isBlocked || g.isStalled || elapsed > s.getTime(stallTime) {
+		g.interruptedTime += elapsed
+	}
 	g.readMembers(commitLag)
 }
 
 func (g *Group) readMembers(commitLag time.Duration) {
 	s, slowMargin := g.scheduler, 0
 	g.hasLateMember = false
-	for _, member := range g.members {
+	for index, member := range g.members {
 		if member.IsVoter && member.Window.Slow {
 			slowMargin++
 		} else if member.IsVoter {
 			slowMargin--
 		}
 		switch {
-		case member.Window.Slow:
+		case member.Window.Slow && (index > 0 || member.State != Behind): // The leader's own backlog would block the group.
 		case member.State == Behind:
 			g.path.isCatchingUp = true
 		case member.State == Current && member.DurableIndex < g.ledger[g.committedCount-1].index:

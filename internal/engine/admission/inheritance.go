@@ -2,16 +2,17 @@ package admission
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
 
-// EstablishedShare is a tenant's share that exceeds its guaranteed rate, in cost per second.
+// EstablishedShare is a tenant's share in cost per second. It exceeds the guaranteed rate, or has just ceased to.
 type EstablishedShare struct{ TenantID, Rate uint64 }
 
-// shareList is the last result of one node's TakeEstablishedShares.
-type shareList struct {
-	shares     []EstablishedShare
+// announcedShare is the last EstablishedShare of a tenant, from any node.
+type announcedShare struct {
+	rate       float64
 	recordedAt time.Duration
 }
 
@@ -20,31 +21,38 @@ type shareList struct {
 func (s *Scheduler) TakeEstablishedShares(now time.Duration) []EstablishedShare {
 	shares := make([]EstablishedShare, len(s.establishedTenants))
 	for index, t := range s.establishedTenants {
-		shares[index], t.isEstablished = EstablishedShare{t.id, uint64(t.GetShareRate(now))}, false
+		rate := t.shareRate
+		if t.wasBacklogged || t.group.isBlocked || t.group.isStalled {
+			rate = max(rate, t.retained.getRate(now))
+		}
+		shares[index], t.isEstablished, t.isAnnounced = EstablishedShare{t.id, uint64(rate)}, false, rate > t.guaranteedRate
 	}
 	clear(s.establishedTenants)
 	s.establishedTenants = s.establishedTenants[:0]
 	slices.SortFunc(shares, func(a, b EstablishedShare) int { return cmp.Compare(a.TenantID, b.TenantID) })
+	maps.DeleteFunc(s.announcedShares, func(_ uint64, share announcedShare) bool { return now-share.recordedAt > maxInterruptionTime })
 	return shares
 }
 
-// RecordEstablishedShares retains the result of TakeEstablishedShares on node nodeID, which may be this one.
-func (s *Scheduler) RecordEstablishedShares(now time.Duration, nodeID uint32, shares []EstablishedShare) {
-	s.shareLists[nodeID] = shareList{shares, now}
+// RecordEstablishedShares retains the result of TakeEstablishedShares on any node, which may be this one.
+func (s *Scheduler) RecordEstablishedShares(now time.Duration, shares []EstablishedShare) {
+	for _, share := range shares {
+		s.announcedShares[share.TenantID] = announcedShare{float64(share.Rate), now}
+	}
 }
 
 // inheritShare gives a new Tenant the share that it had at its last leader, and its group's path the rate to serve it.
+// An older share than memoryTime serves only the backlog of the time since.
 func (t *Tenant) inheritShare() {
 	s := t.group.scheduler
-	for _, list := range s.shareLists {
-		index, found := slices.BinarySearchFunc(list.shares, t.id, func(share EstablishedShare, id uint64) int {
-			return cmp.Compare(share.TenantID, id)
-		})
-		if found && s.now-list.recordedAt < memoryTime {
-			t.keptShareRate = max(t.keptShareRate, float64(list.shares[index].Rate))
-		}
+	t.groupInterruptedTime = t.group.interruptedTime
+	share := s.announcedShares[t.id]
+	age := max(s.now-share.recordedAt, 0)
+	t.retainShare(share.rate, age)
+	if age < memoryTime && share.rate > t.guaranteedRate {
+		t.keptShareRate, t.isAnnounced = share.rate, true
+		cost := int(share.rate / establishedRateFactor * rateTimeConstant.Seconds())
+		t.establishedRate.Add(s.now, cost)
+		t.group.path.inShare.commitRate.Add(s.now, cost)
 	}
-	cost := int(t.keptShareRate / establishedRateFactor * rateTimeConstant.Seconds())
-	t.establishedRate.Add(s.now, cost)
-	t.group.path.inShare.commitRate.Add(s.now, cost)
 }

@@ -90,3 +90,14 @@ func TestLimitRateOfPointAppendsDoesNotRefuseAnUpload(t *testing.T) {
 		t.Errorf("refusals of a point append and an upload = %+v and %+v, expected only the first", point, upload)
 	}
 }
+
+func TestLoweredLimitDoesNotTurnAnAllowedBurstIntoDebt(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 10e6, LimitRate: 10e6})
+	f.enqueuePoints(tenant, f.manualGroup, 1000, 1000)
+	f.runRounds(50 * time.Millisecond)
+	tenant.SetShare(admission.Share{GuaranteedRate: 1000, LimitRate: 1000})
+	if refusal := tenant.CheckPoint(f.now, 0, 0); refusal.IsRefused() {
+		t.Errorf("the first append under the new limit was refused: %+v", refusal)
+	}
+}

@@ -31,6 +31,7 @@ type load struct {
 	rate                    float64 // Poisson arrivals per second of all tenants, with a Zipf skew of 0.6.
 	burstCount              int     // Appends that each tenant sends every 300 ms.
 	concurrency             int     // Of each tenant's closed loop, if rate is 0.
+	windowCount             int     // If it is not 0, a client buffers the appends beyond this many unanswered ones.
 }
 
 type population struct {
@@ -40,6 +41,7 @@ type population struct {
 	cumulativeWeights []float64
 	nextArrivalAt     float64 // In seconds.
 	measured          measurement
+	isPaused          bool // The clients, which need a windowCount, send nothing.
 }
 
 type measurement struct {
@@ -57,6 +59,7 @@ type tenant struct {
 	queued           []*request
 	queuedBytes      int
 	outstandingCount int
+	buffered         []*request // In the client.
 }
 
 type request struct {
@@ -142,13 +145,23 @@ func (p *population) generateArrivals() {
 	for ; p.rate > 0 && p.nextArrivalAt <= p.cluster.now.Seconds(); p.nextArrivalAt += random.ExpFloat64() / p.rate {
 		p.tenants[sort.SearchFloat64s(p.cumulativeWeights, random.Float64()*p.cumulativeWeights[p.tenantCount-1])].submit()
 	}
+	if p.windowCount > 0 && !p.isPaused {
+		for _, t := range p.tenants {
+			for ; len(t.buffered) > 0 && t.outstandingCount-len(t.buffered) < p.windowCount; t.buffered = t.buffered[1:] {
+				t.buffered[0].send()
+			}
+		}
+	}
 }
 
 func (t *tenant) submit() {
 	r := &request{tenant: t, sentAt: t.population.cluster.now}
 	r.item = admission.Item{Cost: t.population.cost, Owner: r}
-	t.outstandingCount++
-	r.send()
+	if t.outstandingCount++; t.population.windowCount > 0 {
+		t.buffered = append(t.buffered, r)
+	} else {
+		r.send()
+	}
 }
 
 // send passes the request to its leader. The model's inbox is FIFO, so only a node with a receiveTime has one.

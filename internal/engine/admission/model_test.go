@@ -78,6 +78,7 @@ type group struct {
 	uncommitted    [][]*request
 	lastIndex      uint64
 	durableIndexes [nodeCount]uint64
+	isBlocked      bool
 }
 
 func newCluster(policy admission.Policy, machine hardware) *cluster {
@@ -102,7 +103,7 @@ func (n *node) startTerm() *group {
 	return g
 }
 
-func (g *group) IsBlocked() bool { return false }
+func (g *group) IsBlocked() bool { return g.isBlocked }
 
 func (g *group) AppendMembers(members []admission.Member) []admission.Member {
 	for offset := range nodeCount {
@@ -218,7 +219,7 @@ func (n *node) sendStatus() {
 func (n *node) sendShares() {
 	shares := n.scheduler.TakeEstablishedShares(n.getTime())
 	for _, receiver := range n.cluster.nodes {
-		n.send(receiver, func() { receiver.scheduler.RecordEstablishedShares(receiver.getTime(), uint32(n.index), shares) })
+		n.send(receiver, func() { receiver.scheduler.RecordEstablishedShares(receiver.getTime(), shares) })
 	}
 }
 

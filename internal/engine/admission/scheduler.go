@@ -84,7 +84,7 @@ type Scheduler struct {
 	uploads          uploadSlots
 
 	establishedTenants []*Tenant
-	shareLists         map[uint32]shareList // By node ID.
+	announcedShares    map[uint64]announcedShare // By tenant ID.
 }
 
 // fairRateMeter measures the cost per second and unit of weight that the fair queue gives a backlogged tenant.
@@ -103,7 +103,7 @@ type fairRateMeter struct {
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
 		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate,
-		shareLists: map[uint32]shareList{},
+		announcedShares: map[uint64]announcedShare{},
 	}
 }
 

@@ -31,7 +31,16 @@ type Tenant struct {
 	shareRate       float64 // As of the last refillBuckets; 0 before the first.
 	keptShareRate   float64 // The highest shareRate since no tenant was backlogged.
 	isEstablished   bool    // It is in Scheduler.establishedTenants.
+	isAnnounced     bool    // Its last EstablishedShare exceeded the guaranteed rate.
 	shareBucket     Bucket
+
+	retained             retainedShare
+	groupInterruptedTime time.Duration // Group.interruptedTime at the last refillBuckets.
+	wasBacklogged        bool          // At its last dequeued point append.
+	// promotionStart is the promotion time up to which the share has been used. It outlasts an empty queue within the
+	// round at promotionStartedAt, because an append with after_key is queued only when its predecessor has left.
+	promotionStart     float64
+	promotionStartedAt time.Duration
 
 	points    flow
 	isArrival bool // It is in Scheduler.arrivals.
@@ -57,6 +66,10 @@ func (g *Group) AddTenant(share Share) *Tenant {
 // SetShare changes the tenant's share, also for its queued items.
 func (t *Tenant) SetShare(share Share) {
 	t.weight, t.guaranteedRate = float64(max(share.Weight, 1)), float64(max(share.GuaranteedRate, 1))
+	if limitRate := float64(share.LimitRate); limitRate > 0 && limitRate < t.limitRate { // The old limit's burst is no debt.
+		t.pointLimit.spent *= limitRate / t.limitRate
+		t.bulkLimit.spent *= limitRate / t.limitRate
+	}
 	t.limitRate, t.maxShareRate = float64(share.LimitRate), pointCapacityFactor*float64(share.PointCapacity)
 	t.group.scheduler.pointCapacity = float64(cmp.Or(share.PointCapacity, defaultPointCapacity))
 	if t.limitRate > 0 {
@@ -77,6 +90,9 @@ func (t *Tenant) GetShareRate(now time.Duration) float64 {
 	return min(rate, max(fairRate, min(t.keptShareRate, fairRateFactor*fairRate)))
 }
 
+// GetLastShareRate returns the share as of the tenant's last round, or 0 before its first.
+func (t *Tenant) GetLastShareRate() float64 { return t.shareRate }
+
 // EnqueuePoint queues a point append behind the tenant's earlier ones.
 func (t *Tenant) EnqueuePoint(item *Item) {
 	if s := t.group.scheduler; t.points.IsEmpty() && !t.isArrival {
@@ -90,14 +106,13 @@ func (t *Tenant) refillBuckets() {
 	now := t.group.scheduler.now
 	if t.shareRate == 0 {
 		t.inheritShare()
+	} else {
+		t.detectInterruption()
 	}
 	t.establishedRate.Add(now, 0)
 	t.shareRate = t.GetShareRate(now)
 	if t.group.scheduler.lowestFairRate == unlimitedRate || t.shareRate > t.keptShareRate {
 		t.keptShareRate = t.shareRate
-	}
-	if s := t.group.scheduler; t.shareRate > t.guaranteedRate && !t.isEstablished && t.id != 0 {
-		s.establishedTenants, t.isEstablished = append(s.establishedTenants, t), true
 	}
 	if t.shareEntry.queue != nil { // A tenant that waits earns no tokens, so a lasting queue becomes a backlog.
 		t.shareBucket.updatedAt = now
@@ -105,6 +120,10 @@ func (t *Tenant) refillBuckets() {
 	t.shareBucket.refill(now, t.shareRate)
 	if t.limitRate > 0 {
 		t.pointLimit.refill(now, t.limitRate)
+	}
+	t.restoreShare()
+	if s := t.group.scheduler; (t.shareRate > t.guaranteedRate || t.isAnnounced) && !t.isEstablished && t.id != 0 {
+		s.establishedTenants, t.isEstablished = append(s.establishedTenants, t), true
 	}
 }
 
@@ -148,7 +167,7 @@ func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond
 func (t *Tenant) dequeuePoint(band Band) *Item {
 	isOverShare := t.IsBacklogged()
 	s, item := t.group.scheduler, t.points.pop()
-	item.band, item.isOverShare = band, isOverShare
+	item.band, item.isOverShare, t.wasBacklogged = band, isOverShare, isOverShare
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes(t.shareRate)) + float64(item.Cost)
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)

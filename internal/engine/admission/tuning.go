@@ -27,6 +27,8 @@ const (
 	stallTime = 10
 	// burstTime sizes a tenant's token buckets, in time at their rates.
 	burstTime = 12.5
+	// minInterruptionTime is the least time without an append after which a tenant's share is retained.
+	minInterruptionTime = 5
 )
 
 const (
@@ -34,6 +36,11 @@ const (
 	rateTimeConstant = 500 * time.Millisecond
 	// memoryTime is the time in which a path forgets late commits, and a node the rates of another leader's tenants.
 	memoryTime = 5 * time.Second
+	// maxInterruptionTime is the time without an append after which a tenant counts as idle, and its share is forgotten.
+	maxInterruptionTime = time.Minute
+	// backlogDrainFactor is the time for which a share is retained, as a multiple of the interruption. A backlog drains in
+	// that time unless the tenant's rate is above 8/9 of its share.
+	backlogDrainFactor = 8
 
 	// A share above the guaranteed rate is at most each of these multiples.
 	establishedRateFactor = 2

@@ -1,25 +1,43 @@
 package metadata
 
 import (
+	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
+// reservation is the settings of a tenant with a reserved_rate.
+type reservation struct{ weight, rate int64 }
+
 // demand is a sum over tenants.
 type demand struct {
-	weight       int64
-	reservedRate int64
+	weight            int64
+	reservedRate      int64
+	reservationCounts map[reservation]int64
 }
 
 func getDemand(tenant *metadatapb.Tenant, sign int64) demand {
-	return demand{sign * int64(tenant.Weight), sign * int64(tenant.ReservedRate)}
+	result := demand{weight: sign * int64(tenant.Weight), reservedRate: sign * int64(tenant.ReservedRate)}
+	if tenant.ReservedRate > 0 {
+		result.reservationCounts = map[reservation]int64{{int64(tenant.Weight), int64(tenant.ReservedRate)}: sign}
+	}
+	return result
 }
 
 func (d *demand) addDemand(other demand) {
 	d.weight += other.weight
 	d.reservedRate += other.reservedRate
+	for key, tenantCount := range other.reservationCounts {
+		if d.reservationCounts == nil {
+			d.reservationCounts = map[reservation]int64{}
+		}
+		if d.reservationCounts[key] += tenantCount; d.reservationCounts[key] == 0 {
+			delete(d.reservationCounts, key)
+		}
+	}
 }
 
 // nodeShare counts the tenants with a desired replica on a node. A moving tenant counts once on
@@ -29,10 +47,41 @@ type nodeShare struct {
 	nodeID          uint32
 	groupCount      int64
 	meanGroupWeight int64 // In units of 1/1024. An integer, so that all architectures agree.
+	// weighted caches getWeightedCapacity, which readers of the State call concurrently.
+	weighted atomic.Pointer[weightedCapacity]
+}
+
+// weightedCapacity is the rate that remains of pointCapacity after the reservations that exceed their weights' parts,
+// and the weight of the other tenants, which divide it.
+type weightedCapacity struct{ pointCapacity, rate, weight int64 }
+
+func (n *nodeShare) getWeightedCapacity(pointCapacity int64) weightedCapacity {
+	if cached := n.weighted.Load(); cached != nil && cached.pointCapacity == pointCapacity {
+		return *cached
+	}
+	// Each reservation that is taken out lowers the parts of the rest, so another can then exceed its own.
+	result, remaining := weightedCapacity{pointCapacity, pointCapacity, n.weight}, maps.Clone(n.reservationCounts)
+	for previous := (weightedCapacity{}); result != previous; {
+		previous = result
+		for key, tenantCount := range remaining {
+			if key.rate > previous.getPart(key.weight) {
+				result.rate, result.weight = result.rate-tenantCount*key.rate, result.weight-tenantCount*key.weight
+				delete(remaining, key)
+			}
+		}
+	}
+	n.weighted.Store(&result)
+	return result
+}
+
+// getPart accepts a weight above c.weight, which omits the large reservations and the deleted tenants.
+func (c weightedCapacity) getPart(weight int64) int64 {
+	return max(c.rate, 0) * weight / max(c.weight, weight, 1)
 }
 
 func (n *nodeShare) addTenants(tenants demand) {
 	n.addDemand(tenants)
+	n.weighted.Store(nil)
 	n.meanGroupWeight = n.weight << 10 / n.groupCount
 }
 
@@ -51,7 +100,7 @@ func (t shareTable) rebuild(groups []*metadatapb.Group, movingTenants []*metadat
 	for groupID := GroupID + 1; groupID < len(groups); groupID++ {
 		group := &table[groupID]
 		if groupID < len(t) {
-			group.demand = t[groupID].demand
+			group.addDemand(t[groupID].demand)
 		}
 		group.nodes = make([]*nodeShare, len(groups[groupID].DesiredReplicas))
 		for index, replicaID := range groups[groupID].DesiredReplicas {
@@ -128,8 +177,8 @@ func (t shareTable) chooseGroup(reservedRate, capacity uint64) (bestGroupID uint
 }
 
 // GetGuaranteedRate returns the floor of a tenant's share in cost per second: the larger of its
-// reservation and its weight's part of the unreserved capacity on the most loaded node of its
-// group, and at most its limit.
+// reservation and its weight's part of the weightedCapacity on the most loaded node of its
+// group, and at most its limit. The rates of a node's tenants add up to at most point_capacity.
 func (s *State) GetGuaranteedRate(tenant *metadatapb.Tenant) uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -139,8 +188,7 @@ func (s *State) GetGuaranteedRate(tenant *metadatapb.Tenant) uint64 {
 	capacity, weight := int64(s.pointCapacity), int64(tenant.Weight)
 	share := capacity
 	for _, node := range s.shares[tenant.GroupId].nodes {
-		// The sums omit a tenant that was deleted after the caller obtained it.
-		share = min(share, max(capacity-node.reservedRate, 0)*weight/max(node.weight, weight, 1))
+		share = min(share, node.getWeightedCapacity(capacity).getPart(weight))
 	}
 	rate := max(uint64(share), tenant.ReservedRate)
 	if limitRate := GetLimitRate(tenant); limitRate != 0 {

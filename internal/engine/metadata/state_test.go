@@ -187,9 +187,32 @@ func TestGuaranteedRateDividesUnreservedCapacity(t *testing.T) {
 	s := newTestState(t, 3, 8)
 	applyCommands(t, s, newCreate(&tenantRequest{Name: "reserved", ReservedRate: 24e6}, &tenantRequest{Name: "heavy", Weight: 5},
 		&tenantRequest{Name: "limited", LimitRate: 1e6}, &tenantRequest{Name: "default"}), newMove("heavy", 8))
-	for name, expected := range map[string]uint64{"reserved": 24e6, "heavy": 25e6, "limited": 1e6, "default": 5e6} {
+	for name, expected := range map[string]uint64{"reserved": 24e6, "heavy": 28_571_428, "limited": 1e6, "default": 5_714_285} {
 		if actual := s.DescribeTenant(s.GetTenantByName(name)).GuaranteedRate; actual != expected {
 			t.Errorf("guaranteed rate of %s = %d, expected %d", name, actual, expected)
+		}
+	}
+}
+
+func TestReservationLowersOtherGuaranteesOnlyByItsExcess(t *testing.T) {
+	for _, test := range []struct{ reserved, expected [4]uint64 }{
+		{[4]uint64{10e6, 16e6, 0, 0}, [4]uint64{16e6, 16e6, 16e6, 16e6}},
+		{[4]uint64{22e6, 10e6, 0, 0}, [4]uint64{22e6, 14e6, 14e6, 14e6}},
+		{[4]uint64{28e6, 14e6, 1e6, 0}, [4]uint64{28e6, 14e6, 11e6, 11e6}},
+		{[4]uint64{16e6, 16e6, 16e6, 16e6}, [4]uint64{16e6, 16e6, 16e6, 16e6}},
+		{[4]uint64{64e6, 0, 0, 0}, [4]uint64{64e6, 0, 0, 0}},
+	} {
+		s := newTestState(t, 3, 2)
+		var actual [4]uint64
+		for index, reservedRate := range test.reserved {
+			applyCommands(t, s, newCreate(&tenantRequest{Name: fmt.Sprint("t", index), ReservedRate: reservedRate}))
+			s.GetGuaranteedRate(s.GetTenantByName("t0")) // A cached result must not outlast the next change.
+		}
+		for index := range actual {
+			actual[index] = s.GetGuaranteedRate(s.GetTenantByName(fmt.Sprint("t", index)))
+		}
+		if actual != test.expected {
+			t.Errorf("guaranteed rates with reservations %v = %v, expected %v", test.reserved, actual, test.expected)
 		}
 	}
 }

@@ -13,7 +13,7 @@ func (n *Node) announceShares(now time.Duration) {
 	if len(shares) == 0 {
 		return
 	}
-	n.scheduler.RecordEstablishedShares(now, n.id, shares)
+	n.scheduler.RecordEstablishedShares(now, shares)
 	for _, share := range shares {
 		status.ShareTenantIds = append(status.ShareTenantIds, share.TenantID)
 		status.ShareRates = append(status.ShareRates, share.Rate)
@@ -23,12 +23,10 @@ func (n *Node) announceShares(now time.Duration) {
 }
 
 // recordShares passes the shares in a peer's status, if it has any, to the scheduler.
-func (n *Node) recordShares(nodeID uint32, status *peerpb.Status) {
+func (n *Node) recordShares(status *peerpb.Status) {
 	shares := make([]admission.EstablishedShare, min(len(status.ShareTenantIds), len(status.ShareRates)))
 	for index := range shares {
 		shares[index] = admission.EstablishedShare{TenantID: status.ShareTenantIds[index], Rate: status.ShareRates[index]}
 	}
-	if len(shares) > 0 {
-		n.scheduler.RecordEstablishedShares(n.loop.Now(), nodeID, shares)
-	}
+	n.scheduler.RecordEstablishedShares(n.loop.Now(), shares)
 }

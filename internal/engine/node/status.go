@@ -27,7 +27,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change witness.C
 	n.clock.ObservePeer(p.ID, status.UnixNano, status.ClusterUnixNano)
 	n.applyStatus(p)
 	n.scheduler.RecordProbeClock(n.loop.Now(), time.Duration(status.ProbeClockNs))
-	n.recordShares(p.ID, status)
+	n.recordShares(status)
 	n.metadataCache.FetchIfNewer(p.ID, status.MetadataVersion)
 	n.handleWitnessChange(p.ID, change)
 }

@@ -11,8 +11,10 @@ import (
 const (
 	// appendOverheadBytes is the memory of an unanswered append beyond its cost, in the server and the engine.
 	appendOverheadBytes = 512
-	// guaranteedBurstTime covers the burst of a share and its commit, in time at the guaranteed rate.
-	guaranteedBurstTime = 100 * time.Millisecond
+	// shareBurstTime is what a tenant may hold of a scarce pool, in time at its share.
+	shareBurstTime = 250 * time.Millisecond
+	// maxThrottleTime is the longest time for which a refusal is repeated without asking the engine.
+	maxThrottleTime = 250 * time.Millisecond
 
 	// The windows of a backlogged tenant keep what it is served in targetQueueTime queued in the node, and
 	// at most maxQueuedBytes. That outlasts a round trip to the client, so the tenant never loses its turn.
@@ -25,16 +27,23 @@ const (
 // Append is a point append and its reservation.
 type Append struct {
 	nodeapi.Append
-	account      *Account
-	arrivalTime  time.Duration
-	chargedBytes int // Of AppendBytes. An append with a Refusal holds one of KeyChecks instead.
-	accountBytes int // What the account held of AppendBytes on arrival, with this append.
+	account         *Account
+	arrivalTime     time.Duration
+	metadataVersion uint64 // On arrival.
+	chargedBytes    int    // Of AppendBytes. An append with a Refusal holds one of KeyChecks instead.
+	accountBytes    int    // What the account held of AppendBytes on arrival, with this append.
 }
 
-// throttle refuses a tenant's point appends off the event loop until a retry hint has passed.
+// throttle refuses a tenant's point appends off the event loop until a retry hint has passed, or until the metadata
+// changes, which may have raised the tenant's limit or share.
 type throttle struct {
-	endTime time.Duration
-	failure *fairlogv1.Failure
+	endTime         time.Duration
+	metadataVersion uint64
+	failure         *fairlogv1.Failure
+}
+
+func (t *throttle) isActive(now time.Duration, metadataVersion uint64) bool {
+	return t != nil && now < t.endTime && metadataVersion <= t.metadataVersion
 }
 
 // AdmitAppend reserves the memory of a point append of about costBytes, which need not be decoded yet.
@@ -43,8 +52,8 @@ type throttle struct {
 // The append of a throttled tenant may be the retry of a stored one. So while the tenant has key checks
 // left, the append is admitted with its Refusal set, and the engine only looks its key up.
 func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration) *fairlogv1.Failure {
-	request.account, request.arrivalTime = a, now
-	if current := a.throttle.Load(); current != nil && now < current.endTime {
+	request.account, request.arrivalTime, request.metadataVersion = a, now, a.gate.options.Metadata.GetVersion()
+	if current := a.throttle.Load(); current.isActive(now, request.metadataVersion) {
 		request.Refusal = current.failure
 	} else if request.Refusal = a.reserveAppend(costBytes + appendOverheadBytes); request.Refusal == nil {
 		request.chargedBytes, request.accountBytes = costBytes+appendOverheadBytes, a.holders[AppendBytes].GetUsed()
@@ -59,15 +68,19 @@ func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration)
 	return request.Refusal
 }
 
-// reserveAppend keeps the last quarter of AppendBytes for a tenant's first append and for its guaranteed burst.
+// reserveAppend keeps the last quarter of AppendBytes for a tenant's first append and for a burst of its share.
 // The pool's own reserve is 3/(n+3), which hundreds of floods reduce to a few appends.
 func (a *Account) reserveAppend(sizeBytes int) *fairlogv1.Failure {
 	pool := &a.gate.pools[AppendBytes]
-	isScarce := pool.GetUsed() > pool.GetCapacity()/4*3
-	if isScarce && float64(a.holders[AppendBytes].GetUsed()) > float64(a.weight.Load())*guaranteedBurstTime.Seconds() {
+	if pool.IsScarce() && float64(a.holders[AppendBytes].GetUsed()) > a.getShareBytes(shareBurstTime) {
 		return pool.countRefusal()
 	}
 	return a.TryAcquire(AppendBytes, sizeBytes)
+}
+
+// getShareBytes returns the cost that the tenant's share covers in duration.
+func (a *Account) getShareBytes(duration time.Duration) float64 {
+	return float64(max(a.weight.Load(), a.shareRate.Load())) * duration.Seconds()
 }
 
 // EstimateEngineWork returns the work of admitted appends, as far as it is known before their results.
@@ -88,15 +101,18 @@ func (r *Append) Finish(failure *fairlogv1.Failure, now time.Duration) {
 		return
 	}
 	r.account.Release(AppendBytes, r.chargedBytes)
+	if r.ShareRate > 0 {
+		r.account.shareRate.Store(r.ShareRate)
+	}
 	if failure.GetReason() == fairlogv1.Reason_THROTTLED {
-		r.account.startThrottle(failure, now)
+		r.startThrottle(failure, now)
 	}
 }
 
 // startThrottle does not extend a running throttle, so the engine sees the tenant again after each hint.
-func (a *Account) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
-	if current := a.throttle.Load(); current == nil || now >= current.endTime {
-		a.throttle.Store(&throttle{endTime: now + failure.RetryAfter.AsDuration(), failure: failure})
+func (r *Append) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
+	if !r.account.throttle.Load().isActive(now, r.metadataVersion) {
+		r.account.throttle.Store(&throttle{now + min(failure.RetryAfter.AsDuration(), maxThrottleTime), r.metadataVersion, failure})
 	}
 }
 
@@ -106,8 +122,8 @@ func (a *Account) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
 // Those appends were all served within its latency, which by Little's law gives the stream's rate.
 // The window is what that rate keeps in replication, plus the stream's part of the tenant's queue.
 func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) uint32 {
-	isBacklogged := queueTime >= minBacklogTime
-	if !isBacklogged && r.accountBytes < fairlogv1.InitialWindowBytes/4 {
+	isBacklogged, isScarce := queueTime >= minBacklogTime, r.account.gate.pools[AppendBytes].IsScarce()
+	if !isBacklogged && !isScarce && r.accountBytes < fairlogv1.InitialWindowBytes/4 {
 		return 0
 	}
 	latency := max(now-r.arrivalTime, queueTime, 1)
@@ -116,6 +132,9 @@ func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) ui
 	if !isBacklogged {
 		window = max(window, fairlogv1.InitialWindowBytes)
 	}
-	memoryLimit := streamPart * float64(r.account.holders[AppendBytes].GetLimit()) / 2
-	return uint32(max(min(window, memoryLimit), 1))
+	limitBytes := float64(r.account.holders[AppendBytes].GetLimit())
+	if isScarce { // A larger window would be refused.
+		limitBytes = min(limitBytes, r.account.getShareBytes(shareBurstTime))
+	}
+	return uint32(max(min(window, streamPart*limitBytes/2), 1))
 }

@@ -74,6 +74,7 @@ type Account struct {
 
 	metadataVersion   atomic.Uint64 // At which weight was computed.
 	weight            atomic.Uint64 // The guaranteed rate.
+	shareRate         atomic.Uint64 // From the engine's last result.
 	uncountedRefusals atomic.Uint64
 	largePageDeadline atomic.Int64 // Until when HasReadLargePage is true.
 	meter             workMeter

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
@@ -76,8 +77,9 @@ func TestInboxBoundsEachRoundAndDividesItByGuaranteedRate(t *testing.T) {
 
 func TestKeyChecksGetASmallPartOfABusyLoop(t *testing.T) {
 	g, loop, engine := newTestGate()
-	g.GetAccount(1).startThrottle(newThrottled(time.Hour, "over its share"), ReadClock())
-	submitAppends(g, 1, 10000, ReadClock())
+	now := ReadClock()
+	(&Append{account: g.GetAccount(1)}).startThrottle(newThrottled(time.Hour, "over its share"), now)
+	submitAppends(g, 1, 10000, now)
 	submitAppends(g, 2, 10000, ReadClock())
 	loop.RunUntilIdle()
 	if checks, appends := engine.countAppends(3, 1), engine.countAppends(3, 2); checks != keyCheckWork || appends != roundWork {
@@ -186,5 +188,73 @@ func TestManyFloodsLeaveMemoryForAGuaranteedBurst(t *testing.T) {
 	g.GetAccount(1).weight.Store(1e6)
 	if refusal := submitAppends(g, 1, 60, ReadClock()).Refusal; refusal != nil {
 		t.Errorf("a burst of 60 ms at the guaranteed rate was refused: %v", refusal)
+	}
+}
+
+func TestCachedRefusalEndsAtAMetadataChangeOrAfterMaxThrottleTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		elapsed              time.Duration
+		hasChanged, expected bool
+	}{
+		"no change":       {200 * time.Millisecond, false, true},
+		"metadata change": {0, true, false},
+		"after 250 ms":    {250 * time.Millisecond, false, false},
+	} {
+		g, _, _ := newTestGate()
+		refused := submitAppends(g, 1, 1, 0)
+		if test.hasChanged { // The refusal under the old settings can reach the gate after the change.
+			g.options.Metadata.Restore(&metadatapb.Cluster{Version: 7})
+		}
+		refused.Finish(newThrottled(time.Hour, "over its limit_rate"), 0)
+		if actual := submitAppends(g, 1, 1, test.elapsed).Refusal != nil; actual != test.expected {
+			t.Errorf("%s: throttled = %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+// startScarceGate returns a gate whose floods hold 3/4 of AppendBytes, and whose tenant 1 has had a result with shareRate.
+func startScarceGate(shareRate uint64) *Gate {
+	g, _, _ := newTestGate()
+	for range 16 {
+		for tenantID := range uint64(1000) {
+			g.GetAccount(2+tenantID).AdmitAppend(new(Append), 16000, 0)
+		}
+	}
+	first := submitAppends(g, 1, 1, 0)
+	first.ShareRate = shareRate
+	first.Finish(nil, 0)
+	return g
+}
+
+func TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare(t *testing.T) {
+	g := startScarceGate(1e6)
+	if refusal := submitAppends(g, 1, 150, 0).Refusal; refusal != nil {
+		t.Errorf("a burst of 150 ms at the share was refused: %v", refusal)
+	}
+	if submitAppends(g, 1, 150, 0).Refusal == nil {
+		t.Error("a burst of 300 ms at the share was admitted, expected a refusal")
+	}
+}
+
+func TestWindowFitsWhatAScarcePoolAdmits(t *testing.T) {
+	g := startScarceGate(200e3)
+	last := submitAppends(g, 1, 20, 0)
+	window := int(last.ComputeWindow(20_000, 0, time.Millisecond))
+	if window == 0 || submitAppends(startScarceGate(200e3), 1, window/1000+1, 0).Refusal != nil {
+		t.Errorf("window = %d, expected a grant whose appends are admitted", window)
+	}
+}
+
+func TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare(t *testing.T) {
+	g, loop, _ := newTestGate()
+	now := ReadClock()
+	first := submitAppends(g, 1, 1, now)
+	loop.RunUntilIdle()
+	first.ShareRate = 1 << 20
+	first.Finish(nil, now)
+	submitAppends(g, 1, 100, now-2*maxInboxTime)
+	loop.RunUntilIdle()
+	if refusal := submitAppends(g, 1, 1, now).Refusal; refusal != nil {
+		t.Errorf("refusal = %v, expected none", refusal)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	eventWork    = 8
 	bytesPerWork = 4 << 10
 
-	// maxInboxTime is the wait at which a tenant that is above its guaranteed rate is throttled.
+	// maxInboxTime is the wait at which a tenant that is above its share is throttled.
 	maxInboxTime = 500 * time.Millisecond
 )
 
@@ -173,9 +173,8 @@ func (b *inbox) submitRequests() {
 func (r *Append) recordInboxTime(now time.Duration) {
 	r.InboxTime = max(now-r.arrivalTime, 0)
 	if a := r.account; r.InboxTime > maxInboxTime {
-		guaranteedBytes := float64(a.weight.Load()) * r.InboxTime.Seconds()
-		if float64(a.holders[AppendBytes].GetUsed()) > 2*guaranteedBytes {
-			a.startThrottle(inboxRefusal, now)
+		if float64(a.holders[AppendBytes].GetUsed()) > 2*a.getShareBytes(r.InboxTime) {
+			r.startThrottle(inboxRefusal, now)
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# Floods made the gate refuse tenants within their share
+
+Found by a model that tested isolation. When 600 floods held three quarters of `append_bytes`, steady payers were `THROTTLED` and then lost their share.
+
+**Cause.** The last quarter of the pool left a tenant 100 ms of its guaranteed rate, five payments, whatever its share. The clients' windows allowed far more,
+so each refusal's hint of 250 ms produced a burst that was refused again. The inbox also judged a tenant by its guaranteed rate.
+
+**Fix.** The engine reports the share with each result. The pool leaves 250 ms of it, the inbox uses it too, and while the pool is scarce a window is at most half of what the pool admits.
+[The share outlasts the pause](bug-share-lost-after-election.md) of a refusal.
+
+**Tests.** `TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare`, `TestWindowFitsWhatAScarcePoolAdmits`, `TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare`.
+
+**Cost.** Beside a scarce pool, a client more than about 100 ms away gets less than its share. A new leader's gate knows the share only from the tenant's first results.
