@@ -7,7 +7,9 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -83,6 +85,7 @@ type Node struct {
 	tickCount int
 
 	receiveWindowBytes uint64
+	maxLogMemoryBytes  int // Of all replicas.
 
 	indexes    groupstate.Indexes
 	groups     []*group // Sorted by ID.
@@ -149,7 +152,7 @@ func New(config Config) (*Node, error) {
 		NodeID: n.id, Loop: n.loop, Store: n.store, Metadata: n.metadata, Random: n.random, Logger: n.logger,
 		Caller: n.peers, Host: n, BootID: n.marks.GetOwnMark().BootID,
 	})
-	n.receiveWindowBytes = maxReceiveWindowBytes
+	n.receiveWindowBytes, n.maxLogMemoryBytes = maxReceiveWindowBytes, cmp.Or(config.ReplicationBytes, math.MaxInt)
 	if config.ReplicationBytes > 0 { // Unsynced entries also displace the WAL's cache.
 		n.receiveWindowBytes = uint64(min(config.ReplicationBytes*3/2, maxReceiveWindowBytes))
 	}
@@ -226,6 +229,7 @@ func (n *Node) runTick() {
 	for _, g := range n.groups {
 		g.tick(now)
 	}
+	n.limitLogMemory()
 	n.peers.DetectSilence(n.handleSilence)
 	n.TickUploads(now)
 	n.copies.Tick()

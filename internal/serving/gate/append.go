@@ -71,8 +71,8 @@ func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration)
 // reserveAppend keeps the last quarter of AppendBytes for a tenant's first append and for a burst of its share.
 // The pool's own reserve is 3/(n+3), which hundreds of floods reduce to a few appends.
 func (a *Account) reserveAppend(sizeBytes int) *fairlogv1.Failure {
-	pool := &a.gate.pools[AppendBytes]
-	if pool.IsScarce() && float64(a.holders[AppendBytes].GetUsed()) > a.getShareBytes(shareBurstTime) {
+	pool, heldBytes := &a.gate.pools[AppendBytes], a.holders[AppendBytes].GetUsed()
+	if pool.IsScarce() && heldBytes > 0 && float64(heldBytes+sizeBytes) > a.getShareBytes(shareBurstTime) {
 		return pool.countRefusal()
 	}
 	return a.TryAcquire(AppendBytes, sizeBytes)

@@ -87,6 +87,7 @@ func (m *machine) startProcess() {
 		p.engine, err = node.New(node.Config{
 			Archive:          s.getArchiveOptions(),
 			AssumeNoRollback: s.settings.assumesNoRollback,
+			ReplicationBytes: s.settings.replicationBytes,
 			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			MarkLocation:     continuity.Location{IsMoved: m.isMoved},
 			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
