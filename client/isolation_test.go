@@ -71,6 +71,8 @@ func TestTenantsThatStartTogetherShareTheirInitialWindows(t *testing.T) {
 		tenant := fmt.Sprint("flood-", index/appendsPerTenant)
 		startAppend(ctx, c, client.AppendRequest{Tenant: tenant, Records: [][]byte{make([]byte, 60000)}})
 	}
+	// The last append could overtake those that wait in the stream's inbox, because concurrent appends have no order.
+	cluster.waitUntil("the windows are full", func() bool { return len(cluster.requests) >= tenantCount+borrowedCount })
 	startAppend(ctx, c, newRequest("a", "last"))
 	for len(cluster.getStoredKeys("a")) == 0 && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)

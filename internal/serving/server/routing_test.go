@@ -166,6 +166,7 @@ func (e trimEngine) Trim(request nodeapi.TrimRequest, done func(uint64, *fairlog
 
 func TestTrimByNameAtANodeWithStaleMetadataCanBeRepeated(t *testing.T) {
 	f := startFixture(t, func(options *Options) { options.Engine = trimEngine{options.Engine, options.Metadata} })
+	f.runOnLoop(func() { f.cluster.leaderNodeID = 2 })
 	request := &fairlogv1.TrimRequest{Tenant: "alpha"}
 	must(f.follower.log.Trim(f.admin, request))
 	f.runOnLoop(func() { f.recreateTenant("alpha") })
