@@ -10,4 +10,4 @@
 
 **Tests.** `TestForwardedPageIsFetchedOnlyIntoAReservation`. `TestUnreadPageHoldsTheKeyAndHeadersOfAnAppendOnce` now waits for its limit, because the reservation is larger during the fetch.
 
-**Cost.** A page above 256 KiB is read twice unless its tenant has just read a large one. A leader of an earlier release ignores the field, so the bound holds once the leaders are upgraded.
+**Cost.** A page above 256 KiB is read twice unless its tenant has just read a large one and has room. The `read-forwarded` neighbor got 1 call/s instead of 3, in one run of 3 s each on a shared machine. A leader of an earlier release ignores the field, so the bound holds once the leaders are upgraded.

@@ -108,10 +108,14 @@ func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	for range tailCount {
 		openTail(ctx, stalled, "alpha")
 	}
-	f.waitUntil("every tail holds or waits for a reservation", func() bool {
-		return f.leader.getUsed(gate.TailPositions) == tailCount && f.leader.getUsed(gate.ResponseBytes) > 0 && f.leader.getUsed(gate.Reads) == 0
+	// On two cores the tenant's processor time can make the reads outlast evictionDelay, which ends the tails.
+	peakBytes := 0
+	f.waitUntil("every tail holds or waits for a reservation, or is evicted", func() bool {
+		peakBytes = max(peakBytes, f.leader.getUsed(gate.ResponseBytes))
+		positionCount := f.leader.getUsed(gate.TailPositions)
+		return peakBytes > 0 && (positionCount == tailCount || positionCount == 0) && f.leader.getUsed(gate.Reads) == 0
 	})
-	if actual := f.leader.getUsed(gate.ResponseBytes); actual > tenantLimit {
+	if actual := max(peakBytes, f.leader.getUsed(gate.ResponseBytes)); actual > tenantLimit {
 		t.Errorf("reserved bytes = %d, expected at most %d", actual, tenantLimit)
 	}
 	if records := must(openTail(ctx, f.leader.log, "beta").Recv()).Records; len(records[0].Data) != len(payload) {
