@@ -73,11 +73,13 @@ func quarantineAndOpen(options Options, isMarked bool, cause error) (*Store, err
 
 // openContent opens a locked directory that holds names.
 func openContent(options Options, names []string) (*Store, error) {
+	timer := &readTimer{FS: options.FS, getTime: options.Loop.Now}
 	store := &Store{
 		options:        options,
+		readTimer:      timer,
 		loop:           options.Loop,
 		pacer:          pacer.New(options.Loop),
-		directory:      dataDirectory{options.FS, options.Directory},
+		directory:      dataDirectory{timer, options.Directory},
 		hasQuarantined: slices.Contains(names, quarantinedName),
 	}
 	err := store.loadIdentity(names)

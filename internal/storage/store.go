@@ -92,6 +92,7 @@ type Store struct {
 
 	scrubbedBytes uint64
 	indexReads    indexReadMonitor
+	readTimer     *readTimer
 }
 
 // GetPacer returns the budget for background I/O on this disk.

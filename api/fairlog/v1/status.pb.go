@@ -796,6 +796,8 @@ type DiskReport struct {
 	FsyncP50Ms       float64 `protobuf:"fixed64,2,opt,name=fsync_p50_ms,json=fsyncP50Ms,proto3" json:"fsync_p50_ms,omitempty"`
 	FsyncP99Ms       float64 `protobuf:"fixed64,3,opt,name=fsync_p99_ms,json=fsyncP99Ms,proto3" json:"fsync_p99_ms,omitempty"`
 	OldestFsyncAgeMs float64 `protobuf:"fixed64,4,opt,name=oldest_fsync_age_ms,json=oldestFsyncAgeMs,proto3" json:"oldest_fsync_age_ms,omitempty"`
+	// The age of the oldest running read, or 0 if that is below 250 ms.
+	StalledReadAgeMs float64 `protobuf:"fixed64,40,opt,name=stalled_read_age_ms,json=stalledReadAgeMs,proto3" json:"stalled_read_age_ms,omitempty"`
 	FsyncCount       uint64  `protobuf:"varint,5,opt,name=fsync_count,json=fsyncCount,proto3" json:"fsync_count,omitempty"`
 	UnsyncedBytes    uint64  `protobuf:"varint,6,opt,name=unsynced_bytes,json=unsyncedBytes,proto3" json:"unsynced_bytes,omitempty"`
 	UsedBytes        uint64  `protobuf:"varint,7,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
@@ -873,6 +875,13 @@ func (x *DiskReport) GetFsyncP99Ms() float64 {
 func (x *DiskReport) GetOldestFsyncAgeMs() float64 {
 	if x != nil {
 		return x.OldestFsyncAgeMs
+	}
+	return 0
+}
+
+func (x *DiskReport) GetStalledReadAgeMs() float64 {
+	if x != nil {
+		return x.StalledReadAgeMs
 	}
 	return 0
 }
@@ -2144,7 +2153,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12;\n" +
 	"\vexpire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"\xa2\x05\n" +
+	"expireTime\"\xd1\x05\n" +
 	"\n" +
 	"DiskReport\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12 \n" +
@@ -2152,7 +2161,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"fsyncP50Ms\x12 \n" +
 	"\ffsync_p99_ms\x18\x03 \x01(\x01R\n" +
 	"fsyncP99Ms\x12-\n" +
-	"\x13oldest_fsync_age_ms\x18\x04 \x01(\x01R\x10oldestFsyncAgeMs\x12\x1f\n" +
+	"\x13oldest_fsync_age_ms\x18\x04 \x01(\x01R\x10oldestFsyncAgeMs\x12-\n" +
+	"\x13stalled_read_age_ms\x18( \x01(\x01R\x10stalledReadAgeMs\x12\x1f\n" +
 	"\vfsync_count\x18\x05 \x01(\x04R\n" +
 	"fsyncCount\x12%\n" +
 	"\x0eunsynced_bytes\x18\x06 \x01(\x04R\runsyncedBytes\x12\x1d\n" +

@@ -303,6 +303,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.FsyncP50Ms = m.FsyncP50Ms
 	r.FsyncP99Ms = m.FsyncP99Ms
 	r.OldestFsyncAgeMs = m.OldestFsyncAgeMs
+	r.StalledReadAgeMs = m.StalledReadAgeMs
 	r.FsyncCount = m.FsyncCount
 	r.UnsyncedBytes = m.UnsyncedBytes
 	r.UsedBytes = m.UsedBytes
@@ -1473,6 +1474,14 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StalledReadAgeMs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.StalledReadAgeMs))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.OldestUnerasedAgeSeconds != 0 {
 		i -= 8
@@ -2920,6 +2929,9 @@ func (m *DiskReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnerasedLogCount))
 	}
 	if m.OldestUnerasedAgeSeconds != 0 {
+		n += 10
+	}
+	if m.StalledReadAgeMs != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -5786,6 +5798,17 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.OldestUnerasedAgeSeconds = float64(math.Float64frombits(v))
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledReadAgeMs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.StalledReadAgeMs = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10832,6 +10855,17 @@ func (m *DiskReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.OldestUnerasedAgeSeconds = float64(math.Float64frombits(v))
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledReadAgeMs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.StalledReadAgeMs = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

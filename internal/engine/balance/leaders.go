@@ -18,12 +18,13 @@ const PlanPeriod = time.Second
 // Node describes this node, or one that shares a group with it. A delay of 0 is unmeasured.
 type Node struct {
 	placement.NodeLoad
-	DiskDelay   time.Duration // Of a write to its WAL.
+	DiskDelay   time.Duration // Of a write to its WAL, or of a stalled read.
 	CommitDelay time.Duration // From a proposal there to the commit.
 	PathDelay   time.Duration // From a proposal here to its acknowledgment.
 
 	IsAvailable    bool // It is running, is not stopping, and has disk space.
 	IsStable       bool // It is ready, has loaded its key filters, and is not excluded.
+	HasSlowFlush   bool // Its WAL reports a slow disk, which it does long before a verdict.
 	IsMisaddressed bool // It does not answer at its address, so clients probably cannot reach it.
 
 	reference time.Duration // The lowest among its groups.
@@ -50,6 +51,9 @@ type View struct {
 	Self   *Node
 	Nodes  []*Node // Includes Self.
 	Groups []Group
+
+	IsFallingBehind bool // The write backlog of Self is a large part of its limit.
+	IsBacklogged    bool // It is at that limit, so the groups that Self leads take no appends.
 }
 
 // Cause is the reason for a Transfer.
@@ -85,8 +89,12 @@ func (l *Leaders) IsSlow(nodeID uint32) bool { return l.verdicts[nodeID].isSlow 
 // IsExcluded reports whether this node was slow too recently to be given load.
 func (l *Leaders) IsExcluded(now time.Duration) bool { return now < l.exclusion.endsAt }
 
+// Exclude keeps this node from being given load for a time that doubles at each recurrence.
+func (l *Leaders) Exclude(now time.Duration) { l.exclusion.extendFrom(now) }
+
 // Tick updates the verdicts, and returns the transfers to start. An available node starts at most one, so that the
 // elections do not queue behind each other, and so that a node that lacks CPU time keeps what it can serve.
+// Only a write backlog, which blocks the groups that remain, starts all of a slow node's transfers at once.
 func (l *Leaders) Tick(now, tickPeriod time.Duration, view *View) []Transfer {
 	l.judgeNodes(now, tickPeriod, view)
 	if !view.Self.IsAvailable {
@@ -96,12 +104,15 @@ func (l *Leaders) Tick(now, tickPeriod time.Duration, view *View) []Transfer {
 		l.plannedAt = now
 		l.planByLoad(view)
 	}
-	transfer := cmp.Or(l.findSlowTransfer(view), l.findLeavingTransfer(view))
-	if transfer == (Transfer{}) {
-		return l.takePlannedTransfer()
+	transfers := l.listSlowTransfers(view)
+	if len(transfers) == 0 {
+		transfers = l.findLeavingTransfer(view)
+	}
+	if len(transfers) == 0 {
+		return l.takePlannedTransfer(view)
 	}
 	l.planned = nil
-	return []Transfer{transfer}
+	return transfers
 }
 
 // judgeNodes counts each call as one tickPeriod, so that a pause of this process is a single sample.
@@ -123,7 +134,7 @@ func (l *Leaders) judgeNodes(now, tickPeriod time.Duration, view *View) {
 		l.verdicts[node.NodeID] = nodeVerdict
 	}
 	if l.verdicts[view.Self.NodeID].score == slowScore {
-		l.exclusion.extendFrom(now)
+		l.Exclude(now)
 	}
 }
 
@@ -141,6 +152,7 @@ func ChooseSuccessor(successors []Successor) (best Successor, exists bool) {
 			compareBools(a.IsMisaddressed, b.IsMisaddressed),
 			compareBools(isSlower(a), isSlower(b)),
 			compareBools(a.IsLeaving, b.IsLeaving),
+			compareBools(!a.IsStable, !b.IsStable),
 			cmp.Compare(a.LeaderCount, b.LeaderCount))
 	}), true
 }
@@ -166,41 +178,59 @@ func listRequiredTransfers(view *View) (transfers []Transfer) {
 	return transfers
 }
 
-// findSlowTransfer returns the transfer of the busiest group that would be much faster without this node.
-func (l *Leaders) findSlowTransfer(view *View) (transfer Transfer) {
-	self, highestLoad := view.Self, uint64(0)
-	if !l.IsSlow(self.NodeID) {
-		return transfer
+// listSlowTransfers returns the transfer of the busiest group that would be much faster without this node or, beside
+// a write backlog, those of all such groups.
+func (l *Leaders) listSlowTransfers(view *View) (transfers []Transfer) {
+	self := view.Self
+	if !l.IsSlow(self.NodeID) && !view.IsBacklogged {
+		return nil
 	}
-	for _, group := range view.Groups {
+	groups := slices.Clone(view.Groups)
+	slices.SortFunc(groups, func(a, b Group) int { return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(b.ID, a.ID)) })
+	for _, group := range groups {
 		successor, exists := ChooseSuccessor(group.Successors)
-		if !exists || group.Load < highestLoad {
+		if !exists {
 			continue
 		}
 		delay := self.getDelay()
-		if placement.IsDominant(group.Load, successor.Load) {
-			delay = self.DiskDelay // The group would make any leader's commits the slowest.
+		// A dominant group would make any leader's commits the slowest, and a backlog is evidence only of the disk.
+		if placement.IsDominant(group.Load, successor.Load) || !l.IsSlow(self.NodeID) {
+			delay = self.DiskDelay
 		}
 		if isMuchSlower(delay, max(group.findReference(self), successor.getDelay())) {
-			transfer, highestLoad = Transfer{group.ID, successor.NodeID, CauseSlow}, group.Load
+			transfers = append(transfers, Transfer{group.ID, successor.NodeID, CauseSlow})
+			if !view.IsFallingBehind && !view.IsBacklogged {
+				break
+			}
+			successor.LeaderCount++ // This spreads the transfers.
 		}
 	}
-	return transfer
+	return transfers
 }
 
 // findLeavingTransfer returns a transfer ahead of the removal of this node's replica. Only the last step of that
 // removal requires one, so this one waits for a healthy successor.
-func (l *Leaders) findLeavingTransfer(view *View) Transfer {
-	isUnsuitable := func(s Successor) bool { return s.IsLeaving || s.IsMisaddressed || l.IsSlow(s.NodeID) }
+func (l *Leaders) findLeavingTransfer(view *View) []Transfer {
+	isUnsuitable := func(s Successor) bool { return !l.isSuitable(view, s) }
 	for _, group := range view.Groups {
 		if !group.IsLeaving {
 			continue
 		}
 		if successor, exists := ChooseSuccessor(slices.DeleteFunc(slices.Clone(group.Successors), isUnsuitable)); exists {
-			return Transfer{group.ID, successor.NodeID, CauseLeaving}
+			return []Transfer{{group.ID, successor.NodeID, CauseLeaving}}
 		}
 	}
-	return Transfer{}
+	return nil
+}
+
+// isSuitable reports whether s may receive a transfer that is not required.
+func (l *Leaders) isSuitable(view *View, s Successor) bool {
+	isSlow := l.IsSlow(s.NodeID) || s.HasSlowFlush && !view.Self.HasSlowFlush
+	return s.IsAvailable && !isSlow && !s.IsLeaving && !s.IsMisaddressed
+}
+
+func (l *Leaders) canTakeLoad(view *View, s Successor) bool {
+	return s.IsStable && l.isSuitable(view, s)
 }
 
 // planByLoad plans transfers if the last call found some too. A burst therefore moves nothing, and the loads of
@@ -210,8 +240,7 @@ func (l *Leaders) planByLoad(view *View) {
 	for _, group := range view.Groups {
 		load := placement.GroupLoad{GroupID: group.ID, Load: group.Load}
 		for _, s := range group.Successors {
-			isHealthy := s.IsAvailable && s.IsStable && !l.IsSlow(s.NodeID)
-			if isHealthy && !s.IsLeaving && !s.IsMisaddressed {
+			if l.canTakeLoad(view, s) {
 				load.Candidates = append(load.Candidates, s.NodeLoad)
 			}
 		}
@@ -224,11 +253,18 @@ func (l *Leaders) planByLoad(view *View) {
 	l.wasImbalanced = !l.wasImbalanced && len(transfers) > 0
 }
 
-func (l *Leaders) takePlannedTransfer() []Transfer {
+// takePlannedTransfer drops the next transfer if its successor has become unsuitable since the plan.
+func (l *Leaders) takePlannedTransfer(view *View) []Transfer {
 	if len(l.planned) == 0 {
 		return nil
 	}
 	next := l.planned[0]
 	l.planned = l.planned[1:]
-	return []Transfer{{next.GroupID, next.NodeID, CauseLoad}}
+	isPlanned := func(s Successor) bool { return s.NodeID == next.NodeID && l.canTakeLoad(view, s) }
+	for _, group := range view.Groups {
+		if group.ID == next.GroupID && slices.ContainsFunc(group.Successors, isPlanned) {
+			return []Transfer{{next.GroupID, next.NodeID, CauseLoad}}
+		}
+	}
+	return nil
 }

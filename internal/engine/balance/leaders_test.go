@@ -192,6 +192,7 @@ func TestChooseSuccessorRanksDefects(t *testing.T) {
 		func(s *Successor) { s.IsMisaddressed = true },
 		func(s *Successor) { s.DiskDelay = 25 * millisecond },
 		func(s *Successor) { s.IsLeaving = true },
+		func(s *Successor) { s.IsStable = false },
 		func(s *Successor) { s.LeaderCount++ },
 	}
 	for index, addDefect := range defects {
@@ -213,5 +214,47 @@ func TestLeavingNodeWaitsForAHealthySuccessor(t *testing.T) {
 	c.view.Groups[0].IsLeaving, c.view.Groups[0].Successors = true, []Successor{{Node: c.b}}
 	if actual := c.waitForTransfer(time.Minute); actual != (Transfer{}) {
 		t.Fatalf("transfer = %v, expected none", actual)
+	}
+}
+
+func TestWriteBacklogStartsAllTransfersOfASlowNodeAtOnce(t *testing.T) {
+	for _, test := range []struct {
+		isBacklogged, arePeersSlow bool
+		expectedCount              int
+		expectedTime               time.Duration
+	}{{false, false, 2, 600 * millisecond}, {true, false, 2, tickPeriod}, {true, true, 0, time.Minute}} {
+		c := newCell()
+		c.view.IsFallingBehind, c.view.IsBacklogged = true, test.isBacklogged
+		if c.slowDisks(150*millisecond, c.self); test.arePeersSlow {
+			c.slowDisks(150*millisecond, c.b, c.c)
+		}
+		var actual []Transfer
+		for len(actual) == 0 && c.now < time.Minute {
+			c.now += tickPeriod
+			actual = c.Tick(c.now, tickPeriod, &c.view)
+		}
+		if len(actual) != test.expectedCount || c.now != test.expectedTime || len(actual) == 2 && actual[0].NodeID == actual[1].NodeID {
+			t.Errorf("%+v: transfers = %v at %v, expected each to another node", test, actual, c.now)
+		}
+	}
+}
+
+func TestPlannedTransfersStopWhenOnlyTheirSuccessorHasASlowFlush(t *testing.T) {
+	for _, isSelfSlow := range []bool{false, true} {
+		c := newCell()
+		c.removeLeadershipsOfB()
+		c.self.Load, c.self.LeaderCount, c.c.Load, c.c.LeaderCount = 20*groupLoad, 20, 20*groupLoad, 20
+		for groupID := uint32(3); groupID <= 20; groupID++ {
+			group := c.view.Groups[0]
+			group.ID = groupID
+			c.view.Groups = append(c.view.Groups, group)
+		}
+		if first := c.waitForTransfer(time.Minute); first.Cause != CauseLoad {
+			t.Fatalf("first transfer = %v, expected one for load", first)
+		}
+		c.b.HasSlowFlush, c.self.HasSlowFlush = true, isSelfSlow
+		if actual := c.waitForTransfer(time.Minute); (actual.NodeID == c.b.NodeID) != isSelfSlow {
+			t.Errorf("isSelfSlow=%t: next transfer = %v, expected one to node 2 only from a disk that is slow too", isSelfSlow, actual)
+		}
 	}
 }

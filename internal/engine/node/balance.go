@@ -33,6 +33,7 @@ func (n *Node) tickBalance(now time.Duration) {
 		b.hasSpaceAt = now
 	}
 	n.measureSelf(now)
+	n.tickStalls(now)
 	n.updateView(now)
 	for _, transfer := range b.leaders.Tick(now, tickPeriod, &b.view) {
 		l := n.findLeadership(transfer.GroupID)
@@ -71,7 +72,7 @@ func (n *Node) measureSelf(now time.Duration) {
 	}
 	status.Load = uint64(load)
 	status.CommitDelayMicroseconds = uint64(weightedDelay / max(measuredLoad, 1))
-	status.DiskDelayMicroseconds = uint64(n.store.WAL.GetDelay().Microseconds())
+	status.DiskDelayMicroseconds = uint64(max(n.store.WAL.GetDelay(), n.store.GetStalledReadAge()).Microseconds())
 	status.Stable = !n.balance.leaders.IsExcluded(now) && n.isReady() && !n.store.Keys.IsWarmingUp()
 }
 
@@ -98,6 +99,7 @@ func (n *Node) updateView(now time.Duration) {
 	view := &n.balance.view
 	view.Nodes, view.Groups = view.Nodes[:0], view.Groups[:0]
 	view.Self = n.addToView(now, view, n.id)
+	view.IsFallingBehind, view.IsBacklogged = n.isDiskFallingBehind(), n.isWriteBacklogged()
 	for _, g := range n.groups {
 		configuration := g.replica.GetConfiguration()
 		group := balance.Group{ID: g.id, Voters: make([]*balance.Node, 0, placement.ReplicaCount)}
@@ -120,15 +122,20 @@ func (n *Node) addToView(now time.Duration, view *balance.View, nodeID uint32) *
 	if index := slices.IndexFunc(view.Nodes, func(node *balance.Node) bool { return node.NodeID == nodeID }); index >= 0 {
 		return view.Nodes[index]
 	}
-	node := &balance.Node{NodeLoad: placement.NodeLoad{NodeID: nodeID}}
+	node := n.describeNode(now, nodeID)
 	view.Nodes = append(view.Nodes, node)
+	return node
+}
+
+func (n *Node) describeNode(now time.Duration, nodeID uint32) *balance.Node {
+	node := &balance.Node{NodeLoad: placement.NodeLoad{NodeID: nodeID}}
 	if p := n.getPeer(nodeID); p.IsHeard(now, maxStatusAge) {
 		node.Load, node.LeaderCount = p.Status.Load, int(p.Status.LeaderCount)
 		node.DiskDelay = time.Duration(p.Status.DiskDelayMicroseconds) * time.Microsecond
 		node.CommitDelay = time.Duration(p.Status.CommitDelayMicroseconds) * time.Microsecond
 		node.PathDelay = n.getPathDelay(now, nodeID)
 		node.IsAvailable = !p.Status.Stopping && p.GetSpaceLevel() != storage.SpaceFull
-		node.IsStable = p.Status.Stable
+		node.IsStable, node.HasSlowFlush = p.Status.Stable, p.Status.Slow
 		node.IsMisaddressed = p != n.self && n.transport.GetPeerState(nodeID).DialError != nil
 	}
 	return node

@@ -29,6 +29,8 @@ type group struct {
 	leaderCommit uint64 // The commit index in the last append message, or else in the first heartbeat.
 	hasCaughtUp  bool   // With some leader, since the boot.
 
+	stallTimer stallTimer
+
 	copies *logcopy.Group
 	// recoveredReplicaID is that of the last recovery that this boot has worked on.
 	recoveredReplicaID uint64
@@ -71,6 +73,8 @@ func (g *group) stepMessage(message *replica.Message) {
 	case raftpb.MsgSnap:
 		g.receiveSnapshot(message)
 		return
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.forgetStalledLeader()
 	case raftpb.MsgHeartbeat:
 		// Later heartbeats can overtake the appends, which would make a current replica look behind.
 		g.leaderCommit = cmp.Or(g.leaderCommit, message.Index)

@@ -23,7 +23,7 @@ func (n *Node) isWriteBacklogged() bool {
 }
 
 // isDiskFallingBehind reports whether the disk has a third of the backlog that would stop this node's leaders. They then
-// hand off at once, and hold bulk work at its floor until they have. The WAL does not count such a disk's large flushes as slow.
+// hold bulk work at its floor, and all hand off at once if the node is slow. The WAL does not count such a disk's large flushes as slow.
 func (n *Node) isDiskFallingBehind() bool {
 	return n.store.WAL.GetEndPosition()-n.store.WAL.GetDurablePosition() > n.getMaxUnsyncedBytes()/3
 }

@@ -34,6 +34,9 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			UnsortedBytes: logs.UnsortedBytes,
 		},
 	}
+	if age := n.store.GetStalledReadAge(); age > 0 {
+		report.Disk.Slow, report.Disk.StalledReadAgeMs = true, convertToMilliseconds(age)
+	}
 	unerasedCount, unerasedAge := n.store.DescribeErasure()
 	report.Disk.UnerasedLogCount, report.Disk.OldestUnerasedAgeSeconds = uint64(unerasedCount), unerasedAge.Seconds()
 	report.Problems = n.clearance.ListProblems()

@@ -136,8 +136,7 @@ func (l *leadership) tickTransfer(now time.Duration) {
 	if t == nil {
 		return
 	}
-	isCurrentFollower := func(replicaID uint64) bool { return replicaID != r.GetID() && r.IsCurrent(replicaID) }
-	if now >= t.deadline && !r.GetConfiguration().HasQuorum(isCurrentFollower) {
+	if now >= t.deadline && !l.group.hasCurrentFollowerQuorum() {
 		l.orderCampaign() // The entries wait for this node's disk. Only a successor can commit them.
 	}
 	if t.done != nil && now >= min(t.deadline, t.startedAt+transferTimeout) {

@@ -154,7 +154,9 @@ func formatGroups(groupIDs []uint32) string {
 // findNodeProblems returns the problems of a node's disk and certificate.
 func findNodeProblems(report *fairlogv1.NodeReport, now time.Time) (problems problemList) {
 	nodeID, disk := report.NodeId, report.Disk
-	if disk.GetSlow() {
+	if ageMs := disk.GetStalledReadAgeMs(); ageMs > disk.GetOldestFsyncAgeMs() {
+		problems.add("slow_disk", severityWarning, "Node %d has a slow disk: a read has been running for %.1f ms.", nodeID, ageMs)
+	} else if disk.GetSlow() {
 		problems.add("slow_disk", severityWarning,
 			"Node %d has a slow disk: fsync p99 is %.1f ms, and the running fsync is %.1f ms old.",
 			nodeID, disk.FsyncP99Ms, disk.OldestFsyncAgeMs)

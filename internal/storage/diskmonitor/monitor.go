@@ -50,7 +50,16 @@ func (m *Monitor) RecordFlushStart(start time.Duration, sizeBytes uint64) {
 		m.isFlushing, m.flushStart = true, start
 	}
 	unitCount := max(float64(sizeBytes)/flushUnitBytes, 1)
-	m.deadline = m.flushStart + time.Duration(unitCount*float64(max(m.getLatencyTarget(), slowFactor*m.baseline)))
+	m.deadline = m.flushStart + time.Duration(unitCount*float64(m.getUnitTimeout()))
+}
+
+// getUnitTimeout returns the time after which a flush of flushUnitBytes is slow. A baseline that has reached the
+// latency target excuses nothing, or a disk that slows down gradually would never be slow.
+func (m *Monitor) getUnitTimeout() time.Duration {
+	if m.baseline >= m.getLatencyTarget() {
+		return m.getLatencyTarget()
+	}
+	return max(m.getLatencyTarget(), slowFactor*m.baseline)
 }
 
 // RecordFlushEnd ends the running flush, and returns its time. A flush without writes does not change the baseline.

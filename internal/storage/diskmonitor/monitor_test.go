@@ -64,3 +64,14 @@ func TestBaselineIsALowQuantileOfTheFlushesThatWrite(t *testing.T) {
 		t.Errorf("baseline = %v, expected 2ms to 2.5ms", actual)
 	}
 }
+
+func TestDiskThatSlowsDownGraduallyIsSlowAboveTheTargetAndRecovers(t *testing.T) {
+	f := fixture{}
+	for _, milliseconds := range []int{1, 4, 12, 25, 50, 90, 150, 15, 1} {
+		flushTime := time.Duration(milliseconds) * time.Millisecond
+		f.runFlushes(1000, flushTime, 4096)
+		if actual, expected := f.IsSlow(f.now), flushTime > DefaultLatencyTarget; actual != expected {
+			t.Errorf("IsSlow = %t after flushes of %v, expected %t", actual, flushTime, expected)
+		}
+	}
+}

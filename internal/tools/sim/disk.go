@@ -30,6 +30,7 @@ type disk struct {
 
 	syncDelay        time.Duration // Added to each sync.
 	isSyncStalled    bool
+	isReadStalled    bool
 	isStalled        bool
 	isFull           bool
 	failingOperation vfs.Operation // The next such operation fails with EIO; "" for none.
@@ -55,6 +56,7 @@ func (d *disk) setFreeBytes(freeBytes int64) {
 // repairDisk ends the faults that do not change the content.
 func (d *disk) repairDisk() {
 	d.syncDelay, d.isSyncStalled, d.isStalled, d.failingOperation, d.crashCountdown = 0, false, false, "", 0
+	d.isReadStalled = false
 	d.setFreeBytes(diskBytes)
 }
 
@@ -98,7 +100,7 @@ func (d *disk) delayOperation(operation vfs.Operation, _ string) error {
 		serviceTime += s.drawDuration(s.settings.syncTime/2, s.settings.syncTime) + d.syncDelay
 	}
 	isAlive := d.sleep(serviceTime)
-	for isAlive && s.jobs.current != nil && (d.isStalled || isSync && d.isSyncStalled) {
+	for isAlive && s.jobs.current != nil && (d.isStalled || isSync && d.isSyncStalled || operation == vfs.OperationRead && d.isReadStalled) {
 		isAlive = d.sleep(stallPollingTime)
 	}
 	switch {

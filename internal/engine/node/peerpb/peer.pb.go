@@ -211,8 +211,10 @@ type Status struct {
 	SendWindowBytes uint64 `protobuf:"varint,17,opt,name=send_window_bytes,json=sendWindowBytes,proto3" json:"send_window_bytes,omitempty"`
 	// The recent mean time from proposal to commit at the sender's leaders; 0 if they are idle.
 	CommitDelayMicroseconds uint64 `protobuf:"varint,19,opt,name=commit_delay_microseconds,json=commitDelayMicroseconds,proto3" json:"commit_delay_microseconds,omitempty"`
-	// The time that a write to the sender's WAL takes now.
+	// The time that a write to the sender's WAL takes now, or the age of a stalled read.
 	DiskDelayMicroseconds uint64 `protobuf:"varint,110,opt,name=disk_delay_microseconds,json=diskDelayMicroseconds,proto3" json:"disk_delay_microseconds,omitempty"`
+	// The groups that the sender leads without progress. Their other voters may elect a successor.
+	StalledGroupIds []uint32 `protobuf:"varint,111,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
 	// The cost per second and unit of weight at which the sender serves a backlog of point writes; 0 without one.
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
@@ -383,6 +385,13 @@ func (x *Status) GetDiskDelayMicroseconds() uint64 {
 		return x.DiskDelayMicroseconds
 	}
 	return 0
+}
+
+func (x *Status) GetStalledGroupIds() []uint32 {
+	if x != nil {
+		return x.StalledGroupIds
+	}
+	return nil
 }
 
 func (x *Status) GetFairRate() float64 {
@@ -1272,7 +1281,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xef\x06\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x9b\a\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1294,7 +1303,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\fleader_count\x18\x0e \x01(\rR\vleaderCount\x12*\n" +
 	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12:\n" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x126\n" +
-	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12\x1b\n" +
+	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12*\n" +
+	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +

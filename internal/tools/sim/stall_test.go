@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+)
+
+func (s *script) cutLinks(first, second *machine) {
+	s.getLink(first.id, second.id).isCut, s.getLink(second.id, first.id).isCut = true, true
+}
+
+// expectSuccessorWithin checks that a successor of node a stores a payment within timeout.
+func (s *script) expectSuccessorWithin(timeout time.Duration) {
+	startedAt := s.now
+	s.submitTo(s.waitForLeader(s.a), s.newPayment()).expectSuccess()
+	s.assertTrue(s.now-startedAt < timeout, "the outage lasted %v, expected less than %v", s.now-startedAt, timeout)
+}
+
+func TestFollowersReplaceALeaderThatCannotCommit(t *testing.T) {
+	for name, startFault := range map[string]func(s *script){
+		"stalled fsync and a cut link": func(s *script) {
+			s.a.disk.isSyncStalled = true
+			s.cutLinks(s.a, s.c)
+		},
+		"large frames are lost": func(s *script) {
+			for _, other := range s.machines {
+				s.getLink(s.a.id, other.id).dropsFrame = func(_ transport.Class, frame []byte) bool { return len(frame) > 900 }
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				startFault(s)
+				s.submitTo(s.a, s.newPayment())
+				s.expectSuccessorWithin(3 * time.Second)
+			})
+		})
+	}
+}
+
+func TestLeaderThatCannotCommitStaysIfTheOthersCouldNotEither(t *testing.T) {
+	for name, startFault := range map[string]func(s *script){
+		"both followers stall": func(s *script) { s.b.disk.isSyncStalled, s.c.disk.isSyncStalled = true, true },
+		"one follower stalls":  func(s *script) { s.a.disk.isSyncStalled, s.c.disk.isSyncStalled = true, true },
+		"one follower is down": func(s *script) { s.a.disk.isSyncStalled = true; s.c.stopNode(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				startFault(s)
+				s.submitTo(s.a, s.newPayment())
+				s.advance(6 * time.Second)
+				s.assertTrue(s.findLeader(scriptGroupID) == s.a, "node %d no longer leads", s.a.id)
+				s.readFrom(s.a, nodeapi.ReadRequest{Offset: 3}).expectSuccess()
+			})
+		})
+	}
+}
+
+func TestLeaderWithAStalledReadIsReplaced(t *testing.T) {
+	for hasCutLink, timeout := range map[bool]time.Duration{false: time.Second, true: 3 * time.Second} {
+		t.Run(fmt.Sprint("cut link ", hasCutLink), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.advance(3 * time.Second)
+				s.a.stopNode(false) // The restart empties its caches.
+				s.a.restartNode()
+				s.advance(2 * time.Second)
+				s.moveLeader(s.a)
+				if s.a.disk.isReadStalled = true; hasCutLink {
+					s.cutLinks(s.a, s.c)
+				}
+				s.readFrom(s.a, nodeapi.ReadRequest{})
+				s.expectSuccessorWithin(timeout)
+				disk := s.a.process.engine.GetReport().Disk
+				s.assertTrue(disk.Slow && disk.StalledReadAgeMs > 0, "disk report = %v, expected a stalled read", disk)
+			})
+		})
+	}
+}
