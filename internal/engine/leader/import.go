@@ -46,6 +46,9 @@ func (i Import) IsActivated() bool { return i.target.phase == groupstate.Active 
 // GetEndOffset returns the log's end once all proposals are applied.
 func (i Import) GetEndOffset() uint64 { return i.target.endOffset }
 
+// GetLastTime returns the commit time of the last append that the applied log has stored, or 0.
+func (i Import) GetLastTime() int64 { return i.target.getApplied().LastTime }
+
 // importStep is a part of an Import that waits for credit.
 type importStep struct {
 	item   admission.Item

@@ -40,13 +40,16 @@ type Copy struct {
 	Target    *groupstate.Log // The copy ends when the sink has all that this names.
 	Offset    uint64          // The sink's end offset.
 	SinceTime int64           // The sink has the keys up to this commit time.
+	KeyCursor []byte          // The keys below it are not copied.
+	// OnKeyCursor, if set, receives a value for KeyCursor whenever the sink has stored a page that is not the last.
+	OnKeyCursor func(cursor []byte)
 }
 
 // CopyLog passes sink the keys, and then the records, that part names. In this order the sink never skips an append
 // whose key it lacks, so a recovery can continue from any part of a copy. isDropped means that the source no longer
 // has the log.
 func (s *Service) CopyLog(part Copy, sink Sink, done func(ok, isDropped bool)) {
-	(&logCopy{Copy: part, Config: &s.config, sink: sink, done: done}).copyKeys(nil)
+	(&logCopy{Copy: part, Config: &s.config, sink: sink, done: done}).copyKeys(part.KeyCursor)
 }
 
 type logCopy struct {
@@ -149,7 +152,12 @@ func (c *logCopy) copyKeys(cursor []byte) {
 	}
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, Data: cursor}
 	c.fetch(request, func(_ *groupstate.Log, response *peerpb.Response) {
-		next := func() { c.copyKeys(response.Cursor) }
+		next := func() {
+			if c.OnKeyCursor != nil {
+				c.OnKeyCursor(response.Cursor)
+			}
+			c.copyKeys(response.Cursor)
+		}
 		if len(response.Cursor) == 0 {
 			next = c.copyRecords
 		}

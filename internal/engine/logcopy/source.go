@@ -61,7 +61,11 @@ func (g *Group) serveLog(request *peerpb.Request, respond Responder) {
 	}
 	switch {
 	case request.Method == peerpb.Request_FETCH_KEYS:
-		g.Store.Keys.Export(request.LogId, request.SinceTime, request.Data, fetchKeyBytes, func(page, nextCursor []byte, err error) {
+		export := g.Store.Keys.Export
+		if log := g.member.GetState().Logs[request.LogId]; log != nil && log.Phase == groupstate.Importing {
+			export = g.Store.Keys.ExportPresent // The caller gets the later keys from the entries after its snapshot.
+		}
+		export(request.LogId, request.SinceTime, request.Data, fetchKeyBytes, func(page, nextCursor []byte, err error) {
 			finish(&peerpb.Response{Data: page, Cursor: nextCursor}, err)
 		})
 	case request.Offset >= min(request.EndOffset, g.Store.Logs.GetEndOffset(request.LogId)):

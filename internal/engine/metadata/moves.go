@@ -76,6 +76,9 @@ func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
 	updated := proto.CloneOf(tenant)
 	updated.Move.Cancelable = tenant.Move.Cancelable && !request.GetCommit()
 	updated.Move.LimitRate = cmp.Or(request.GetLimitRate(), tenant.Move.LimitRate)
+	if progress := request.GetKeyProgress(); progress != nil && s.HasFormatVersion(FormatVersion3) {
+		updated.Move.KeyProgress = progress
+	}
 	s.replaceTenant(tenant, updated)
 	return nil
 }

@@ -3,6 +3,7 @@ package move
 
 import (
 	"maps"
+	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -20,6 +21,7 @@ import (
 )
 
 const (
+	// maxGroupMoves does not hold back a committed move, whose tenant may be unavailable until it ends.
 	maxGroupMoves = 2
 	// A move seals its source after a round that took less than shortRoundTime, or less than longRoundTime after
 	// maxMoveRounds. The tenant is unavailable for about as long as that round took.
@@ -31,6 +33,8 @@ const (
 	minLimitedRoundBytes = 2 << 20
 	// prepareTimeout allows for a checkpoint at the source.
 	prepareTimeout = 10 * time.Second
+	// completionTimeout is the wait for the metadata leader, which may be dead, before CompleteMove is repeated.
+	completionTimeout = 800 * time.Millisecond
 )
 
 // Host is what moves need from their node.
@@ -69,16 +73,20 @@ type move struct {
 	roundBytes    int // The records that this round has copied.
 	lastRoundTime time.Duration
 	seal          bool
+
+	keyProgress      *metadatapb.KeyProgress // Of the last round that copied several pages of keys, or nil.
+	savedKeyProgress *metadatapb.KeyProgress // The last one that this term has proposed.
 }
 
 // StartListed starts the moves into this group that the metadata lists.
 func (s *Set) StartListed() {
 	maps.DeleteFunc(s.moves, func(_ uint64, m *move) bool { return !m.target.IsOpen() })
 	for _, record := range s.metadata.GetMovingTenants() {
-		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil || len(s.moves) >= maxGroupMoves {
+		isCommitted := record.Move != nil && !record.Move.Cancelable
+		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil || len(s.moves) >= maxGroupMoves && !isCommitted {
 			continue
 		}
-		m := &move{set: s, target: s.term.OpenImport(record), source: record}
+		m := &move{set: s, target: s.term.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress()}
 		s.moves[record.TargetLogId] = m
 		m.runRound()
 	}
@@ -105,8 +113,7 @@ func (m *move) runRound() {
 		return
 	}
 	if m.target.IsActivated() {
-		completion := &metadatapb.CompleteMove{TenantId: m.source.Id, TargetLogId: m.source.TargetLogId}
-		host.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CompleteMove{CompleteMove: completion}}, func(*fairlogv1.Failure) { m.retryRound() })
+		m.proposeCompletion()
 		return
 	}
 	request := &peerpb.Request{Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal}
@@ -122,21 +129,33 @@ func (m *move) runRound() {
 		m.roundBytes = 0
 		round := logcopy.Copy{
 			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, BootID: response.BootId, LogID: m.source.LogId,
-			Target: source, Offset: m.target.GetEndOffset(), SinceTime: m.copiedTime,
+			Target: source, Offset: m.target.GetEndOffset(), SinceTime: m.findCopiedTime(),
 		}
+		copiedTime, isResumed := m.resumeKeys(&round)
 		host.CopyLog(round, m, func(ok bool) {
 			if !ok {
 				m.retryRound()
 				return
 			}
-			m.finishRound(source, response.Timeline, loop.Now()-startedAt)
+			if m.copiedTime = copiedTime; isResumed {
+				m.runRound()
+			} else {
+				m.finishRound(source, response.Timeline, loop.Now()-startedAt)
+			}
 		})
 	})
 }
 
+func (m *move) proposeCompletion() {
+	retryOnce := sync.OnceFunc(m.retryRound)
+	completion := &metadatapb.Command_CompleteMove{CompleteMove: &metadatapb.CompleteMove{TenantId: m.source.Id, TargetLogId: m.source.TargetLogId}}
+	m.set.host.ProposeMetadata(&metadatapb.Command{Operation: completion}, func(*fairlogv1.Failure) { retryOnce() })
+	m.set.loop.After(completionTimeout, retryOnce)
+}
+
 func (m *move) finishRound(source *groupstate.Log, ages []byte, elapsed time.Duration) {
-	m.copiedTime = source.LastTime
 	if source.Phase != groupstate.Sealed {
+		m.saveKeyProgress()
 		m.prepareNextRound(elapsed)
 		return
 	}

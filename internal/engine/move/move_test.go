@@ -68,3 +68,51 @@ func TestMoveSealsItsSourceOnlyAfterShortRounds(t *testing.T) {
 		}
 	}
 }
+
+// pausedSource records the rounds, and ends none by itself.
+type pausedSource struct {
+	mockSource
+	rounds      []logcopy.Copy
+	finishRound func(ok bool)
+}
+
+func (p *pausedSource) CopyLog(round logcopy.Copy, _ logcopy.Sink, done func(bool)) {
+	p.rounds, p.finishRound = append(p.rounds, round), done
+}
+
+func startMoves(t *testing.T, tenantNames ...string) (*leadertest.Fixture, *pausedSource) {
+	f := leadertest.New(t)
+	for _, name := range tenantNames {
+		f.ChangeMetadata(leadertest.MakeTenantCreation(name, leadertest.GroupID+1))
+		request := &fairlogv1.MoveTenantRequest{Name: name, GroupId: leadertest.GroupID}
+		f.ChangeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_MoveTenant{MoveTenant: request}})
+	}
+	return f, &pausedSource{mockSource: mockSource{fixture: f, log: groupstate.Log{EndOffset: 10, LastTime: 100}}}
+}
+
+func TestCommittedMoveStartsBesideTheLimitOfOtherMoves(t *testing.T) {
+	f, source := startMoves(t, "a", "b", "c", "d")
+	committed := f.Metadata.GetTenantByName("d")
+	update := &metadatapb.UpdateMove{TargetLogId: committed.TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
+	f.ChangeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: update}})
+	NewSet(leadertest.GroupID, f.Term, f.Loop, f.Metadata, source).StartListed()
+	if len(source.rounds) != maxGroupMoves+1 || source.rounds[maxGroupMoves].LogID != committed.LogId {
+		t.Fatalf("rounds = %+v, expected %d and one for log %d", source.rounds, maxGroupMoves, committed.LogId)
+	}
+}
+
+func TestNextLeaderResumesTheKeysAndThenCopiesTheNewerOnes(t *testing.T) {
+	f, source := startMoves(t, "a")
+	NewSet(leadertest.GroupID, f.Term, f.Loop, f.Metadata, source).StartListed()
+	f.Loop.Advance(keyProgressPeriod)
+	source.rounds[0].OnKeyCursor([]byte("cursor"))
+	source.log.EndOffset, source.log.LastTime = 20, 200
+	NewSet(leadertest.GroupID, f.Term, f.Loop, f.Metadata, source).StartListed()
+	if actual := source.rounds[1]; string(actual.KeyCursor) != "cursor" || actual.SinceTime != 0 || actual.Offset != 20 {
+		t.Fatalf("resumed round = %+v, expected all keys from the cursor, and no record", actual)
+	}
+	source.finishRound(true)
+	if actual := source.rounds[2]; actual.KeyCursor != nil || actual.SinceTime != 100 || actual.Offset != 0 {
+		t.Fatalf("next round = %+v, expected the keys since the interrupted round, and all records", actual)
+	}
+}

@@ -30,6 +30,8 @@ type leadership struct {
 	// verifiedTopologyVersion is the last one for which verifyLogs has found nothing to do.
 	verifiedTopologyVersion uint64
 	nextVerificationAt      time.Duration
+	// sealedAt has, by log ID, when this leadership first saw the sealed source of each running move.
+	sealedAt map[uint64]time.Duration
 }
 
 func (g *group) startLeadership() {
@@ -102,6 +104,7 @@ func (l *leadership) tick(now time.Duration) {
 	l.archiver.Tick(now)
 	if n.isTickDue(2, l.group.id) {
 		l.moves.StartListed()
+		l.trackSealedLogs(now)
 		l.group.copies.AbandonScatteredReplays()
 	}
 	if n.isTickDue(ticksPerSecond, l.group.id) && l.CheckCommitting() == nil {

@@ -1,6 +1,10 @@
 package node
 
 import (
+	"cmp"
+	"fmt"
+	"time"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
@@ -31,4 +35,32 @@ func (l *leadership) servePrepareMove(request *peerpb.Request, respond peers.Res
 		}
 		n.store.RequestCheckpoint(func() { respond(response, nil) })
 	})
+}
+
+// maxSealedTime is the time after which the last round of a move is a problem.
+const maxSealedTime = 3 * time.Second
+
+func (l *leadership) trackSealedLogs(now time.Duration) {
+	previous := l.sealedAt
+	l.sealedAt = nil
+	for _, record := range l.node.metadata.GetMovingTenants() {
+		if log := l.group.state.Logs[record.LogId]; log != nil && log.Phase == groupstate.Sealed {
+			if l.sealedAt == nil {
+				l.sealedAt = map[uint64]time.Duration{}
+			}
+			l.sealedAt[record.LogId] = cmp.Or(previous[record.LogId], now)
+		}
+	}
+}
+
+// listMoveProblems names no tenant, because a readiness check shows a node's problems without a token.
+func (n *Node) listMoveProblems() (problems []*fairlogv1.Problem) {
+	for _, record := range n.metadata.GetMovingTenants() {
+		if l := n.findLeadership(record.GroupId); l != nil && l.sealedAt[record.LogId] > 0 && n.loop.Now()-l.sealedAt[record.LogId] > maxSealedTime {
+			problems = append(problems, &fairlogv1.Problem{Kind: "move_stalled", Severity: "critical", Message: fmt.Sprintf(
+				"A tenant is unavailable in the last round of its move from group %d, which waits for commits in group %d and then in the metadata group.",
+				record.GroupId, record.TargetGroupId)})
+		}
+	}
+	return problems
 }

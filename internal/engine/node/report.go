@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -43,7 +44,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	n.FillReport(report)
 	report.BalancePlan = n.getBalancePlan()
 	n.archiver.FillReport(report)
-	report.Problems = append(report.Problems, n.listIdentityProblems()...)
+	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listMoveProblems())
 	outstandingByNode := map[uint32]uint64{}
 	for _, g := range n.groups {
 		replicaReport := g.describeReplica()

@@ -15,8 +15,10 @@ import (
 const (
 	// leaderRetryDelay is the wait before a call tries a group's next replica.
 	leaderRetryDelay = 20 * time.Millisecond
-	// calleeSilenceTimeout ends a repeatable call to a node whose periodic statuses have stopped.
+	// calleeSilenceTimeout ends a repeatable call to a node whose statuses have stopped.
 	calleeSilenceTimeout = time.Second
+	// calleeProbePeriod is the time between requests for the status of a silent callee that shares no group.
+	calleeProbePeriod = calleeSilenceTimeout / 5
 )
 
 // callTable holds this node's requests to other nodes.
@@ -27,8 +29,8 @@ type callTable struct {
 }
 
 type call struct {
-	timeout, deadline time.Duration
-	done              func(*peerpb.Response)
+	startedAt, timeout, deadline time.Duration
+	done                         func(*peerpb.Response)
 
 	callee       *Peer
 	calleeBootID uint64 // 0 if it was unknown when the call started.
@@ -43,7 +45,12 @@ type call struct {
 // group can lack a quorum until a copy ends, so the copy must not wait for a node that has gone.
 func (c *call) isLost(now time.Duration) bool {
 	hasRestarted := c.calleeBootID != 0 && c.callee.Status.BootId != c.calleeBootID
-	return c.isRepeatable && (hasRestarted || c.callee.SharesGroup && !c.callee.IsHeard(now, calleeSilenceTimeout))
+	return c.isRepeatable && (hasRestarted || c.isCalleeSilent(now, calleeSilenceTimeout))
+}
+
+// isCalleeSilent counts from the start of the call, unless the callee sends periodic statuses.
+func (c *call) isCalleeSilent(now, timeout time.Duration) bool {
+	return !c.callee.IsHeard(now, timeout) && (c.callee.SharesGroup || now-c.startedAt > timeout)
 }
 
 func getTransportClass(method peerpb.Request_Method) transport.Class {
@@ -64,7 +71,8 @@ func (s *Set) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration
 	request.Id, request.AcceptsParts = s.calls.nextID, isFetch(request.Method) && nodeID != s.config.NodeID
 	callee := s.GetPeer(nodeID)
 	s.calls.pending[request.Id] = &call{
-		timeout: timeout, deadline: s.config.Loop.Now() + timeout, done: done, callee: callee, calleeBootID: callee.Status.BootId,
+		startedAt: s.config.Loop.Now(), timeout: timeout, deadline: s.config.Loop.Now() + timeout,
+		done: done, callee: callee, calleeBootID: callee.Status.BootId,
 		isRepeatable: getTransportClass(request.Method) == transport.Bulk || request.Method == peerpb.Request_PREPARE_MOVE,
 	}
 	s.SendEnvelope(nodeID, getTransportClass(request.Method), &peerpb.Envelope{Request: request})
@@ -110,17 +118,26 @@ func (s *Set) chooseLeaderCandidate(groupID uint32, now time.Duration) uint32 {
 		return nodeID
 	}
 	hint := s.calls.leaderHints[groupID]
-	if hint != 0 && (groupID != metadata.GroupID || s.GetPeer(hint).isResponsive(now)) {
+	if hint != 0 && !s.GetPeer(hint).hasLostCall(now) && (groupID != metadata.GroupID || s.GetPeer(hint).isResponsive(now)) {
 		return hint
 	}
 	var nodeID uint32
 	members := s.config.Metadata.GetGroup(groupID).GetMemberReplicas()
 	for _, index := range s.config.Random.Perm(len(members)) {
-		if nodeID = metadata.GetNodeID(members[index]); s.GetPeer(nodeID).IsHeard(now, ContactTimeout/2) {
+		p := s.GetPeer(metadata.GetNodeID(members[index]))
+		if nodeID == 0 || !p.hasLostCall(now) {
+			nodeID = p.ID
+		}
+		if !p.hasLostCall(now) && p.IsHeard(now, ContactTimeout/2) {
 			break
 		}
 	}
 	return nodeID
+}
+
+// hasLostCall reports whether a call to p has recently ended by its silence, which has lasted since.
+func (p *Peer) hasLostCall(now time.Duration) bool {
+	return p.callLostAt > max(p.heardAt, p.answeredAt) && now-p.callLostAt < ContactTimeout
 }
 
 // isResponsive reports whether p has recently sent a status, or answered as a leader.
@@ -142,7 +159,14 @@ func (s *Set) handleResponse(response *peerpb.Response) {
 // ExpireCalls ends the calls that have reached their deadline or are lost.
 func (s *Set) ExpireCalls(now time.Duration) {
 	for _, id := range slices.Sorted(maps.Keys(s.calls.pending)) {
-		if pending := s.calls.pending[id]; now >= pending.deadline || pending.isLost(now) {
+		pending := s.calls.pending[id]
+		if p := pending.callee; pending.isRepeatable && pending.isCalleeSilent(now, calleeSilenceTimeout) {
+			p.callLostAt = now
+		} else if pending.isRepeatable && !p.SharesGroup && pending.isCalleeSilent(now, calleeProbePeriod) && now-p.probedAt >= calleeProbePeriod {
+			p.probedAt = now
+			s.SendStatus(p, true)
+		}
+		if now >= pending.deadline || pending.isLost(now) {
 			s.handleResponse(&peerpb.Response{Id: id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the node that was called did not answer in time")})
 		}
 	}

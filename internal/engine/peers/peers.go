@@ -91,10 +91,13 @@ type Peer struct {
 	heardAt      time.Duration // 0 if never.
 	answeredAt   time.Duration // When it last answered CallLeader as the leader; 0 if never.
 	statusSentAt time.Duration
-	queueProbe   queueProbe
-	arrivals     arrivalHistory
-	pages        []outgoingPage // One for each of the peer's running fetches.
-	outboxes     [transport.ClassCount]outbox
+	// When a call last asked for its status, and when one last ended by its silence; 0 if never.
+	probedAt, callLostAt time.Duration
+
+	queueProbe queueProbe
+	arrivals   arrivalHistory
+	pages      []outgoingPage // One for each of the peer's running fetches.
+	outboxes   [transport.ClassCount]outbox
 	// heartbeatResponses wait for this node's next heartbeat tick and share its frame, which halves an idle node's frames.
 	heartbeatResponses []replica.Message
 }

@@ -1,8 +1,11 @@
 package keyindex
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -10,6 +13,7 @@ import (
 
 const (
 	cursorBytes = 16
+	limitBytes  = 8 // Of the suffix of a cursor of ExportPresent.
 	// maxPageOverheadBytes covers a page's version, bounds, padding and checksum.
 	maxPageOverheadBytes = 1 + 8*binary.MaxVarintLen64 + entryPaddingBytes + checksumBytes
 )
@@ -19,11 +23,22 @@ const (
 // and restarts between pages do no harm. A page may hold no keys. It has at most maxBytes bytes, unless
 // that is too small for one key, and at most 256 KiB. The caller bounds the number of its outstanding calls.
 func (x *Index) Export(logID uint64, sinceTime int64, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error)) {
+	x.exportPage(logID, sinceTime, cursor, maxBytes, false, done)
+}
+
+// ExportPresent is Export, but ends at about the highest hash that the log had at the first page. An import adds keys
+// in hash order, so an Export beside it could last as long as the import. Export accepts its cursors too.
+func (x *Index) ExportPresent(logID uint64, sinceTime int64, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error)) {
+	x.exportPage(logID, sinceTime, cursor, maxBytes, len(cursor) == 0, done)
+}
+
+func (x *Index) exportPage(logID uint64, sinceTime int64, cursor []byte, maxBytes int, findsLimit bool, done func(page, nextCursor []byte, err error)) {
 	var startHash Hash
-	if len(cursor) == cursorBytes {
-		startHash = Hash{binary.BigEndian.Uint64(cursor), binary.BigEndian.Uint64(cursor[8:])}
+	var limit []byte // Empty, or the highest first word of a hash to export.
+	if len(cursor) == cursorBytes || len(cursor) == cursorBytes+limitBytes {
+		startHash, limit = Hash{binary.BigEndian.Uint64(cursor), binary.BigEndian.Uint64(cursor[8:])}, bytes.Clone(cursor[cursorBytes:])
 	} else if len(cursor) != 0 {
-		err := fmt.Errorf("key export cursor has %d bytes, expected %d", len(cursor), cursorBytes)
+		err := fmt.Errorf("key export cursor has %d bytes, expected %d or %d", len(cursor), cursorBytes, cursorBytes+limitBytes)
 		x.loop.Post(func() { done(nil, nil, err) })
 		return
 	}
@@ -40,10 +55,48 @@ func (x *Index) Export(logID uint64, sinceTime int64, cursor []byte, maxBytes in
 	var err error
 	x.pacer.Go(pacer.Read, maxBytes+len(candidates)*searchBlocks*blockBytes, func() {
 		page, nextCursor, err = readPage(candidates, sinceTime, startHash, maxBytes)
+		if findsLimit && nextCursor != nil {
+			limit, err = findHashLimit(candidates)
+		}
 	}, func() {
 		x.releaseCandidates(candidates)
-		done(page, nextCursor, err)
+		if nextCursor == nil || len(limit) > 0 && bytes.Compare(nextCursor[:limitBytes], limit) > 0 {
+			done(page, nil, err)
+		} else {
+			done(page, append(nextCursor, limit...), err)
+		}
 	})
+}
+
+// findHashLimit returns an encoded bound that the first word of no hash of candidates exceeds. It bisects that word's
+// highest limitBitCount bits.
+func findHashLimit(candidates []candidate) (_ []byte, err error) {
+	const limitBitCount = 24
+	const lowBits = uint64(1)<<(64-limitBitCount) - 1
+	limit := lowBits
+	for _, c := range slices.Backward(candidates) { // The newest run of an import has the highest hashes.
+		hasHashFrom := func(word uint64) (found bool) {
+			reader := newRunReader(c.run, searchBlocks)
+			if err == nil {
+				err = reader.seekHash(c.sectionIndex, Hash{word})
+			}
+			if err == nil {
+				found, err = reader.readEntry(&entry{})
+			}
+			return found
+		}
+		if limit == math.MaxUint64 || !hasHashFrom(limit+1) {
+			continue
+		}
+		var word uint64
+		for bit := uint64(1) << 63; bit > lowBits; bit >>= 1 {
+			if hasHashFrom(word | bit) {
+				word |= bit
+			}
+		}
+		limit = word | lowBits
+	}
+	return binary.BigEndian.AppendUint64(nil, limit), err
 }
 
 func readPage(candidates []candidate, sinceTime int64, startHash Hash, maxBytes int) (page, nextCursor []byte, err error) {
