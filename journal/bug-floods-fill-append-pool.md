@@ -8,6 +8,9 @@ so each refusal's hint of 250 ms produced a burst that was refused again. The in
 **Fix.** The engine reports the share with each result. The pool leaves 250 ms of it, the inbox uses it too, and while the pool is scarce a window is at most half of what the pool admits.
 [The share outlasts the pause](bug-share-lost-after-election.md) of a refusal.
 
-**Tests.** `TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare`, `TestWindowFitsWhatAScarcePoolAdmits`, `TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare`.
+That alone still refused two or three payments in each of two runs on real processes. The floods' *first* appends, which always fitted, can fill the last quarter: 300 tenants of 60 KB are 18 MB.
+Counting the new append against the 250 ms did not help. Now a tenant that the engine has just reported over its share gets nothing of the last eighth.
+
+**Tests.** `TestFirstAppendsOfFloodsLeaveMemoryForATenantWithinItsShare`, `TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare`, `TestWindowFitsWhatAScarcePoolAdmits`, `TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare`.
 
 **Cost.** Beside a scarce pool, a client more than about 100 ms away gets less than its share. A new leader's gate knows the share only from the tenant's first results.

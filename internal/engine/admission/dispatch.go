@@ -36,7 +36,10 @@ func (s *Scheduler) StartRound(now time.Duration) {
 
 func (s *Scheduler) refreshPaths(elapsed time.Duration) {
 	for _, p := range s.paths {
-		p.groupCount, p.commitLag, p.isCatchingUp = 0, 0, false
+		p.groupCount, p.commitLag, p.isCatchingUp, p.unappliedBytes = 0, 0, false, 0
+		for _, replica := range p.replicas {
+			replica.laggingBytes = 0
+		}
 		p.windows[OverShare].outstandingBytes, p.windows[Bulk].outstandingBytes = 0, 0
 	}
 	for _, g := range s.groups {

@@ -45,7 +45,7 @@ type ledgerEntry struct {
 // Group is the admission state of a group for one leader term.
 //
 // It keeps no balance that needs a matching return. What is outstanding is the cumulative
-// cost at the last index minus that at the commit index, so dropping the Group strands nothing.
+// cost at the last index minus that at an index that replicas have flushed, so dropping the Group strands nothing.
 type Group struct {
 	scheduler *Scheduler
 	source    Source
@@ -59,7 +59,8 @@ type Group struct {
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
 	inShareBytes   int            // Of the next entry.
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
-	committedCount int            // Of ledger.
+	flushedCount   int            // The entries of ledger that are durable on a majority. Invariant: committedCount <= flushedCount.
+	committedCount int            // Those that the leader has also applied.
 
 	// As of the last Scheduler.StartRound.
 	members       []Member
@@ -89,22 +90,30 @@ func (g *Group) RecordProposal(now time.Duration, index uint64) {
 	g.inShareBytes = 0
 }
 
-// RecordCommit states that the entries up to index are committed.
+// RecordCommit states that the leader has applied the entries up to index. RecordProgress has refilled their credit
+// by then, unless the majority needed a replica that is catching up, or the voters are changing.
 func (g *Group) RecordCommit(now time.Duration, index uint64) {
-	for g.committedCount < len(g.ledger) && g.ledger[g.committedCount].index <= index {
-		entry := &g.ledger[g.committedCount]
-		if g.path != nil {
-			g.path.recordCommit(g.scheduler, now, entry)
-		}
+	g.releaseCredit(now, index)
+	for g.committedCount < g.flushedCount && g.ledger[g.committedCount].index <= index {
 		g.committedCount++
 	}
 	g.pruneLedger(now)
+}
+
+// releaseCredit refills the windows by the entries up to index, which a majority has flushed, and samples their delay.
+func (g *Group) releaseCredit(now time.Duration, index uint64) {
+	for ; g.flushedCount < len(g.ledger) && g.ledger[g.flushedCount].index <= index; g.flushedCount++ {
+		if g.path != nil {
+			g.path.recordCommit(g.scheduler, now, &g.ledger[g.flushedCount])
+		}
+	}
 }
 
 func (g *Group) pruneLedger(now time.Duration) {
 	for g.committedCount > 1 && now-g.ledger[1].proposedAt > ledgerRetention {
 		g.ledger = g.ledger[1:]
 		g.committedCount--
+		g.flushedCount--
 	}
 }
 
@@ -112,10 +121,34 @@ func (g *Group) pruneLedger(now time.Duration) {
 func (g *Group) RecordProgress(now time.Duration, window *Window, previousIndex, durableIndex uint64) {
 	for _, entry := range g.ledger[g.findInLedger(previousIndex)+1:] {
 		if entry.index > durableIndex {
-			return
+			break
 		}
 		window.recordDelay(now, entry.proposedAt)
 	}
+	for index := range g.members {
+		if g.members[index].Window == window {
+			g.members[index].DurableIndex = durableIndex
+		}
+	}
+	g.releaseCredit(now, g.findMajorityIndex())
+}
+
+// findMajorityIndex returns the highest index that is durable on a majority of the voters.
+func (g *Group) findMajorityIndex() (highest uint64) {
+	for _, candidate := range g.members {
+		margin := 0
+		for _, member := range g.members {
+			if member.IsVoter && member.DurableIndex >= candidate.DurableIndex {
+				margin++
+			} else if member.IsVoter {
+				margin--
+			}
+		}
+		if margin > 0 {
+			highest = max(highest, candidate.DurableIndex)
+		}
+	}
+	return highest
 }
 
 // findInLedger returns the position of the last entry at or below index, or 0.
@@ -143,13 +176,14 @@ func (g *Group) readSource(elapsed time.Duration) {
 		g.path = s.getPath(g.members)
 	}
 	g.path.groupCount++
-	committed := g.committedCount - 1
-	commitLag := g.getAgeAfter(s.now, committed)
-	if g.isStalled = commitLag > s.getTime(stallTime)+g.path.baseline; !g.isStalled {
+	flushed := g.flushedCount - 1
+	commitLag := g.getAgeAfter(s.now, flushed)
+	if g.isStalled = g.getAgeAfter(s.now, g.committedCount-1) > s.getTime(stallTime)+g.path.baseline; !g.isStalled {
 		g.path.commitLag = max(g.path.commitLag, commitLag)
 		for band := OverShare; band < bandCount; band++ {
-			g.path.windows[band].addOutstanding(g.cumulative[band] - g.ledger[committed].cumulative[band])
+			g.path.windows[band].addOutstanding(g.cumulative[band] - g.ledger[flushed].cumulative[band])
 		}
+		g.path.unappliedBytes += g.countLaggingBytes(g.committedCount - 1)
 	}
 	if g.isBlocked || g.isStalled || elapsed > s.getTime(stallTime) {
 		g.interruptedTime += elapsed
@@ -170,12 +204,21 @@ func (g *Group) readMembers(commitLag time.Duration) {
 		case member.Window.Slow && (index > 0 || member.State != Behind): // The leader's own backlog would block the group.
 		case member.State == Behind:
 			g.path.isCatchingUp = true
-		case member.State == Current && member.DurableIndex < g.ledger[g.committedCount-1].index:
+		case member.State == Current && member.DurableIndex < g.ledger[g.flushedCount-1].index:
 			lag := g.GetLag(s.now, member.DurableIndex) - max(member.Window.baseline, commitLag)
-			g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime) && lag < s.getTime(stallTime)
+			if lag < s.getTime(stallTime) {
+				g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime)
+				member.Window.laggingBytes += g.countLaggingBytes(g.findInLedger(member.DurableIndex))
+			}
 		}
 	}
 	g.needsSlowDisk = slowMargin >= 0
+}
+
+// countLaggingBytes returns the over-share and bulk cost after position in the ledger that a majority has flushed.
+func (g *Group) countLaggingBytes(position int) int {
+	from, to := &g.ledger[position].cumulative, &g.ledger[g.flushedCount-1].cumulative
+	return to[OverShare] - from[OverShare] + to[Bulk] - from[Bulk]
 }
 
 // isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
@@ -206,7 +249,7 @@ func (g *Group) getWindowBytes(kind queueKind) float64 {
 	switch w := &g.path.windows[kind.getBand()]; {
 	case g.scheduler.now < g.path.probeEnd:
 		return minWindowBytes
-	case kind >= pointQueue && g.hasLateMember: // The next commit may depend on that replica.
+	case kind >= pointQueue && (g.hasLateMember || g.path.lacksDiskCredit): // The next commit may depend on that replica.
 		return 0
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes

@@ -53,6 +53,7 @@ type node struct {
 	scheduler   *admission.Scheduler
 	windows     [nodeCount]*admission.Window
 	fairRates   [nodeCount]float64 // From the last status of each neighbor.
+	bulkRates   [nodeCount]float64
 	// state and isSlow are what the leaders know of the node.
 	state  admission.MemberState
 	isSlow bool
@@ -195,21 +196,25 @@ func (n *node) send(receiver *node, deliver func()) {
 }
 
 func (n *node) tick() {
-	lowest := 0.0
-	for _, rate := range n.fairRates {
+	n.scheduler.SetNeighborBulkRate(findLowestRate(n.bulkRates))
+	n.scheduler.Tick(n.getTime(), findLowestRate(n.fairRates))
+}
+
+func findLowestRate(rates [nodeCount]float64) (lowest float64) {
+	for _, rate := range rates {
 		if rate > 0 && (lowest == 0 || rate < lowest) {
 			lowest = rate
 		}
 	}
-	n.scheduler.Tick(n.getTime(), lowest)
+	return lowest
 }
 
 func (n *node) sendStatus() {
-	fairRate, probeClock := n.scheduler.GetFairRate(), n.scheduler.GetProbeClock(n.getTime())
+	fairRate, bulkRate, probeClock := n.scheduler.GetFairRate(), n.scheduler.GetBulkRate(), n.scheduler.GetProbeClock(n.getTime())
 	for _, neighbor := range n.cluster.nodes {
 		if neighbor != n {
 			n.send(neighbor, func() {
-				neighbor.fairRates[n.index] = fairRate
+				neighbor.fairRates[n.index], neighbor.bulkRates[n.index] = fairRate, bulkRate
 				neighbor.scheduler.RecordProbeClock(neighbor.getTime(), probeClock)
 			})
 		}

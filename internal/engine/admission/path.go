@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// path controls the load that this node's leaders put on one set of replicas. It follows the delay of their commits,
-// which is what tenants see, and which depends on no single replica.
+// path controls the load that this node's leaders put on one set of replicas. It follows the delay until a majority
+// has flushed an entry, which is what tenants see, and which depends on no single replica. This package calls that a commit.
 type path struct {
 	PathDelay
 	replicas []*Window
@@ -21,7 +21,9 @@ type path struct {
 	groupCount int
 	commitLag  time.Duration // The age of the oldest uncommitted entry of the groups that are not stalled.
 	// isCatchingUp covers all groups, since those that have caught up would take the capacity that the others leave.
-	isCatchingUp bool
+	isCatchingUp    bool
+	unappliedBytes  int  // Over-share and bulk cost that a majority has flushed, and the leader has not applied.
+	lacksDiskCredit bool // unappliedBytes or a replica's laggingBytes has reached diskCreditBytes.
 }
 
 // Window is what a node knows of one replica's disk.
@@ -31,6 +33,9 @@ type Window struct {
 	Slow bool
 
 	sizeBytes int // Of the last path that has used the disk.
+	// laggingBytes is the over-share and bulk cost that a majority has flushed and this disk has not, as of the last
+	// Scheduler.StartRound. It is 0 for a disk that is slow, stalled or catching up, so that none can stop the others.
+	laggingBytes int
 }
 
 // NewWindow returns the window of an idle disk.
@@ -71,7 +76,9 @@ func (p *path) startRound(s *Scheduler, elapsed time.Duration) {
 	}
 	p.startProbe(s.timing, probeStart)
 	p.extendProbe(s.now, s.now-p.commitLag)
+	p.lacksDiskCredit = p.unappliedBytes >= diskCreditBytes
 	for _, replica := range p.replicas {
+		p.lacksDiskCredit = p.lacksDiskCredit || replica.laggingBytes >= diskCreditBytes
 		replica.startProbe(s.timing, probeStart)
 		replica.sizeBytes = int(max(p.windows[OverShare].sizeBytes, p.windows[Bulk].sizeBytes))
 	}
@@ -121,6 +128,7 @@ func (p *path) resizeWindows(s *Scheduler) {
 	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/bulk.sizeBytes, 1)))
 	// It counts from the lowest probe, so imports give way first on a path whose delay varies.
 	lowestDelay := slices.Min(p.probeDelays[:])
-	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(lowestDelay, bulkDelay*sizeFactor), minBulkBytes)
+	allowance := bulkDelay * sizeFactor * max(s.bulkRate.factor, minBulkAllowanceFactor)
+	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(lowestDelay, allowance), minBulkBytes*s.bulkRate.factor)
 	overShare.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, overShareDelay*s.getNeighborFactor()), minBytes)
 }

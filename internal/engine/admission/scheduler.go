@@ -80,6 +80,7 @@ type Scheduler struct {
 	neighborFairRate float64
 	lowestFairRate   float64       // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
 	uncontendedAt    time.Duration // When lowestFairRate was last unlimitedRate.
+	bulkRate         bulkRateMeter
 	probeClockOffset time.Duration
 	uploads          uploadSlots
 
@@ -102,7 +103,7 @@ type fairRateMeter struct {
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
-		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate,
+		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, bulkRate: bulkRateMeter{factor: 1},
 		announcedShares: map[uint64]announcedShare{},
 	}
 }
@@ -112,7 +113,7 @@ func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) { s.latencyTar
 
 // AddGroup adds a group whose log is committed up to its last index.
 func (s *Scheduler) AddGroup(source Source, lastIndex uint64) *Group {
-	g := &Group{scheduler: s, source: source, ledger: []ledgerEntry{{index: lastIndex}}, committedCount: 1}
+	g := &Group{scheduler: s, source: source, ledger: []ledgerEntry{{index: lastIndex}}, flushedCount: 1, committedCount: 1}
 	s.groups = append(s.groups, g)
 	return g
 }
@@ -151,6 +152,7 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 	if period <= 0 {
 		return
 	}
+	s.measureBulkRate(period)
 	sample := max((s.pointTime-meter.startPointTime)/period.Seconds(), 1)
 	latest := sample
 	if meter.hasDrained || !s.hasWaitingPoints() {

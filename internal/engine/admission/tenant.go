@@ -90,8 +90,10 @@ func (t *Tenant) GetShareRate(now time.Duration) float64 {
 	return min(rate, max(fairRate, min(t.keptShareRate, fairRateFactor*fairRate)))
 }
 
-// GetLastShareRate returns the share as of the tenant's last round, or 0 before its first.
-func (t *Tenant) GetLastShareRate() float64 { return t.shareRate }
+// GetLastShare returns the share as of the tenant's last round, or 0 before its first, and whether its last append exceeded it.
+func (t *Tenant) GetLastShare() (rate uint64, isExceeded bool) {
+	return uint64(t.shareRate), t.wasBacklogged
+}
 
 // EnqueuePoint queues a point append behind the tenant's earlier ones.
 func (t *Tenant) EnqueuePoint(item *Item) {

@@ -64,8 +64,20 @@ const (
 	driftExponent = 0.125
 	// minWindowBytes is the least size of a window.
 	minWindowBytes = 16 << 10
+	// diskCreditBytes is the over-share and bulk cost by which a healthy disk may lag behind the majority.
+	diskCreditBytes = 8 << 20
 	// bulkToOverShareRatio is what floods leave to imports.
 	bulkToOverShareRatio = 1.0 / 3
+
+	// bulkRateTimeConstant and bulkIntegralTime are the averaging and integration times of a bulkRateMeter.
+	bulkRateTimeConstant = 200 * time.Millisecond
+	bulkIntegralTime     = time.Second
+	// bulkRateTolerance is the ratio to a neighbor's bulk rate above which a leader gives way. At 1, noise makes all give way.
+	bulkRateTolerance = 1.15
+	// minBulkFactor bounds bulkRateMeter.integral. The delay allowance keeps minBulkAllowanceFactor, so that a leader
+	// still gets the capacity that its neighbor cannot use.
+	minBulkFactor          = 0.05
+	minBulkAllowanceFactor = 0.25
 )
 
 // timing converts multiples of the latency target.

@@ -85,7 +85,7 @@ func (op *operation) checkLimits() *fairlogv1.Failure {
 	var refusal admission.Refusal
 	if op.upload != nil {
 		refusal = t.share.AcceptUpload(t.set.loop.Now(), &op.upload.slot)
-	} else if op.request.ShareRate = uint64(t.share.GetLastShareRate()); t.share.MayRefusePoint(t.acceptedBytes) {
+	} else if op.request.ShareRate, op.request.IsOverShare = t.share.GetLastShare(); t.share.MayRefusePoint(t.acceptedBytes) {
 		refusal = t.share.CheckPoint(t.set.loop.Now(), t.acceptedBytes, t.set.queuedBytes)
 	}
 	if refusal.IsRefused() {

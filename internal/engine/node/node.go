@@ -24,6 +24,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metasync"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
@@ -237,7 +238,8 @@ func (n *Node) runTick() {
 	n.tickErasure()
 	n.scheduler.SetLatencyTarget(n.metadata.GetLatencyTarget())
 	n.store.WAL.SetLatencyTarget(n.metadata.GetLatencyTarget())
-	n.scheduler.Tick(now, n.findNeighborFairRate(now))
+	n.scheduler.SetNeighborBulkRate(n.findNeighborRate(now, (*peerpb.Status).GetBulkRate))
+	n.scheduler.Tick(now, n.findNeighborRate(now, (*peerpb.Status).GetFairRate))
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()

@@ -55,7 +55,7 @@ func (n *Node) announceChanges(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel = uint32(n.store.GetSpace().Level)
-	status.FairRate = n.scheduler.GetFairRate()
+	status.FairRate, status.BulkRate = n.scheduler.GetFairRate(), n.scheduler.GetBulkRate()
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {
@@ -72,10 +72,10 @@ func (n *Node) tickPeers(now time.Duration) {
 	}
 }
 
-// findNeighborFairRate returns the lowest fair rate above 0 among the nodes that share a group, or 0.
-func (n *Node) findNeighborFairRate(now time.Duration) (lowest float64) {
+// findNeighborRate returns the lowest result of getRate above 0 among the nodes that share a group, or 0.
+func (n *Node) findNeighborRate(now time.Duration, getRate func(*peerpb.Status) float64) (lowest float64) {
 	for _, p := range n.peers.ListPeers() {
-		if rate := p.Status.FairRate; p != n.self && p.SharesGroup && p.IsHeard(now, maxStatusAge) && rate > 0 && (lowest == 0 || rate < lowest) {
+		if rate := getRate(p.Status); p != n.self && p.SharesGroup && p.IsHeard(now, maxStatusAge) && rate > 0 && (lowest == 0 || rate < lowest) {
 			lowest = rate
 		}
 	}

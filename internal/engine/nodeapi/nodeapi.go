@@ -120,8 +120,10 @@ type Append struct {
 
 	// PreparedKey is set by PrepareAppend.
 	PreparedKey keyindex.Key
-	// ShareRate is set by the engine before the result of a point append, unless it does not know the tenant's share.
-	ShareRate uint64
+	// ShareRate and IsOverShare are set by the engine before the result of a point append, unless it does not know the
+	// tenant's share. IsOverShare describes the tenant, not this append.
+	ShareRate   uint64
+	IsOverShare bool
 }
 
 // Pipeline is shared by the appends of one tenant on one stream, which are submitted in the order of their RequestID.

@@ -13,6 +13,8 @@ const (
 	appendOverheadBytes = 512
 	// shareBurstTime is what a tenant may hold of a scarce pool, in time at its share.
 	shareBurstTime = 250 * time.Millisecond
+	// overShareTime is how long a tenant counts as over its share after a result that says so.
+	overShareTime = time.Second
 	// maxThrottleTime is the longest time for which a refusal is repeated without asking the engine.
 	maxThrottleTime = 250 * time.Millisecond
 
@@ -55,7 +57,7 @@ func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration)
 	request.account, request.arrivalTime, request.metadataVersion = a, now, a.gate.options.Metadata.GetVersion()
 	if current := a.throttle.Load(); current.isActive(now, request.metadataVersion) {
 		request.Refusal = current.failure
-	} else if request.Refusal = a.reserveAppend(costBytes + appendOverheadBytes); request.Refusal == nil {
+	} else if request.Refusal = a.reserveAppend(costBytes+appendOverheadBytes, now); request.Refusal == nil {
 		request.chargedBytes, request.accountBytes = costBytes+appendOverheadBytes, a.holders[AppendBytes].GetUsed()
 		return nil
 	}
@@ -69,11 +71,15 @@ func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration)
 }
 
 // reserveAppend keeps the last quarter of AppendBytes for a tenant's first append and for a burst of its share.
+// The last eighth is not for tenants over their shares, whose first appends alone can fill it.
 // The pool's own reserve is 3/(n+3), which hundreds of floods reduce to a few appends.
-func (a *Account) reserveAppend(sizeBytes int) *fairlogv1.Failure {
+func (a *Account) reserveAppend(sizeBytes int, now time.Duration) *fairlogv1.Failure {
 	pool, heldBytes := &a.gate.pools[AppendBytes], a.holders[AppendBytes].GetUsed()
-	if pool.IsScarce() && heldBytes > 0 && float64(heldBytes+sizeBytes) > a.getShareBytes(shareBurstTime) {
-		return pool.countRefusal()
+	if pool.IsScarce() {
+		exceedsBurst := heldBytes > 0 && float64(heldBytes+sizeBytes) > a.getShareBytes(shareBurstTime)
+		if exceedsBurst || int64(now) < a.overShareDeadline.Load() && pool.GetUsed() > pool.GetCapacity()/8*7 {
+			return pool.countRefusal()
+		}
 	}
 	return a.TryAcquire(AppendBytes, sizeBytes)
 }
@@ -103,6 +109,9 @@ func (r *Append) Finish(failure *fairlogv1.Failure, now time.Duration) {
 	r.account.Release(AppendBytes, r.chargedBytes)
 	if r.ShareRate > 0 {
 		r.account.shareRate.Store(r.ShareRate)
+	}
+	if r.IsOverShare {
+		r.account.overShareDeadline.Store(int64(now + overShareTime))
 	}
 	if failure.GetReason() == fairlogv1.Reason_THROTTLED {
 		r.startThrottle(failure, now)

@@ -75,6 +75,7 @@ type Account struct {
 	metadataVersion   atomic.Uint64 // At which weight was computed.
 	weight            atomic.Uint64 // The guaranteed rate.
 	shareRate         atomic.Uint64 // From the engine's last result.
+	overShareDeadline atomic.Int64  // Until when the tenant counts as over its share, by such a result.
 	uncountedRefusals atomic.Uint64
 	largePageDeadline atomic.Int64 // Until when HasReadLargePage is true.
 	meter             workMeter

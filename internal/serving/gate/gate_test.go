@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -256,5 +257,26 @@ func TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare(t *testing.T) {
 	loop.RunUntilIdle()
 	if refusal := submitAppends(g, 1, 1, now).Refusal; refusal != nil {
 		t.Errorf("refusal = %v, expected none", refusal)
+	}
+}
+
+func TestFirstAppendsOfFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
+	g := startScarceGate(1e6)
+	g.pruneCount = math.MaxInt // The metadata has none of the tenants.
+	var floods []*Account
+	for tenantID := range uint64(2000) {
+		first := submitAppends(g, 2000+tenantID, 1, 0)
+		first.ShareRate, first.IsOverShare = 80e3, true
+		first.Finish(nil, 0)
+		floods = append(floods, first.account)
+	}
+	for _, flood := range floods {
+		flood.AdmitAppend(new(Append), 60_000, 0)
+	}
+	if refusal := submitAppends(g, 1, 150, 0).Refusal; refusal != nil {
+		t.Errorf("a burst of 150 ms at the share was refused: %v", refusal)
+	}
+	if refusal := submitAppends(g, 3999, 1, 2*time.Second).Refusal; refusal != nil {
+		t.Errorf("the first append of a tenant that was over its share 2s ago was refused: %v", refusal)
 	}
 }

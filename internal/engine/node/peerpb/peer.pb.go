@@ -217,6 +217,8 @@ type Status struct {
 	StalledGroupIds []uint32 `protobuf:"varint,111,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
 	// The cost per second and unit of weight at which the sender serves a backlog of point writes; 0 without one.
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
+	// The same for bulk work. A program of format version 2 leaves it 0, so no neighbor gives way to it.
+	BulkRate float64 `protobuf:"fixed64,83,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
 	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
 	// The sender's tenants whose shares exceed their guaranteed rates, in ascending order, and those shares. The next
@@ -397,6 +399,13 @@ func (x *Status) GetStalledGroupIds() []uint32 {
 func (x *Status) GetFairRate() float64 {
 	if x != nil {
 		return x.FairRate
+	}
+	return 0
+}
+
+func (x *Status) GetBulkRate() float64 {
+	if x != nil {
+		return x.BulkRate
 	}
 	return 0
 }
@@ -1281,7 +1290,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x9b\a\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xb8\a\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1305,7 +1314,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x126\n" +
 	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12*\n" +
 	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12\x1b\n" +
-	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12$\n" +
+	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
+	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
 	"\vshare_rates\x18R \x03(\x04R\n" +

@@ -64,6 +64,7 @@ func (m *Status) CloneVT() *Status {
 	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
 	r.DiskDelayMicroseconds = m.DiskDelayMicroseconds
 	r.FairRate = m.FairRate
+	r.BulkRate = m.BulkRate
 	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.ClusterUnixNano = m.ClusterUnixNano
@@ -520,6 +521,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.BulkRate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkRate))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x99
 	}
 	if len(m.ShareRates) > 0 {
 		var pksize4 int
@@ -1582,6 +1591,9 @@ func (m *Status) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.BulkRate != 0 {
+		n += 10
 	}
 	if m.DiskDelayMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskDelayMicroseconds))
@@ -2760,6 +2772,17 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShareRates", wireType)
 			}
+		case 83:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkRate = float64(math.Float64frombits(v))
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
@@ -5707,6 +5730,17 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShareRates", wireType)
 			}
+		case 83:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkRate = float64(math.Float64frombits(v))
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
