@@ -56,7 +56,7 @@ type NodeReport struct {
 	MaxFormatVersion uint32 `protobuf:"varint,31,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// The ID of the data directory that the node runs on. 0 in format version 1.
 	DiskId uint64 `protobuf:"varint,70,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// The nodes that share a group with this one, and have just been heard from.
+	// The nodes that this one has just heard from.
 	RunningPeerIds []uint32      `protobuf:"varint,71,rep,packed,name=running_peer_ids,json=runningPeerIds,proto3" json:"running_peer_ids,omitempty"`
 	TenantCounts   *TenantCounts `protobuf:"bytes,32,opt,name=tenant_counts,json=tenantCounts,proto3" json:"tenant_counts,omitempty"`
 	// Arrival to commit of point appends.

@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
 const (
@@ -15,10 +16,15 @@ const (
 	clockSkewMargin = time.Hour
 )
 
+// GetKeyExpiryAge returns the age in nanoseconds below which no key of record is forgotten.
+func GetKeyExpiryAge(record *metadatapb.Tenant) int64 {
+	return cmp.Or(record.GetMaxKeyAgeNs(), record.GetKeyRetentionNs()) + int64(clockSkewMargin)
+}
+
 // computeKeyHorizon returns the commit time below which the keys of log may be forgotten.
 func (t *tenant) computeKeyHorizon(log *groupstate.Log) int64 {
 	// Without max_key_age, a key outlives both its records and key_retention.
-	horizon := t.findCommitTimeOfAge(cmp.Or(t.record.MaxKeyAgeNs, t.record.KeyRetentionNs) + int64(clockSkewMargin))
+	horizon := t.findCommitTimeOfAge(GetKeyExpiryAge(t.record))
 	if t.record.MaxKeyAgeNs == 0 && log.Start.Offset < log.EndOffset {
 		horizon = min(horizon, log.Start.PreviousCommitTime)
 	}

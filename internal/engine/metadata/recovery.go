@@ -91,15 +91,20 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 			s.commitMove(tenant)
 		}
 	}
-	// The target of a move can have copied records that its source has lost, so the move starts again.
+	// From format version 3, a surviving target stays until finishRecovery, because the source is extended from it.
 	for _, tenant := range s.movingTenants {
-		if groups[tenant.GroupId].Recovery != nil || groups[tenant.TargetGroupId].Recovery != nil {
-			updated := proto.CloneOf(tenant)
-			updated.TargetLogId = s.allocateID()
-			s.replaceTenant(tenant, updated)
+		if groups[tenant.TargetGroupId].Recovery != nil || groups[tenant.GroupId].Recovery != nil && !s.HasFormatVersion(FormatVersion3) {
+			s.restartMove(tenant)
 		}
 	}
 	return nil
+}
+
+// restartMove drops the target of a move, which can have copied records or keys that its source has lost.
+func (s *State) restartMove(tenant *metadatapb.Tenant) {
+	updated := proto.CloneOf(tenant)
+	updated.TargetLogId = s.allocateID()
+	s.replaceTenant(tenant, updated)
 }
 
 func (s *State) buildRecoveringGroup(previous *metadatapb.Group, nodeID uint32, sourceReplicaID uint64) *metadatapb.Group {
@@ -160,6 +165,9 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 		epoch.LostFenceTime = lostFenceTimes[tenant.LogId]
 		updated.Epochs, updated.SurvivingVersion = append(updated.Epochs, epoch), 0
 		s.replaceTenant(tenant, updated)
+		if tenant.TargetLogId != 0 && s.HasFormatVersion(FormatVersion3) {
+			s.restartMove(updated)
+		}
 	}
 	groups := slices.Clone(s.groups)
 	groups[request.GroupId] = proto.CloneOf(groups[request.GroupId])

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
@@ -85,6 +87,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		g = n.addGroup(record.Id)
 		g.replica = replica.New(g.getReplicaOptions(), uint64(n.id), nil) // The metadata never allocates this ID.
 	}
+	g.committedOffsets = recovery.MapCommittedOffsets(record.Recovery)
 	switch {
 	case g.replica.GetID() == replicaID:
 		g.awaitAdoptions(g.finishRecovery)
@@ -103,10 +106,13 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		}
 		for _, logID := range g.copies.ListFreedLogs() {
 			delete(g.state.Logs, logID)
+			delete(g.committedOffsets, logID)
 			n.indexes.DropLog(logID)
 		}
 		g.copies.SetFreedLogs(nil)
-		n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
+		g.copyMoveTargets(func() {
+			n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
+		})
 	}
 	g.recoveredReplicaID = replicaID
 }
@@ -149,18 +155,53 @@ func (g *group) awaitAdoptions(done func()) {
 	}
 }
 
+// copyMoveTargets calls done once the group's logs have all that the targets of their moves have.
+func (g *group) copyMoveTargets(done func()) {
+	n := g.node
+	targetCopy := recovery.TargetCopy{
+		Metadata: n.metadata, Indexes: &n.indexes, GroupID: g.id, State: g.state, Copies: g.copies, CommittedOffsets: g.committedOffsets,
+	}
+	targetCopy.Run(func(err error) {
+		if !g.retryRecoveryStep(err, func() { g.copyMoveTargets(done) }) {
+			done()
+		}
+	})
+}
+
+// retryRecoveryStep records the result of a step, and reports whether it has scheduled retry.
+func (g *group) retryRecoveryStep(err error, retry func()) bool {
+	n := g.node
+	if g.recoveryError = n.CheckStorageError(err); err != nil {
+		n.logger.Error("the recovery of a group is waiting", "group", g.id, "error", err)
+		n.loop.After(time.Second, retry)
+	}
+	return err != nil
+}
+
+func (n *Node) listRecoveryProblems() (problems []*fairlogv1.Problem) {
+	for _, g := range n.groups {
+		if g.recoveryError != nil {
+			message := fmt.Sprintf("The recovery of group %d on node %d is waiting: %v.", g.id, n.id, g.recoveryError)
+			problems = append(problems, &fairlogv1.Problem{Kind: "recovery_waiting", Severity: "critical", Message: message})
+		}
+	}
+	return problems
+}
+
 func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 	n := g.node
 	salvage := recovery.Salvage{
 		Indexes: &n.indexes, State: g.state, Tenants: n.metadata.ListGroupTenants(g.id), CopiedLogIDs: g.copies.ListCopiedLogs(),
+		CommittedOffsets: g.committedOffsets,
+		GetKeyExpiryTime: func(tenantID uint64) int64 {
+			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(n.metadata.GetTenant(tenantID))
+		},
 	}
 	if n.metadata.GetArchiveID() != "" {
 		salvage.Archive = n.archiver
 	}
 	salvage.Run(func(err error) {
-		if n.CheckStorageError(err) != nil {
-			n.logger.Error("cannot read the last replica of a group, or its archive", "group", g.id, "error", err)
-			n.loop.After(time.Second, func() { g.salvageLogs(replicaID, metadataVersion) })
+		if g.retryRecoveryStep(err, func() { g.salvageLogs(replicaID, metadataVersion) }) {
 			return
 		}
 		g.copies.SetCopiedLogs(nil)
@@ -189,7 +230,7 @@ func (g *group) finishRecovery() {
 		return
 	}
 	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
-	report.EndOffsets = recovery.ListEpochStarts(g.state, n.metadata.GetGroup(g.id).Recovery)
+	report.EndOffsets = recovery.ListEpochStarts(g.state, g.committedOffsets)
 	if n.metadata.GetArchiveID() != "" {
 		report.LostFenceTimes = recovery.ListLostFenceTimes(g.state)
 	}

@@ -24,7 +24,7 @@ func (s *Survivor) ListAdoptions() (adoptions []*metadatapb.AdoptLogs_Adoption) 
 		for _, logID := range s.States[groupID].ListLogIDs() {
 			tenant := s.Metadata.GetTenant(s.States[groupID].Logs[logID].TenantID)
 			isRebuilt := tenant != nil && s.States[tenant.GroupId] != nil && !metadata.IsRestoring(tenant)
-			if !isRebuilt || !isInCurrentEpoch(tenant, logID) || !s.isComplete(groupID, logID) {
+			if !isRebuilt || !isInCurrentEpoch(tenant, logID) || !s.hasRecords(groupID, logID) {
 				continue
 			}
 			best, isListed := byTenantID[tenant.Id]
@@ -32,7 +32,7 @@ func (s *Survivor) ListAdoptions() (adoptions []*metadatapb.AdoptLogs_Adoption) 
 				best = &metadatapb.AdoptLogs_Adoption{CurrentLogId: tenant.LogId, GroupId: tenant.GroupId, LogId: tenant.LogId}
 			}
 			endOffset, bestOffset := s.Logs.GetEndOffset(logID), s.Logs.GetEndOffset(best.LogId)
-			if endOffset < bestOffset || endOffset == bestOffset && s.isComplete(best.GroupId, best.LogId) {
+			if endOffset < bestOffset || endOffset == bestOffset && (s.isComplete(best.GroupId, best.LogId) || !s.isComplete(groupID, logID)) {
 				continue
 			}
 			best.GroupId, best.LogId = groupID, logID
@@ -44,13 +44,18 @@ func (s *Survivor) ListAdoptions() (adoptions []*metadatapb.AdoptLogs_Adoption) 
 	return adoptions
 }
 
-// isComplete reports whether the survivor has a log's records and keys up to its end offset.
+// isComplete excludes the unfinished target of a move, which can lack the last trim and fences.
 func (s *Survivor) isComplete(groupID uint32, logID uint64) bool {
+	return s.hasRecords(groupID, logID) && s.States[groupID].Logs[logID].Phase != groupstate.Importing
+}
+
+// hasRecords reports whether the survivor has a log's records and keys up to its end offset.
+func (s *Survivor) hasRecords(groupID uint32, logID uint64) bool {
 	log := s.States[groupID].Logs[logID]
-	if log == nil || log.Phase == groupstate.Importing {
+	if log == nil {
 		return false
 	}
-	// The offer of a snapshot without the log frees all its records.
+	// In format version 2, the offer of a snapshot without the log freed all its records, and left no other trace.
 	startOffset, endOffset := s.Logs.GetStartOffset(logID), s.Logs.GetEndOffset(logID)
 	isFreed := startOffset == endOffset && startOffset > log.GetLocalStart().Offset
 	return !isFreed && endOffset >= log.EndOffset

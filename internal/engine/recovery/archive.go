@@ -3,9 +3,11 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // Archive reads the cluster's bucket.
@@ -31,31 +33,71 @@ func (l *logSalvage) adoptChain() {
 		}
 		if condition == archive.ChainErased { // The evicted appends are gone, and the others need a new chain.
 			l.log.Start, l.log.Archive = l.log.GetLocalStart(), nil
+			l.adoptTrim()
+			return
 		}
-		l.lacksChain = condition == archive.ChainExpired || l.lacksChain && condition == archive.ChainIntact
+		l.lacksChain = l.lacksChain || condition == archive.ChainExpired
 		l.adoptLaterSegments()
 	})
 }
 
 // adoptLaterSegments gives the log the segments that its applied state does not name. A copy skips evicted appends as
-// it skips trimmed ones, and learns which they were only at its end.
+// it skips trimmed ones, and learns which they were only at its end. The chain can also be ahead of a lagging survivor.
 func (l *logSalvage) adoptLaterSegments() {
-	if l.Archive == nil || !l.lacksChain {
+	if l.Archive == nil {
 		l.adoptTrim()
 		return
 	}
 	l.Archive.FindChainedLog(l.log.TenantID, func(chained *groupstate.Log, err error) {
+		committedOffset := min(max(l.CommittedOffsets[l.id], l.localStart.Offset), l.log.EndOffset)
 		switch {
 		case err != nil:
 			l.done(err)
-		case chained == nil || chained.EndOffset < l.log.GetArchive().Chained.End.Offset:
+		case chained == nil || chained.EndOffset < l.log.GetArchive().Chained.End.Offset,
+			!l.lacksChain && chained.EndOffset <= committedOffset:
 			l.adoptTrim()
-		case l.lacksKeys:
-			l.importKeys(chained, 0, 0)
+		case min(chained.EndOffset, l.log.EndOffset) > committedOffset:
+			l.verifyAgainstChain(chained)
 		default:
-			l.importKeys(chained, l.log.EndOffset, 0)
+			l.importMissingKeys(chained)
 		}
 	})
+}
+
+// verifyAgainstChain replaces the log by the chain, unless one of them continues the other.
+func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
+	offset := min(chained.EndOffset, l.log.EndOffset)
+	l.Archive.ReadSegmentKeys(chained, offset, 0, func(keys archive.SegmentKeys, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		var committed *record.Append
+		if index := slices.IndexFunc(keys.Appends, func(a record.Append) bool { return a.FirstOffset < offset && offset <= a.GetEndOffset() }); index >= 0 {
+			committed = &keys.Appends[index]
+		}
+		verifyPrefix(l.Indexes.Logs, l.id, committed, func(isPrefix bool, err error) {
+			switch log := l.State.Logs[l.id]; {
+			case err != nil:
+				l.done(err)
+			case isPrefix || committed == nil && chained.EndOffset < l.log.EndOffset:
+				l.importMissingKeys(chained)
+			default:
+				clearLog(l.Indexes, l.id, log)
+				log.Phase = groupstate.Importing // So that a repeated Salvage reads all keys too.
+				l.log = *log
+				l.adoptStart()
+			}
+		})
+	})
+}
+
+func (l *logSalvage) importMissingKeys(chained *groupstate.Log) {
+	if l.lacksKeys {
+		l.importKeys(chained, 0, 0)
+	} else {
+		l.importKeys(chained, l.log.EndOffset, 0)
+	}
 }
 
 // importKeys puts the keys of the segments that reach offset and follow afterSequence.

@@ -14,13 +14,18 @@ func ListCommittedEnds(logs *logstore.Store, logIDs []uint64) (ends []*metadatap
 	return ends
 }
 
-// ListEpochStarts returns, for each of state.ListLogIDs, the offset below which the salvaged log is known to be what
-// readers have seen. Later records are kept, but the lost members can have committed others at their offsets.
-func ListEpochStarts(state *groupstate.State, recovery *metadatapb.Recovery) (offsets []uint64) {
+// MapCommittedOffsets returns the offsets of recovery's committed ends by log ID.
+func MapCommittedOffsets(recovery *metadatapb.Recovery) map[uint64]uint64 {
 	committedOffsets := map[uint64]uint64{}
-	for _, end := range recovery.CommittedEnds {
+	for _, end := range recovery.GetCommittedEnds() {
 		committedOffsets[end.LogId] = end.Offset
 	}
+	return committedOffsets
+}
+
+// ListEpochStarts returns, for each of state.ListLogIDs, the offset below which the salvaged log is known to be what
+// readers have seen. Later records are kept, but the lost members can have committed others at their offsets.
+func ListEpochStarts(state *groupstate.State, committedOffsets map[uint64]uint64) (offsets []uint64) {
 	for _, logID := range state.ListLogIDs() {
 		log := state.Logs[logID]
 		committedOffset := max(committedOffsets[logID], log.GetLocalStart().Offset, log.GetArchive().Uploaded.End.Offset)

@@ -161,7 +161,7 @@ type Plan struct {
 
 // PlanRecovery returns the plan for nodeID.
 func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
-	if failure := s.checkNodes(nodeID); failure != nil {
+	if failure := cmp.Or(s.checkNodes(nodeID), s.checkLeaders()); failure != nil {
 		return nil, failure
 	}
 	plan := &Plan{Command: &metadatapb.RecoverGroups{NodeId: nodeID}}
@@ -228,6 +228,20 @@ func (s *Survey) checkNodes(nodeID uint32) *fairlogv1.Failure {
 			return newRefusal("node %d supports only format version 1: upgrade every running node first", id)
 		case report.MetadataVersion > s.reports[nodeID].MetadataVersion:
 			return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d has not fetched the metadata of node %d yet", nodeID, id)
+		}
+	}
+	return nil
+}
+
+// checkLeaders refuses while a replica follows a leader that has just lost its disk, so that its group seems to have a quorum.
+func (s *Survey) checkLeaders() *fairlogv1.Failure {
+	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
+		for _, report := range s.reports[id].Replicas {
+			leaderID := report.LeaderNodeId
+			if s.isRunning(report.ReplicaId) && s.reports[leaderID] != nil && !s.isOnRegisteredDisk(leaderID) {
+				return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+					"node %d has not noticed yet that node %d, the leader of group %d, has lost its disk", id, leaderID, report.GroupId)
+			}
 		}
 	}
 	return nil

@@ -41,6 +41,10 @@ type Salvage struct {
 	// CopiedLogIDs are the logs that uninstalled snapshots have added data to.
 	CopiedLogIDs []uint64
 	Archive      Archive // Nil if the cluster has none.
+	// CommittedOffsets has, by log ID, the offset below which the log's records are known to be committed.
+	CommittedOffsets map[uint64]uint64
+	// GetKeyExpiryTime returns the latest commit time below which a leader can have forgotten keys of a tenant.
+	GetKeyExpiryTime func(tenantID uint64) int64
 
 	// results replaces State.Logs only at the end, so that a repeated Salvage starts from the same state.
 	results map[uint64]*groupstate.Log
@@ -148,6 +152,15 @@ func (l *logSalvage) adoptTrim() {
 	if l.localStart.Offset > l.log.GetLocalStart().Offset {
 		l.log.Start = l.localStart
 	}
+	if l.lacksKeys && l.log.Start.Offset > 0 { // A copy omits expired keys, and learns the horizon only at its end.
+		horizon := l.log.Start.PreviousCommitTime
+		if l.log.Start.Offset == l.log.EndOffset {
+			horizon++
+		}
+		if horizon = min(horizon, l.GetKeyExpiryTime(l.log.TenantID)); horizon > l.log.KeyHorizon {
+			l.log.KeyHorizon, l.log.KeyHorizonDate = horizon, 0
+		}
+	}
 	if l.log.Archive != nil { // The lost members can have replaced the packs by segments that the recovery discards.
 		l.log.Archive = new(*l.log.Archive)
 		l.log.Archive.Uploaded = l.log.Archive.Chained
@@ -158,7 +171,8 @@ func (l *logSalvage) adoptTrim() {
 // discardLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.
 func (l *logSalvage) discardLaterKeys(cursor []byte) {
 	sinceTime := l.State.Logs[l.id].LastTime + 1
-	if l.log.Phase == groupstate.Importing { // A move fills a log out of time order.
+	// A move fills a log out of time order, and copied keys can precede the times of a deposed leader.
+	if l.log.Phase == groupstate.Importing || slices.Contains(l.CopiedLogIDs, l.id) {
 		sinceTime = 0
 	}
 	l.Indexes.Keys.Export(l.id, sinceTime, cursor, readBytes, func(page, nextCursor []byte, err error) {

@@ -27,8 +27,8 @@ func (s *simulation) observeAdoptedAppends() {
 	for _, a := range deferred {
 		switch {
 		case s.metadata.GetTenant(a.tenantID).GetGroupId() == a.groupID:
-			if t := s.model.tenantsByID[a.tenantID]; t.expectsChain { // The adopted log has its own start.
-				s.discardAppendsFrom(t, a.envelope.FirstOffset)
+			if s.model.tenantsByID[a.tenantID].isReplacedByCopy(&s.model, &a.envelope) {
+				continue
 			}
 			s.model.applyingGroupID = a.groupID
 			s.ObserveAppend(a.tenantID, a.envelope)

@@ -15,10 +15,7 @@ import (
 // findRecoveredEnd returns the end offset that a recovery from p gives the log of record.
 func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uint64 {
 	endOffset := p.store.Logs.GetEndOffset(record.LogId)
-	log := cmp.Or(p.engine.GetGroupState(record.GroupId), &groupstate.State{}).Logs[record.LogId]
-	hasStart := log != nil && log.EndOffset > 0 && log.Phase != groupstate.Importing &&
-		p.store.Logs.GetStartOffset(record.LogId) <= log.GetLocalStart().Offset
-	if hasStart || s.metadata.GetArchiveID() == "" {
+	if s.metadata.GetArchiveID() == "" {
 		return endOffset
 	}
 	chained, err := s.openBucketView().archive.FindChainedLog(record)
@@ -116,6 +113,27 @@ func TestDeletionKeepsTheDiscardedRecordsOfOtherTenantsInPacks(t *testing.T) {
 			}
 		}
 	})
+}
+
+// c lags behind the chain. As a deposed leader, it also has appends that were never committed.
+func TestRecoveryAdoptsAChainThatIsAheadOfTheSurvivor(t *testing.T) {
+	for _, uncommittedCount := range []int{0, 1, 20} {
+		t.Run(fmt.Sprintf("uncommittedCount=%d", uncommittedCount), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(1)
+				uncommitted := s.isolateWithUncommittedAppends(s.c, uncommittedCount)
+				for range 2 {
+					s.store(s.newWrite(s.tenant, 2, objectBytes/2))
+					s.advance(2 * time.Second)
+				}
+				archivedOffset := s.tenant.endOffset
+				s.loseAllButC()
+				s.expectEpochStart(archivedOffset)
+				s.expectReadable(0, archivedOffset)
+				s.repeatAppends(uncommitted)
+			})
+		})
+	}
 }
 
 // finishRun checks that a restore has every record.

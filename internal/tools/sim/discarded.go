@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // discardAppendsFrom removes from the model the appends that a recovery loses.
@@ -20,25 +22,27 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 		w.key.stored, w.key.isResolving, w.key.wasDiscarded, w.isAbandoned = nil, true, true, true
 	}
 	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
-	t.expectsChain = false
+	t.expectsChain, t.contradictsCopy = false, false
 	for _, k := range t.keys {
 		k.fenceToken = 0
 	}
 }
 
-// discardUnadoptedChain follows a survivor's application of an append at offset that it had not known to be committed.
-// That gives it the start of the log, so it does not adopt the archived segments after all.
-func (s *simulation) discardUnadoptedChain(t *tenant, offset uint64) {
-	record := s.metadata.GetTenant(t.id)
-	for _, m := range s.machines {
-		if !m.process.isServing() || m.process.engine == nil {
-			continue
-		}
-		state := m.process.engine.GetGroupState(record.GroupId)
-		if state != nil && state.KeepsLogs && state.Logs[record.LogId] != nil && state.Logs[record.LogId].Phase == groupstate.Active {
-			s.discardAppendsFrom(t, offset)
-		}
+// isApplyingWholeLog reports whether a survivor is applying entries that it had not known to be committed.
+func (s *simulation) isApplyingWholeLog() bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return m.process.isServing() && m.process.engine != nil &&
+			cmp.Or(m.process.engine.GetGroupState(s.model.applyingGroupID), &groupstate.State{}).KeepsLogs
+	})
+}
+
+// isReplacedByCopy reports whether the recovery must drop such an append, because it or an earlier one contradicts
+// the archive or the target of a move.
+func (t *tenant) isReplacedByCopy(m *model, envelope *record.Append) bool {
+	if index := t.findAppendIndex(envelope.FirstOffset); t.expectsChain && index < len(t.appends) && !t.appends[index].isEqual(m, envelope) {
+		t.contradictsCopy = true
 	}
+	return t.contradictsCopy
 }
 
 // isLost reports whether nothing will store w's key, so that its successors must give up.

@@ -2,14 +2,20 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
@@ -179,5 +185,125 @@ func TestRecoveryGivesUpNoNodeThatAnotherCellHears(t *testing.T) {
 		s.advance(5 * time.Second)
 		plan, failure := s.surveyCluster(members[1:]...).PlanRecovery(members[0].id)
 		s.assertTrue(strings.Contains(failure.GetMessage(), "still hears it"), "plan = %+v, failure = %v, expected a refusal", plan, failure)
+	})
+}
+
+// isolateWithUncommittedAppends cuts m off. Unless recordCount is 0, m leads the tenant's group, and has the returned
+// writes in its log.
+func (s *script) isolateWithUncommittedAppends(m *machine, recordCount int) (uncommitted []*write) {
+	if recordCount > 0 {
+		s.moveLeader(m)
+	}
+	s.advance(time.Second)
+	m.setIsolated(true)
+	if recordCount > 0 {
+		uncommitted = []*write{s.newWrite(s.tenant, recordCount, 10)}
+		s.submitTo(m, uncommitted[0])
+	}
+	s.advance(3 * time.Second)
+	return uncommitted
+}
+
+// repeatAppends sends every kept append again, and then others. The model fails a second copy, and a wrong offset.
+func (s *script) repeatAppends(others []*write) {
+	for _, stored := range slices.Clone(s.tenant.appends) {
+		s.store(stored.attempt.write)
+	}
+	for _, w := range others {
+		s.store(w)
+	}
+}
+
+// loseSourceDuringMove makes survivor lag, and stops the other members of the script's group once the move to
+// targetGroupID has copied a part of the later records. It returns that part's end.
+func (s *script) loseSourceDuringMove(survivor *machine, targetGroupID uint32) uint64 {
+	laggingOffset := s.tenant.endOffset
+	for range 8 {
+		s.store(s.newWrite(s.tenant, 12, 60000))
+	}
+	s.waitFor("the start of the move", func() bool {
+		s.moveTenant(s.tenant, targetGroupID)
+		return s.metadata.GetTenant(s.tenant.id).TargetLogId != 0
+	})
+	record, noGroups := s.metadata.GetTenant(s.tenant.id), &metadatapb.RecoverGroups{}
+	s.waitFor("a part of the copy", func() bool { return s.findSurvivingTargetEnd(record, noGroups) > laggingOffset+12 })
+	for _, m := range s.listMemberMachines(record.GroupId) {
+		if m != survivor {
+			m.stopForGood()
+		}
+	}
+	s.healNetwork()
+	s.advance(4 * time.Second)
+	s.metadata = survivor.process.metadata
+	s.assertTrue(s.metadata.GetTenant(s.tenant.id).TargetLogId != 0, "the move has ended")
+	return s.findSurvivingTargetEnd(record, noGroups)
+}
+
+func TestRecoveryExtendsTheSourceOfAMoveFromItsTarget(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	for _, uncommittedCount := range []int{0, 1, 200} {
+		for _, crashDelay := range []time.Duration{0, 15 * time.Millisecond, 60 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprintf("uncommittedCount=%d,crashDelay=%v", uncommittedCount, crashDelay), func(t *testing.T) {
+				runScriptWith(t, sizes, func(s *script) {
+					survivor := s.listMemberMachines(scriptGroupID)[0]
+					uncommitted := s.isolateWithUncommittedAppends(survivor, uncommittedCount)
+					copiedOffset := s.loseSourceDuringMove(survivor, scriptGroupID+1)
+					s.recoverLostGroups()
+					s.advance(crashDelay)
+					survivor.process.crash(false)
+					s.advance(3 * time.Second)
+					s.recoverLostGroups()
+					s.appendRecords(1)
+					s.expectReadable(0, copiedOffset+1)
+					s.repeatAppends(uncommitted)
+				})
+			})
+		}
+	}
+}
+
+func TestRecoveryAdoptsAnUnfinishedTargetThatIsLongerThanItsSource(t *testing.T) {
+	runTwoGroupScript(t, func(s *script) {
+		for _, m := range []*machine{s.a, s.b} {
+			s.getLink(m.id, s.c.id).dropsFrame = func(_ transport.Class, frame []byte) (isDropped bool) {
+				visitRaftMessages(frame, &replica.Message{}, func(message *replica.Message) {
+					isDropped = isDropped || message.GroupID == scriptGroupID && (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgSnap)
+				})
+				return isDropped
+			}
+		}
+		laggingOffset := s.tenant.endOffset
+		copiedOffset := s.loseSourceDuringMove(s.c, scriptGroupID+1)
+		s.assertTrue(copiedOffset > laggingOffset, "the target ends at offset %d on node C, expected more than %d", copiedOffset, laggingOffset)
+		s.recoverLostGroups()
+		s.appendRecords(1)
+		s.expectReadable(0, copiedOffset+1)
+		s.repeatAppends(nil)
+	})
+}
+
+// Until its election timeout, c reports a leader whose node runs on an empty directory.
+func TestRecoveryRightAfterTheLossOfTheLeaderDoesNotReportAQuorum(t *testing.T) {
+	runScript(t, func(s *script) {
+		reports := map[uint32]*fairlogv1.NodeReport{s.c.id: s.c.process.engine.GetReport()}
+		for _, m := range []*machine{s.a, s.b} {
+			reports[m.id] = &fairlogv1.NodeReport{NodeId: m.id, DiskId: 100, MaxFormatVersion: metadata.MaxFormatVersion}
+		}
+		_, failure := recovery.NewSurvey(s.metadata.GetNodes(), s.metadata.GetGroups(), reports).PlanRecovery(s.c.id)
+		s.assertTrue(failure.GetReason() == fairlogv1.Reason_UNAVAILABLE, "failure = %v, expected UNAVAILABLE", failure)
+	})
+}
+
+func TestRecoveryFromAPartialCopyStoresNoExpiredKeyAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		expired := s.newPayment()
+		s.store(expired)
+		s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
+		s.skipIdleTime(30 * dayDuration)
+		s.advance(3 * time.Second)
+		s.c.eraseDisk()
+		s.recoverFromPartialCopy(s.tenant.endOffset)
+		s.submitTo(s.waitForLeader(), expired).expectReason(fairlogv1.Reason_KEY_EXPIRED)
 	})
 }

@@ -63,10 +63,25 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
 			s.deferImportedAppends(m.process, t, record, command)
-			s.discardAppendsFrom(t, s.findRecoveredEnd(m.process, record))
+			s.discardAppendsFrom(t, max(s.findRecoveredEnd(m.process, record), s.findSurvivingTargetEnd(record, command)))
 			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(record.LogId)
 		}
 	}
+}
+
+// findSurvivingTargetEnd returns how far the move of record has filled its target, unless command rebuilds that too.
+func (s *simulation) findSurvivingTargetEnd(record *metadatapb.Tenant, command *metadatapb.RecoverGroups) (endOffset uint64) {
+	if slices.ContainsFunc(command.Groups, func(group *metadatapb.RecoverGroups_LostGroup) bool { return group.Id == record.TargetGroupId }) {
+		return 0
+	}
+	for _, m := range s.listMachines() {
+		if m.process.isServing() {
+			if log := cmp.Or(m.process.engine.GetGroupState(record.TargetGroupId), &groupstate.State{}).Logs[record.TargetLogId]; log != nil {
+				endOffset = max(endOffset, log.EndOffset)
+			}
+		}
+	}
+	return endOffset
 }
 
 // deferImportedAppends covers the target of a move other than kept, which p's unapplied entries can still complete.
@@ -84,14 +99,14 @@ func (s *simulation) deferImportedAppends(p *process, t *tenant, kept *metadatap
 }
 
 // findLongestLog returns record with the group and ID of the longest log that p has of it in the groups of command.
-// An unfinished copy counts only if it is the current log, and longer than every other.
+// An unfinished copy counts only if it is longer than every other.
 func (p *process) findLongestLog(record *metadatapb.Tenant, command *metadatapb.RecoverGroups) *metadatapb.Tenant {
 	longest, logs := record.CloneVT(), p.store.Logs
 	for _, group := range command.Groups {
 		state := cmp.Or(p.engine.GetGroupState(group.Id), &groupstate.State{})
 		for _, logID := range state.ListLogIDs() {
-			isCandidate := state.Logs[logID].TenantID == record.Id && state.Logs[logID].Phase != groupstate.Importing
-			if isCandidate && logs.GetEndOffset(logID) >= logs.GetEndOffset(longest.LogId) {
+			log, order := state.Logs[logID], cmp.Compare(logs.GetEndOffset(logID), logs.GetEndOffset(longest.LogId))
+			if log.TenantID == record.Id && (order > 0 || order == 0 && log.Phase != groupstate.Importing) {
 				longest.GroupId, longest.LogId = group.Id, logID
 			}
 		}
@@ -234,27 +249,32 @@ func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
 	}
 }
 
+// recoverFromPartialCopy recovers on c, whose disk is erased, once its refill has a record above startOffset.
+func (s *script) recoverFromPartialCopy(startOffset uint64) {
+	for range 4 {
+		s.store(s.newWrite(s.tenant, 12, 60000))
+	}
+	for _, source := range []*machine{s.a, s.b} { // Each fetch must outlast waitFor's interval.
+		s.getLink(s.c.id, source.id).extraDelay = 5 * time.Millisecond
+	}
+	s.c.restartNode()
+	logID := s.metadata.GetTenant(s.tenant.id).LogId
+	s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > startOffset })
+	for _, m := range []*machine{s.a, s.b} {
+		m.eraseDisk()
+		m.restartNode()
+	}
+	s.advance(2 * time.Second)
+	s.recoverLostGroups()
+	s.advance(time.Second)
+}
+
 func TestRecoveryFromAPartialCopyKeepsTheKeysOfTrimmedAppends(t *testing.T) {
 	runScript(t, func(s *script) {
 		trimmed := s.tenant.appends[0].attempt.write
 		s.c.eraseDisk()
 		s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
-		for range 4 {
-			s.store(s.newWrite(s.tenant, 12, 60000))
-		}
-		for _, source := range []*machine{s.a, s.b} { // Each fetch must outlast waitFor's interval.
-			s.getLink(s.c.id, source.id).extraDelay = 5 * time.Millisecond
-		}
-		s.c.restartNode()
-		logID := s.metadata.GetTenant(s.tenant.id).LogId
-		s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 3 })
-		for _, m := range []*machine{s.a, s.b} {
-			m.eraseDisk()
-			m.restartNode()
-		}
-		s.advance(2 * time.Second)
-		s.recoverLostGroups()
-		s.advance(time.Second)
+		s.recoverFromPartialCopy(3)
 		s.appendRecords(1)
 		trimmed.key.firstSentTime = 0
 		s.submitTo(s.waitForLeader(), trimmed).expectSuccess() // The idempotency check fails a second copy.

@@ -1,0 +1,54 @@
+package logcopy
+
+import (
+	"errors"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+var errCopyFailed = errors.New("the source has not answered, or the disk is full")
+
+// FetchAppend passes done the state of the log that source names, and its append with the record at offset. The log is
+// nil if the replica lacks it, and the append if the log does not store offset.
+func (g *Group) FetchAppend(source Copy, offset uint64, done func(*groupstate.Log, *record.Append, error)) {
+	c := &logCopy{Copy: source, Config: g.Config, done: func(_, isDropped bool) {
+		if isDropped {
+			done(nil, nil, nil)
+		} else {
+			done(nil, nil, errCopyFailed)
+		}
+	}}
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, Offset: offset, EndOffset: offset + 1}
+	c.fetch(request, func(log *groupstate.Log, response *peerpb.Response) {
+		if appends, err := record.SplitVerified(response.Data); err != nil || len(appends) == 0 {
+			done(log, nil, err)
+		} else {
+			done(log, &appends[0], nil)
+		}
+	})
+}
+
+// ExtendLog copies the keys and the missing records of source into the log logID, as an uninstalled snapshot would.
+// The replica must be dissolved, and the records of logID must be a prefix of those of source.
+func (g *Group) ExtendLog(logID uint64, source Copy, done func(error)) {
+	source.Offset, source.SinceTime = g.Store.Logs.GetEndOffset(logID), -1
+	s := &incomingSnapshot{
+		group: g, snapshot: &replica.Snapshot{}, sourceID: source.ReplicaID, isStarted: true, hasFreedDropped: true,
+		missingBytes: source.Target.EndByte - min(source.Target.EndByte, g.Store.Logs.GetEndByte(logID)),
+	}
+	g.incoming = s
+	g.listCopiedLog(logID)
+	sink := &snapshotSink{pageWriter{snapshot: s}, logID}
+	g.service.CopyLog(source, sink, func(isCopied, _ bool) {
+		sink.commitPages(func(isStored bool) {
+			if s.abandon(); isCopied && isStored {
+				done(nil)
+			} else {
+				done(errCopyFailed)
+			}
+		})
+	})
+}

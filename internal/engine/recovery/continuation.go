@@ -1,0 +1,38 @@
+package recovery
+
+import (
+	"bytes"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// verifyPrefix passes done whether the stored log has the append committed, and thus the same appends before it. The
+// survivor's last appends can be from a deposed leader, and a committed copy of the log then has others.
+func verifyPrefix(logs *logstore.Store, logID uint64, committed *record.Append, done func(isPrefix bool, err error)) {
+	if committed == nil || committed.FirstOffset < logs.GetStartOffset(logID) || committed.GetEndOffset() > logs.GetEndOffset(logID) {
+		done(false, nil)
+		return
+	}
+	logs.Read(logID, committed.FirstOffset, committed.FirstOffset+1, readBytes, readWeight, func(data []byte, err error) {
+		var appends []record.Append
+		if err == nil {
+			appends, err = record.SplitVerified(data)
+		}
+		done(len(appends) > 0 && isSameAppend(&appends[0], committed), err)
+	})
+}
+
+func isSameAppend(a, b *record.Append) bool {
+	return a.FirstOffset == b.FirstOffset && a.FirstByte == b.FirstByte && a.CommitTime == b.CommitTime && a.Digest == b.Digest &&
+		bytes.Equal(a.Key, b.Key)
+}
+
+// clearLog frees the records and keys of log, which a committed copy must then replace.
+func clearLog(indexes *groupstate.Indexes, logID uint64, log *groupstate.Log) {
+	start := log.GetLocalStart()
+	indexes.DropLog(logID)
+	indexes.Logs.SkipTo(logID, start)
+	log.EndOffset, log.EndByte = start.Offset, start.Byte
+}

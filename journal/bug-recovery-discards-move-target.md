@@ -1,0 +1,17 @@
+# A recovery of a move's source discarded the longer copy in the target
+
+**Found by** a model that tested the operator's tools. Three healthy disks had over 20 appends, and the recovered log had 1.
+
+**Cause.** The recovery restarted the move at once, which drops the target. A survivor's own unfinished target was never adopted either.
+
+**Fix.** From format version 3 the target stays until the source's recovery ends. The survivor asks every member of the target group, and copies the keys and the missing records from the longest log.
+It first compares the last append that both have. A deposed leader's can differ, and the log is then copied whole, because the store cannot truncate. An unfinished target on the survivor itself is adopted if it is the longest log.
+
+Activating the target in its own group would save the copy, but its surplus keys would have to be removed by replicated commands.
+
+**Not fixed.** A target whose group is rebuilt on another node is still dropped. The reported offset is right.
+
+**Cost.** The source group waits until one replica of the target answers, or that group is recovered. A member that is down adds 10 s.
+If the target is lost while a log is copied whole, the log is shorter than the survivor's was, and is reported from its end.
+
+**Tests.** `TestRecoveryExtendsTheSourceOfAMoveFromItsTarget`, `TestRecoveryAdoptsAnUnfinishedTargetThatIsLongerThanItsSource`. The simulator's model now expects both.

@@ -1,0 +1,11 @@
+# After a recovery from a partial copy, an expired key was stored again
+
+**Found by** a model that read the recovery code.
+
+**Cause.** A snapshot or a move omits expired keys, and sets the key horizon only at its end. A log that was salvaged before then had none, so a retry of a forgotten key did not get `KEY_EXPIRED`.
+
+**Fix.** Such a log gets the highest horizon that a leader can have set: the commit time of its last trimmed append, but no later than the tenant's key retention allows.
+
+**Cost.** A key of a trimmed append that is past its retention can expire a little earlier than it would have.
+
+**Test.** `TestRecoveryFromAPartialCopyStoresNoExpiredKeyAgain`.
