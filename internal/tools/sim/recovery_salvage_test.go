@@ -303,7 +303,22 @@ func TestRecoveryFromAPartialCopyStoresNoExpiredKeyAgain(t *testing.T) {
 		s.skipIdleTime(30 * dayDuration)
 		s.advance(3 * time.Second)
 		s.c.eraseDisk()
-		s.recoverFromPartialCopy(s.tenant.endOffset)
+		for range 4 {
+			s.store(s.newWrite(s.tenant, 12, 60000))
+		}
+		for _, source := range []*machine{s.a, s.b} {
+			s.getLink(s.c.id, source.id).extraDelay = 20 * time.Millisecond
+		}
+		s.c.restartNode()
+		logID := s.metadata.GetTenant(s.tenant.id).LogId
+		s.waitFor("the skip of the trimmed appends", func() bool { return s.c.process.store.Logs.GetStartOffset(logID) > 0 })
+		s.c.setIsolated(true)
+		s.c.disk.syncDelay = time.Second // It has no leader by the end of the snapshot's checkpoint.
+		s.advance(2 * time.Second)
+		s.c.disk.syncDelay = 0
+		s.advance(5 * time.Second)
+		s.assertTrue(s.c.getReplicaReport().AppliedIndex == 0, "node C has installed the snapshot")
+		s.recoverFromC()
 		s.submitTo(s.waitForLeader(), expired).expectReason(fairlogv1.Reason_KEY_EXPIRED)
 	})
 }

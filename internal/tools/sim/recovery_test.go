@@ -249,32 +249,27 @@ func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
 	}
 }
 
-// recoverFromPartialCopy recovers on c, whose disk is erased, once its refill has a record above startOffset.
-func (s *script) recoverFromPartialCopy(startOffset uint64) {
-	for range 4 {
-		s.store(s.newWrite(s.tenant, 12, 60000))
-	}
-	for _, source := range []*machine{s.a, s.b} { // Each fetch must outlast waitFor's interval.
-		s.getLink(s.c.id, source.id).extraDelay = 5 * time.Millisecond
-	}
-	s.c.restartNode()
-	logID := s.metadata.GetTenant(s.tenant.id).LogId
-	s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > startOffset })
-	for _, m := range []*machine{s.a, s.b} {
-		m.eraseDisk()
-		m.restartNode()
-	}
-	s.advance(2 * time.Second)
-	s.recoverLostGroups()
-	s.advance(time.Second)
-}
-
 func TestRecoveryFromAPartialCopyKeepsTheKeysOfTrimmedAppends(t *testing.T) {
 	runScript(t, func(s *script) {
 		trimmed := s.tenant.appends[0].attempt.write
 		s.c.eraseDisk()
 		s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
-		s.recoverFromPartialCopy(3)
+		for range 4 {
+			s.store(s.newWrite(s.tenant, 12, 60000))
+		}
+		for _, source := range []*machine{s.a, s.b} { // Each fetch must outlast waitFor's interval.
+			s.getLink(s.c.id, source.id).extraDelay = 5 * time.Millisecond
+		}
+		s.c.restartNode()
+		logID := s.metadata.GetTenant(s.tenant.id).LogId
+		s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 3 })
+		for _, m := range []*machine{s.a, s.b} {
+			m.eraseDisk()
+			m.restartNode()
+		}
+		s.advance(2 * time.Second)
+		s.recoverLostGroups()
+		s.advance(time.Second)
 		s.appendRecords(1)
 		trimmed.key.firstSentTime = 0
 		s.submitTo(s.waitForLeader(), trimmed).expectSuccess() // The idempotency check fails a second copy.
