@@ -44,7 +44,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	n.FillReport(report)
 	report.BalancePlan = n.getBalancePlan()
 	n.archiver.FillReport(report)
-	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listMoveProblems())
+	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listRecoveryProblems(), n.listMoveProblems())
 	outstandingByNode := map[uint32]uint64{}
 	for _, g := range n.groups {
 		replicaReport := g.describeReplica()

@@ -102,6 +102,8 @@ type logSalvage struct {
 	localStart logstore.Boundary // Of the appends that the node stores.
 	lacksChain bool              // The applied state may not name the segments with the appends below localStart.
 	lacksKeys  bool
+	// firstCopiedTime is the commit time of the copied append at localStart, or 0. A copy may not know the time before it.
+	firstCopiedTime int64
 }
 
 func (l *logSalvage) adoptStart() {
@@ -140,6 +142,9 @@ func (l *logSalvage) adoptRecords() {
 		for index := range appends {
 			stored := &appends[index]
 			l.log.EndOffset, l.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(stored.GetStoredSize())
+			if stored.FirstOffset == l.localStart.Offset {
+				l.firstCopiedTime = stored.CommitTime
+			}
 			l.State.AdvanceTime(&l.log, stored.CommitTime)
 			l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
 		}
@@ -152,10 +157,10 @@ func (l *logSalvage) adoptTrim() {
 	if l.localStart.Offset > l.log.GetLocalStart().Offset {
 		l.log.Start = l.localStart
 	}
-	if l.lacksKeys && l.log.Start.Offset > 0 { // A copy omits expired keys, and learns the horizon only at its end.
-		horizon := l.log.Start.PreviousCommitTime
+	if l.lacksKeys && l.log.Start.Offset > 0 && l.log.Start.Offset >= l.localStart.Offset { // A copy omits expired keys, and learns the horizon only at its end.
+		horizon := max(l.log.Start.PreviousCommitTime, l.firstCopiedTime)
 		if l.log.Start.Offset == l.log.EndOffset {
-			horizon++
+			horizon = max(horizon, l.log.LastTime) + 1
 		}
 		if horizon = min(horizon, l.GetKeyExpiryTime(l.log.TenantID)); horizon > l.log.KeyHorizon {
 			l.log.KeyHorizon, l.log.KeyHorizonDate = horizon, 0
