@@ -15,3 +15,6 @@ Activating the target in its own group would save the copy, but its surplus keys
 If the target is lost while a log is copied whole, the log is shorter than the survivor's was, and is reported from its end.
 
 **Tests.** `TestRecoveryExtendsTheSourceOfAMoveFromItsTarget`, `TestRecoveryAdoptsAnUnfinishedTargetThatIsLongerThanItsSource`. The simulator's model now expects both.
+
+**A limit of the model.** Of 2,400 recovery seeds, 695 failed at this change. Its adopted target had only an unapplied skip to a trim at offset 22. The log rightly continued there,
+but the model predicts a log's end from appends alone. Seed 3336, which the model got wrong at 880b05e, passes only because its schedule has changed.
