@@ -13,4 +13,6 @@ Found by a model that tested the clients: at a node that was partitioned from it
 
 **Tests.** `TestChangeDirectlyAfterTheMetadataLeaderDiesHasAKnownOutcome` provokes the rare failure: before the fix it failed in 5 of 5 runs with the same message. Also `TestGetTenantIsStaleOnlyIfNoNodeHasCurrentMetadata`, `TestClusterCallsLeaveANodeThatTimesOut`, `TestClusterChangeMayUseTheTotalTimeout`, `TestLateTimeoutKeepsTheLeaderThatAnotherCallHasFound`.
 
+The recovery test passed 400 of 400 runs after the fix. Its rare failure did not recur in 200 runs before the fix either, so the provoking test is the evidence for the cause.
+
 **Cost.** Without a metadata quorum, the SDK's `GetTenant` takes up to 3 s longer.
