@@ -85,3 +85,16 @@ func TestLocalClusterAddsANodeAndRestoresAnOldCopy(t *testing.T) {
 		t.Errorf("unexpected exits = %v", exits)
 	}
 }
+
+func TestDevRestartsItsClusterWithoutARemovedNode(t *testing.T) {
+	runner := newCommandRunner(t)
+	process, _ := startDevCluster(runner, "--nodes 4 --groups 1")
+	runner.checkCommand("node drain 1", "", 0, "")
+	runner.checkCommand("node remove 1", "", 0, "")
+	runner.requireNoError(process.Process.Signal(syscall.SIGTERM))
+	runner.requireNoError(process.Wait())
+	if _, description := startDevCluster(runner, ""); len(description.Nodes) != 3 {
+		t.Errorf("nodes = %+v, expected nodes 2 to 4", description.Nodes)
+	}
+	runner.checkCommand("tenant create payments", "", 0, "")
+}

@@ -59,6 +59,17 @@ func (s *State) buildLayout() *placement.Layout {
 	return layout
 }
 
+// addReservations counts a moving tenant in both of its groups.
+func (s *State) addReservations(layout *placement.Layout) {
+	layout.PointCapacity = s.pointCapacity
+	for groupID := range layout.Groups {
+		layout.Groups[groupID].ReservedRate = uint64(s.shares[groupID].reservedRate)
+	}
+	for _, tenant := range s.movingTenants {
+		layout.Groups[tenant.TargetGroupId].ReservedRate += tenant.ReservedRate
+	}
+}
+
 func (s *State) allocateReplicaID(nodeID uint32) uint64 {
 	return s.allocateID()<<nodeIDBits | uint64(nodeID)
 }
@@ -169,10 +180,11 @@ func (s *State) checkReservationsAfterDrain(drained *metadatapb.Node, groups []*
 	return nil
 }
 
-// checkQuorumsAfterRemoval refuses to remove a second node of a group whose first is not yet replaced.
+// checkQuorumsAfterRemoval refuses to remove a second node of a group whose first is not yet replaced, unless the group
+// needs neither. The second can be the first's replacement, which may never start.
 func (s *State) checkQuorumsAfterRemoval(nodeID uint32) *fairlogv1.Failure {
 	for _, group := range s.groups {
-		if !hasReplicaOn(group.MemberReplicas, nodeID) {
+		if !hasReplicaOn(group.MemberReplicas, nodeID) || s.HasFormatVersion(FormatVersion3) && s.hasLastingQuorum(group, nodeID) {
 			continue
 		}
 		for _, replicaID := range group.MemberReplicas {
@@ -183,6 +195,19 @@ func (s *State) checkQuorumsAfterRemoval(nodeID uint32) *fairlogv1.Failure {
 		}
 	}
 	return nil
+}
+
+// hasLastingQuorum reports whether a majority on other nodes than nodeID votes in every configuration that group can
+// have. Those are the replicas that it had when it last settled, which are its first members, and that are still desired.
+func (s *State) hasLastingQuorum(group *metadatapb.Group, nodeID uint32) bool {
+	count := 0
+	for _, replicaID := range group.MemberReplicas[:min(len(group.MemberReplicas), placement.ReplicaCount)] {
+		node := findNode(s.nodes, GetNodeID(replicaID))
+		if node.Id != nodeID && slices.Contains(group.DesiredReplicas, replicaID) && !IsReplicaLost(node, replicaID) {
+			count++
+		}
+	}
+	return group.Recovery == nil && count > placement.ReplicaCount/2
 }
 
 // CheckDiskRegistration refuses a new disk for nodeID while any of its groups is replacing the disk of
@@ -250,6 +275,9 @@ func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failur
 	s.setNode(updated)
 	layout := s.buildLayout()
 	if node.DiskId == 0 && node.Lifecycle == metadatapb.Node_ACTIVE {
+		if s.HasFormatVersion(FormatVersion3) {
+			s.addReservations(layout)
+		}
 		layout.FillNode(node.Id)
 	} else if node.DiskId == LostDiskID && s.HasFormatVersion(FormatVersion3) {
 		layout.SpreadGroups()

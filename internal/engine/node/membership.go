@@ -184,9 +184,34 @@ func (l *leadership) reconcileMembers() {
 		return
 	}
 	l.ProposeEntry()
-	if r.ProposeNextChange(desired, groupstate.Batch(nil).RequireMetadata(n.metadata.GetVersion())) {
+	context := groupstate.Batch(nil).RequireMetadata(n.metadata.GetVersion())
+	if r.ProposeNextChange(desired, context) {
 		l.requireTransfer()
+	} else if learnerID, voterID := l.findEarlySwap(desired); voterID != 0 {
+		r.ProposeSwap(learnerID, voterID, context)
 	}
+}
+
+// findEarlySwap returns a current learner and the leaving voter of its zone, or zeros. That swap need not wait for
+// another learner, whose node may be dead.
+func (l *leadership) findEarlySwap(desired []uint64) (learnerID, voterID uint64) {
+	r := l.group.replica
+	configuration := r.GetConfiguration()
+	getZone := func(replicaID uint64) string { return l.node.metadata.GetNode(metadata.GetNodeID(replicaID)).GetZone() }
+	for _, learnerID := range configuration.Learners {
+		if !r.IsCurrent(learnerID) || !slices.Contains(desired, learnerID) {
+			continue
+		}
+		for _, id := range configuration.Voters {
+			if !slices.Contains(desired, id) && getZone(id) == getZone(learnerID) && (voterID == 0 || !r.IsCurrent(id)) {
+				voterID = id
+			}
+		}
+		if voterID != 0 {
+			return learnerID, voterID
+		}
+	}
+	return 0, 0
 }
 
 // settleMembers reports that the voters are the desired ones. It first commits one more entry: only

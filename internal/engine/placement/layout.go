@@ -25,6 +25,8 @@ type Node struct {
 type Group struct {
 	Nodes    []uint32 // One for each replica.
 	Excluded []uint32 // Nodes that must not receive a replica, because they still store an earlier one.
+
+	ReservedRate uint64 // Of its tenants.
 }
 
 // Layout is the assignment of replicas to nodes. Its methods modify Groups in place.
@@ -32,6 +34,8 @@ type Layout struct {
 	Nodes []Node // Sorted by ID.
 	// Groups is indexed by group ID. Group 0 holds the metadata and does not count as load.
 	Groups []Group
+	// PointCapacity bounds the sum of ReservedRate that FillNode moves to a node for balance.
+	PointCapacity uint64
 }
 
 // holder is an eligible node with its data groups.

@@ -36,7 +36,8 @@ func (l *Layout) DrainNode(nodeID uint32) error {
 }
 
 // FillNode gives a new node its share of its zone's replicas, taken from the nodes with the most.
-// Before that, the node joins each group that lacks a replica or that it spreads over more zones.
+// It skips a group whose reservations do not fit. Before that, the node joins each group that lacks a
+// replica or that it spreads over more zones, whatever its reservations.
 //
 // The choice depends on group IDs and not on node IDs. Zones that divide the groups alike
 // therefore still do so after each has gained a node, and the added nodes form a cell.
@@ -48,6 +49,16 @@ func (l *Layout) FillNode(nodeID uint32) {
 	for _, donor := range donors {
 		orderForRelease(donor, cells)
 	}
+	var reservedRate uint64
+	for _, group := range l.Groups {
+		if slices.Contains(group.Nodes, nodeID) {
+			reservedRate += group.ReservedRate
+		}
+	}
+	canMove := func(groupID int) bool {
+		group := &l.Groups[groupID]
+		return group.canReceive(nodeID) && (group.ReservedRate == 0 || reservedRate+group.ReservedRate <= l.PointCapacity)
+	}
 	for {
 		var best *holder
 		var bestIndex int
@@ -55,7 +66,7 @@ func (l *Layout) FillNode(nodeID uint32) {
 			if len(donor.groupIDs) < replicaCount+2 || best != nil && len(donor.groupIDs) <= len(best.groupIDs) {
 				continue
 			}
-			if index := slices.IndexFunc(donor.groupIDs, func(id int) bool { return l.Groups[id].canReceive(nodeID) }); index >= 0 {
+			if index := slices.IndexFunc(donor.groupIDs, canMove); index >= 0 {
 				best, bestIndex = donor, index
 			}
 		}
@@ -63,6 +74,7 @@ func (l *Layout) FillNode(nodeID uint32) {
 			return
 		}
 		l.Groups[best.groupIDs[bestIndex]].replaceNode(best.ID, nodeID)
+		reservedRate += l.Groups[best.groupIDs[bestIndex]].ReservedRate
 		best.groupIDs = slices.Delete(best.groupIDs, bestIndex, bestIndex+1)
 		replicaCount++
 	}

@@ -99,11 +99,32 @@ func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTran
 			return false
 		}
 	}
+	r.proposeChange(change)
+	return false
+}
+
+// ProposeSwap enters a joint configuration in which the current learner learnerID replaces the voter voterID, if a
+// majority of the new voters is current. The other learners stay. ProposeNextChange leaves that configuration.
+func (r *Replica) ProposeSwap(learnerID, voterID uint64, context []byte) {
+	r.catchUpRaft()
+	current := r.log.configuration
+	voters := append(slices.DeleteFunc(slices.Clone(current.Voters), func(id uint64) bool { return id == voterID }), learnerID)
+	if r.HasPendingChange() || len(current.OutgoingVoters) > 0 || !(Configuration{Voters: voters}).HasQuorum(r.IsCurrent) {
+		return
+	}
+	r.proposeChange(&raftpb.ConfChangeV2{
+		Context: context, Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
+		Changes: []*raftpb.ConfChangeSingle{
+			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &learnerID}, {Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &voterID},
+		},
+	})
+}
+
+func (r *Replica) proposeChange(change *raftpb.ConfChangeV2) {
 	if r.getRaft().ProposeConfChange(change) == nil {
 		r.processReady()
 		r.changeIndex = r.log.getLastIndex()
 	}
-	return false
 }
 
 // canSwitchTo reports whether every learner and a majority of desired are current, so that the

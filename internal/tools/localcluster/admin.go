@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -65,12 +66,12 @@ func (c *Cluster) GetLogService(nodeID uint32) (fairlogv1.LogServiceClient, erro
 	return fairlogv1.NewLogServiceClient(n.connection), nil
 }
 
-// getResponsiveService returns an admin client of a node that is neither down nor paused.
-func (c *Cluster) getResponsiveService() (fairlogv1.ClusterServiceClient, error) {
+// getResponsiveService returns an admin client of the first node from startIndex on that is neither down nor paused.
+func (c *Cluster) getResponsiveService(startIndex int) (fairlogv1.ClusterServiceClient, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, n := range c.nodes {
-		if n.process != nil && !n.process.isPaused {
+	for index := range c.nodes {
+		if n := c.nodes[(startIndex+index)%len(c.nodes)]; n.process != nil && !n.process.isPaused {
 			return fairlogv1.NewClusterServiceClient(n.connection), nil
 		}
 	}
@@ -79,7 +80,11 @@ func (c *Cluster) getResponsiveService() (fairlogv1.ClusterServiceClient, error)
 
 // GetStatus returns the cluster's status from a node that is neither down nor paused.
 func (c *Cluster) GetStatus(ctx context.Context) (*fairlogv1.GetStatusResponse, error) {
-	service, err := c.getResponsiveService()
+	return c.fetchStatus(ctx, 0)
+}
+
+func (c *Cluster) fetchStatus(ctx context.Context, startIndex int) (*fairlogv1.GetStatusResponse, error) {
+	service, err := c.getResponsiveService(startIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -109,10 +114,37 @@ func CheckReady(status *fairlogv1.GetStatusResponse, nodeIDs []uint32) error {
 }
 
 // WaitUntilReady waits until every running node is ready and every group has a leader.
-// It fails at once if a node that is down exited by itself.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+// It fails at once if a node that is down exited by itself, unless the cluster has removed it.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForStatus(ctx, CheckReady) }
+
+// waitUntilMembersReady is WaitUntilReady for the nodes that the status lists. It stops and forgets the removed ones.
+func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
+	var members []*fairlogv1.NodeStatus
+	isRemoved := func(nodeID uint32) bool {
+		return !slices.ContainsFunc(members, func(member *fairlogv1.NodeStatus) bool { return member.GetId() == nodeID })
+	}
+	if err := c.waitForStatus(ctx, func(status *fairlogv1.GetStatusResponse, nodeIDs []uint32) error {
+		members = status.GetNodes()
+		return CheckReady(status, slices.DeleteFunc(nodeIDs, isRemoved))
+	}); err != nil {
+		return err
+	}
+	for _, n := range c.nodes {
+		if isRemoved(n.description.ID) {
+			c.stopNode(n, syscall.SIGKILL)
+			_ = n.connection.Close()
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool { return isRemoved(n.description.ID) })
+	return nil
+}
+
+// waitForStatus polls until check accepts the status and the IDs of the running nodes.
+func (c *Cluster) waitForStatus(ctx context.Context, check func(*fairlogv1.GetStatusResponse, []uint32) error) error {
 	var cause error
-	for {
+	for failureCount := 0; ; {
 		var nodeIDs []uint32
 		description := c.GetDescription()
 		exits := c.GetUnexpectedExits()
@@ -120,15 +152,18 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		for _, n := range description.Nodes {
 			if n.PID != 0 {
 				nodeIDs = append(nodeIDs, n.ID)
-			} else if index := slices.IndexFunc(exits, func(e Exit) bool { return e.NodeID == n.ID }); index >= 0 {
+			} else if index := slices.IndexFunc(exits, func(e Exit) bool { return e.NodeID == n.ID }); index >= 0 && !exits[index].isRemoval() {
 				return exits[index]
 			}
 		}
-		status, err := c.GetStatus(ctx)
-		if err == nil {
-			if err = CheckReady(status, nodeIDs); err == nil {
+		status, err := c.fetchStatus(ctx, failureCount)
+		if err != nil {
+			failureCount++ // A removed node can keep running, and refuses every call.
+		} else {
+			if err = check(status, nodeIDs); err == nil {
 				return nil
 			}
+			err = fmt.Errorf("%w; problems: %q", err, status.GetProblems())
 		}
 		if cause == nil || ctx.Err() == nil {
 			cause = err
@@ -152,7 +187,7 @@ func (c *Cluster) AddNode(ctx context.Context, zone string) (uint32, error) {
 		return 0, err
 	}
 	nodeSpec := makeNodeSpec(spec.Nodes[len(spec.Nodes)-1].ID+1, zone, basePort)
-	service, err := c.getResponsiveService()
+	service, err := c.getResponsiveService(0)
 	if err != nil {
 		return 0, err
 	}

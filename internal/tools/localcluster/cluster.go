@@ -82,7 +82,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.StartTimeout)
 	defer cancel()
-	if err := c.WaitUntilReady(ctx); err != nil {
+	if err := c.waitUntilMembersReady(ctx); err != nil {
 		return err
 	}
 	c.mutex.Lock()

@@ -21,6 +21,9 @@ import (
 // logTailBytes bounds the part of a node's log that an Exit carries.
 const logTailBytes = 4096
 
+// removalText is that of node.ErrRemoved. An import would make a cycle with the tests of the storage packages.
+const removalText = "was removed from the cluster"
+
 type node struct {
 	description NodeDescription // Immutable while the node runs; PID is 0.
 	connection  *grpc.ClientConn
@@ -47,6 +50,11 @@ type Exit struct {
 // Error names the node and its status, and includes the end of its log.
 func (e Exit) Error() string {
 	return fmt.Sprintf("node %d exited by itself (%s); its log ends with:\n%s", e.NodeID, e.Status, e.LogTail)
+}
+
+// isRemoval reports whether the node ended because the cluster has removed it.
+func (e Exit) isRemoval() bool {
+	return strings.Contains(e.LogTail[strings.LastIndexByte(e.LogTail, '\n')+1:], removalText)
 }
 
 func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
