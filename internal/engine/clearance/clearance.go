@@ -79,6 +79,10 @@ type Set struct {
 	isAnswering       map[uint32]bool // By the ID of the node that asked.
 	nextLogTime       time.Duration   // 0 while there is no problem.
 
+	// lostMarks has the last refutation by each node. It stays in the testimony when that node's disk is replaced,
+	// but says nothing about the replicas that were allocated after it.
+	lostMarks map[uint32]witness.Mark
+
 	mayStartNewReplicas, haveEarlierReplicasWitnesses bool // See hasWitnesses.
 }
 
@@ -105,7 +109,7 @@ const (
 
 // NewSet returns a set without replicas.
 func NewSet(config Config) *Set {
-	return &Set{Config: config, isDiskConfirmed: config.AssumeNoRollback, isAnswering: map[uint32]bool{}}
+	return &Set{Config: config, isDiskConfirmed: config.AssumeNoRollback, isAnswering: map[uint32]bool{}, lostMarks: map[uint32]witness.Mark{}}
 }
 
 // AddReplica adds a replica that has not started.
@@ -178,7 +182,8 @@ func (s *Set) HandleRecovery() {
 // HandleTestimony follows a change of a peer's testimony. If that refutes the continuity mark on which a replica has
 // started, the error wraps witness.ErrSuperseded. The node must then stop, and its next boot asks every voter.
 func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) error {
-	if testimony := s.Witnesses.GetTestimony(nodeID); testimony.ProvesRollback() {
+	if testimony := s.Witnesses.GetTestimony(nodeID); testimony.ProvesRollback() && testimony.LostMark != s.lostMarks[nodeID] {
+		s.lostMarks[nodeID] = testimony.LostMark
 		s.Logger.Error("the data directory is an old copy, or has lost synced writes",
 			"witness", nodeID, "boot", testimony.LostMark.BootNumber, "position", testimony.LostMark.Position)
 		s.Mark.ForgetOrigin()

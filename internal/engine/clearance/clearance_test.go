@@ -431,3 +431,17 @@ func TestPendingVoterSetsTheFloorOfASoleVoter(t *testing.T) {
 		t.Fatalf("floor = %v, expected index 12", f.replica.GetFloor())
 	}
 }
+
+func TestOnlyANewRefutationEndsTheCoverOfNewReplicas(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	for _, step := range []struct {
+		diskID, lostBootID uint64
+		expected           bool
+	}{{1, 15, false}, {7, 15, true}, {7, 16, false}} {
+		f.set.setFirstNewReplica(1 << 16)
+		f.testimonies[2] = witness.Testimony{DiskID: step.diskID, LostMark: witness.Mark{BootID: step.lostBootID}}
+		if err := f.set.HandleTestimony(0, 2); err != nil || f.set.CoversNewReplicas() != step.expected {
+			t.Fatalf("after %+v: error = %v and CoversNewReplicas = %t", step, err, f.set.CoversNewReplicas())
+		}
+	}
+}

@@ -71,7 +71,7 @@ type Engine interface {
 	// RecoverGroups starts a recovery on this node. On success this node's metadata includes it.
 	RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known
-	// to be one, it fails unless acceptsDataLoss is set.
+	// to be one, it fails. With acceptsDataLoss, its waiting replicas count as rolled back instead, which a recovery replaces.
 	// It returns the groups in which the node was waiting for that.
 	ConfirmDisk(acceptsDataLoss bool) ([]uint32, *fairlogv1.Failure)
 	// RankTenants renews the Tenants and TenantCounts of later reports. It visits a few tenants in each round of

@@ -19,7 +19,7 @@ const (
 type electionTimer struct {
 	silentTicks  int
 	campaignTick int
-	failedCount  int  // Elections since the last message from a leader.
+	failedCount  int  // Elections since the replica last heard from a leader, or led.
 	hasYielded   bool // Since the last campaign, to the pre-vote of a replica with a lower ID.
 }
 

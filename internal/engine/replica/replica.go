@@ -334,6 +334,7 @@ func (r *Replica) changeRole(state *raft.SoftState) {
 	r.role, r.leaderID = state.RaftState, state.Lead
 	r.followers, r.reads = nil, readRounds{}
 	if r.IsLeader() {
+		r.timer.failedCount = 0
 		r.termStartIndex = r.log.getLastIndex()
 		r.changeIndex, r.durableIndex = r.termStartIndex, r.termStartIndex-1
 		r.trackFollowers()
