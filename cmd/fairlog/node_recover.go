@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -36,11 +38,19 @@ the offsets of the earlier recoveries again.`,
 			writeRecovery(table, request, response)
 			writeRemainingGroups(table, response)
 		})
-		if err == nil && response.Unfinished {
-			return errors.New("the recovery is still running, so the offsets are incomplete: see 'fairlog status', and repeat the command")
-		}
-		return err
+		return cmp.Or(err, checkRecoveryResult(request, response))
 	})
+}
+
+func checkRecoveryResult(request *fairlogv1.RecoverNodeRequest, response *fairlogv1.RecoverNodeResponse) error {
+	lacksSource := func(group *fairlogv1.RecoverNodeResponse_Group) bool { return group.SourceNodeId == 0 }
+	switch {
+	case response.Unfinished:
+		return errors.New("the recovery is still running, so the offsets are incomplete: see 'fairlog status', and repeat the command")
+	case request.AcceptDataLoss && len(response.Groups) == 0 && slices.ContainsFunc(response.RemainingGroups, lacksSource):
+		return errors.New("nothing was recovered, and a group without a quorum has no running replica")
+	}
+	return nil
 }
 
 func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, response *fairlogv1.RecoverNodeResponse) {
@@ -66,6 +76,7 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 	for _, group := range response.Groups {
 		if group.Id == metadata.GroupID {
 			fmt.Fprintln(table, "Group 0 is the metadata group: the last changes of tenants, nodes and tokens may be lost.")
+			fmt.Fprintln(table, "Its recovery suspends every earlier token but this one: repeat the last revocations, then run 'fairlog token accept-earlier'.")
 		} else if group.SourceNodeId == 0 {
 			fmt.Fprintf(table, "Group %d has no replica left: all its records are lost.\n", group.Id)
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
@@ -48,4 +49,44 @@ func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
 	c.applyToNodes(c.Terminate, 5)
 	stopAppends()
 	stopUnaffectedAppends()
+}
+
+func TestRecoverRevivesNoTokenWhoseRevocationItLoses(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
+	c.checkCommand("tenant create payments", "", 0, "")
+	createToken := func() *fairlogv1.CreateTokenResponse {
+		token, err := c.sdk.Cluster().CreateToken(c.newContext(), &fairlogv1.CreateTokenRequest{Tenant: "payments", Scopes: []string{"read"}})
+		c.requireNoError(err)
+		return token
+	}
+	checkRead := func(token *fairlogv1.CreateTokenResponse, expectedCode int, expectedText string) {
+		t.Helper()
+		c.checkCommand("read payments --timeout 2s --token "+token.Token, "", expectedCode, expectedText)
+	}
+	revoked, valid := createToken(), createToken()
+	c.checkCommand("append payments", "record\n", 0, "")
+	c.applyToNodes(c.Terminate, 3)
+	c.checkCommand("token revoke "+revoked.TokenId, "", 0, "")
+	c.applyToNodes(c.Kill, 1, 2)
+	time.Sleep(time.Second) // The resolution of a token's issue time.
+	c.applyToNodes(c.Restart, 3)
+	c.waitForOutput("status", "run 'fairlog node recover 3'")
+	c.checkCommand("node recover 3 --accept-data-loss", "", 0, "fairlog token accept-earlier")
+
+	checkRead(revoked, exitFailure, "is suspended")
+	c.waitForOutput("status", "Clients are refused whose tokens are older")
+	checkRead(createToken(), 0, "")
+	c.checkCommand("token revoke "+revoked.TokenId, "", 0, "")
+	c.checkCommand("token accept-earlier", "", 0, "")
+	checkRead(valid, 0, "")
+	checkRead(revoked, exitFailure, "is revoked")
+}
+
+func TestRecoverFailsUnlessItsReportIsComplete(t *testing.T) {
+	request := &fairlogv1.RecoverNodeRequest{AcceptDataLoss: true}
+	for _, response := range []*fairlogv1.RecoverNodeResponse{{Unfinished: true}, {RemainingGroups: []*fairlogv1.RecoverNodeResponse_Group{{Id: 1}}}} {
+		if checkRecoveryResult(request, response) == nil {
+			t.Errorf("checkRecoveryResult(%v) = nil, expected an error", response)
+		}
+	}
 }

@@ -16,7 +16,7 @@ import (
 
 func init() {
 	command := &cobra.Command{Use: "token", Short: "Create and revoke tokens"}
-	command.AddCommand(newTokenCreateCommand(), newTokenRevokeCommand())
+	command.AddCommand(newTokenCreateCommand(), newTokenRevokeCommand(), newTokenAcceptCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -90,6 +90,22 @@ func newTokenRevokeCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, response, "revoked token %s", arguments[0])
+	})
+	return command
+}
+
+func newTokenAcceptCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-earlier",
+		Short: "Accept the tokens from before a recovery of the metadata group again; repeat the last revocations first",
+		Args:  cobra.NoArgs,
+	}
+	command.RunE = runWithClient(func(connection *client.Client, _ []string) error {
+		response, err := connection.Cluster().UpdateCluster(command.Context(), &fairlogv1.UpdateClusterRequest{AcceptEarlierTokens: true})
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, "accepted the earlier tokens that are not revoked")
 	})
 	return command
 }

@@ -486,6 +486,7 @@ func (m *UpdateClusterRequest) CloneVT() *UpdateClusterRequest {
 	}
 	r := new(UpdateClusterRequest)
 	r.LatencyTarget = (*durationpb.Duration)((*durationpb1.Duration)(m.LatencyTarget).CloneVT())
+	r.AcceptEarlierTokens = m.AcceptEarlierTokens
 	if rhs := m.PointCapacity; rhs != nil {
 		tmpVal := *rhs
 		r.PointCapacity = &tmpVal
@@ -2116,6 +2117,18 @@ func (m *UpdateClusterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.AcceptEarlierTokens {
+		i--
+		if m.AcceptEarlierTokens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.LatencyTarget != nil {
 		size, err := (*durationpb1.Duration)(m.LatencyTarget).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3518,6 +3531,9 @@ func (m *UpdateClusterRequest) SizeVT() (n int) {
 	if m.LatencyTarget != nil {
 		l = (*durationpb1.Duration)(m.LatencyTarget).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptEarlierTokens {
+		n += 3
 	}
 	if m.BalancingPaused != nil {
 		n += 3
@@ -7060,6 +7076,26 @@ func (m *UpdateClusterRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptEarlierTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptEarlierTokens = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
@@ -12460,6 +12496,26 @@ func (m *UpdateClusterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptEarlierTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptEarlierTokens = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)

@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,12 @@ const (
 // IsReplicaLost reports whether the cluster has given up the disk of owner that held replicaID.
 func IsReplicaLost(owner *metadatapb.Node, replicaID uint64) bool {
 	return replicaID < owner.GetFirstReplicaId() || owner.GetLifecycle() == metadatapb.Node_REMOVED
+}
+
+// IsTokenSuspended reports whether a recovery may have lost the revocation of a token. It takes no lock.
+func (s *State) IsTokenSuspended(tokenID string, issueTime time.Time) bool {
+	suspension := s.tokenSuspension.Load()
+	return suspension != nil && issueTime.Unix() < suspension.IssuedBefore && tokenID != suspension.ExemptTokenId
 }
 
 func validateRecoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
@@ -72,6 +79,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()
 		s.requireLogVerification()
+		s.tokenSuspension.Store(request.TokenSuspension)
 	}
 	for _, lost := range request.LostNodes {
 		updated := proto.CloneOf(findNode(s.nodes, lost.Id))

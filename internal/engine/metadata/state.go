@@ -37,6 +37,7 @@ type State struct {
 	formatVersion     atomic.Uint32 // As in metadatapb.Cluster.
 	latencyTargetNs   atomic.Int64  // As in metadatapb.Cluster.
 	isBalancingPaused atomic.Bool
+	tokenSuspension   atomic.Pointer[metadatapb.TokenSuspension]
 	checksum          atomic.Pointer[Checksum] // Cache of ComputeChecksum.
 
 	mutex              sync.RWMutex
@@ -76,6 +77,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.formatVersion.Store(cluster.FormatVersion)
 	s.isBalancingPaused.Store(cluster.BalancingPaused)
 	s.latencyTargetNs.Store(cluster.LatencyTargetNs)
+	s.tokenSuspension.Store(cluster.TokenSuspension)
 	s.orderedTenants = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool { return a.Name < b.Name })
 	s.tenantsByGroup = btree.NewG(btreeDegree, func(a, b *metadatapb.Tenant) bool {
 		return a.GroupId < b.GroupId || a.GroupId == b.GroupId && a.Name < b.Name
@@ -112,8 +114,8 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
 		DeletedNames: slices.Clip(s.deletedNames), SkippedIds: s.skippedIDs, ArchiveProvisional: s.isArchiveProvisional,
-		ArchiveLocation: s.archiveLocation,
-		Tenants:         make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
+		ArchiveLocation: s.archiveLocation, TokenSuspension: s.tokenSuspension.Load(),
+		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
 		cluster.Tenants = append(cluster.Tenants, tenant)

@@ -23,7 +23,7 @@ func (s *State) GetLatencyTarget() time.Duration {
 
 func validateUpdateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv1.Failure {
 	if proto.Size(request) == 0 {
-		return newArgumentFailure("the update sets none of point_capacity, latency_target and balancing_paused")
+		return newArgumentFailure("the update sets none of point_capacity, latency_target, balancing_paused and accept_earlier_tokens")
 	}
 	target := request.LatencyTarget.AsDuration()
 	if request.LatencyTarget != nil && (target < minLatencyTarget || target > maxLatencyTarget) {
@@ -48,6 +48,9 @@ func (s *State) updateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv
 		}
 	}
 	assignIfSet(&s.pointCapacity, request.PointCapacity)
+	if request.AcceptEarlierTokens {
+		s.tokenSuspension.Store(nil)
+	}
 	if request.BalancingPaused != nil {
 		s.isBalancingPaused.Store(*request.BalancingPaused)
 	}

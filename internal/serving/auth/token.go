@@ -46,13 +46,14 @@ type Claims struct {
 	TenantID   uint64 // 0 for all tenants.
 	NodeID     uint32 // Nonzero in the credential with which a node calls other nodes.
 	Scopes     Scopes
+	IssueTime  time.Time
 	ExpireTime time.Time
 	// RenewTime starts the last quarter of the lifetime, or its last 14 days if that is shorter.
 	RenewTime time.Time
 }
 
 func (c *Claims) setLifetime(issueTime, expireTime time.Time) {
-	c.ExpireTime = expireTime
+	c.IssueTime, c.ExpireTime = issueTime, expireTime
 	c.RenewTime = expireTime.Add(-min(expireTime.Sub(issueTime)/4, maxRenewalTime))
 }
 

@@ -110,7 +110,10 @@ func (s *Server) checkClaims(claims *auth.Claims, now time.Time) *fairlogv1.Fail
 	if !now.Before(claims.ExpireTime) {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token expired at %s", claims.ExpireTime.UTC().Format(time.RFC3339))
 	}
-	return s.checkRevocation(claims.TokenID)
+	if failure := s.checkRevocation(claims.TokenID); failure != nil {
+		return failure
+	}
+	return s.checkSuspension(claims)
 }
 
 // checkCallToken is checkToken for the call of ctx. It returns nil outside a call.

@@ -11,6 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
@@ -77,6 +78,9 @@ func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fair
 		return preview, nil
 	}
 	s.writeAuditStart(ctx, describeRecoveryAudit(s.options.NodeID, preview))
+	plan.Command.TokenSuspension = &metadatapb.TokenSuspension{
+		IssuedBefore: s.options.GetClusterTime().Unix(), ExemptTokenId: getCaller(ctx).getClientTokenID(),
+	}
 	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
 	if failure != nil {
 		return nil, failure

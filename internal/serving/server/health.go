@@ -55,6 +55,7 @@ func (s *Server) getReportWithLastRanking(ctx context.Context) (*fairlogv1.NodeR
 	report.Build = GetBuild()
 	report.Ready = report.Ready && !s.draining.Load()
 	s.addPools(report)
+	report.Problems = append(report.Problems, s.listSuspensionProblems()...)
 	if s.options.GetProcessReport != nil {
 		report.Process = s.options.GetProcessReport()
 	}

@@ -9,6 +9,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// revocationSaveTimeout limits how long RevokeToken waits for one node.
 	revocationSaveTimeout      = 2 * time.Second
 	revocationSavePollInterval = 5 * time.Millisecond
+
+	suspensionAdvice = "an operator must repeat the last revocations, and then run 'fairlog token accept-earlier'"
 )
 
 func describeRevocation(tokenID string) string { return fmt.Sprintf("token %s is revoked", tokenID) }
@@ -31,6 +34,22 @@ func (s *Server) checkRevocation(tokenID string) *fairlogv1.Failure {
 		return newUnavailable("%s, and node %d is saving its revocations", describeRevocation(tokenID), s.options.NodeID)
 	}
 	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%s", describeRevocation(tokenID))
+}
+
+// checkSuspension refuses a token whose revocation a recovery may have lost. Its client can retry until an operator accepts it.
+func (s *Server) checkSuspension(claims *auth.Claims) *fairlogv1.Failure {
+	if claims.NodeID != 0 || !s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
+		return nil
+	}
+	s.lastSuspendedToken.Store(claims)
+	return newUnavailable("token %s is suspended, because a recovery may have lost its revocation: %s", claims.TokenID, suspensionAdvice)
+}
+
+func (s *Server) listSuspensionProblems() (problems problemList) {
+	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
+		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than the recovery of group 0: %s.", suspensionAdvice)
+	}
+	return problems
 }
 
 // recordRemoteRevocation remembers the token of the call of ctx if failure, which another node returned, reports its revocation.

@@ -94,7 +94,9 @@ type Server struct {
 	usageQueries   usageQueryTable
 	// reportedRevocations has the IDs of the tokens that another node has refused as revoked.
 	reportedRevocations sync.Map
-	sweepMutex          sync.Mutex
+	// lastSuspendedToken is the last one that checkSuspension has refused.
+	lastSuspendedToken atomic.Pointer[auth.Claims]
+	sweepMutex         sync.Mutex
 
 	readiness struct {
 		sync.Mutex

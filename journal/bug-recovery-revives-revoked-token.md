@@ -1,0 +1,14 @@
+# A recovery of the metadata group revived revoked tokens
+
+**Found by** a model that listed the known limits. A token was revoked while the survivor was down, and worked again after `node recover`.
+
+**Cause.** The revocation was only on the lost disks. The survivor cannot tell whether there was one, nor for which token.
+
+**Fix.** The recovery suspends every token that was issued before it, until `fairlog token accept-earlier`. They get `UNAVAILABLE`, so their clients retry and resume.
+The token that ran the recovery is exempt, because it could accept the others anyway.
+
+A revocation that waits for every metadata replica could not be lost, but one dead node would then block it when it is most needed.
+
+**Cost.** After a recovery of the metadata group, tenants' clients stay down for one more command, also in groups that kept their quorum. A token that was signed offline by a clock ahead of the recovery's is not covered.
+
+**Test.** `TestRecoverRevivesNoTokenWhoseRevocationItLoses`.
