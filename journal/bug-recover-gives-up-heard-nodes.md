@@ -7,8 +7,8 @@
 **Fix.** A report lists every peer that was heard. That alone did not help: the metadata nodes broadcast their statuses, and the other nodes send none while all is well.
 A node with a silent peer in one of its groups now sends its status to the metadata nodes once a second. The status advises a repair of the network instead of a recovery for a node that is heard.
 
-The command also exited with "no group to recover" just after a leader was wiped, because its followers still named it. It now answers `UNAVAILABLE` until they have noticed.
+The command also exited with "no group to recover" just after the loss, because the survivor still named a leader. It now answers `UNAVAILABLE` until the survivor has noticed.
 
 **Cost.** A recovery is refused for up to 1.25 s after a node's end, and the status can name `address_unusable` instead of `node_down` for as long.
 
-**Tests.** `TestRecoveryGivesUpNoNodeThatAnotherCellHears`, `TestRecoveryRightAfterTheLossOfTheLeaderDoesNotReportAQuorum`.
+**Tests.** `TestRecoveryGivesUpNoNodeThatAnotherCellHears`, `TestRecoveryRightAfterTheLossDoesNotReportAQuorum`.

@@ -161,7 +161,7 @@ type Plan struct {
 
 // PlanRecovery returns the plan for nodeID.
 func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
-	if failure := cmp.Or(s.checkNodes(nodeID), s.checkLeaders()); failure != nil {
+	if failure := s.checkNodes(nodeID); failure != nil {
 		return nil, failure
 	}
 	plan := &Plan{Command: &metadatapb.RecoverGroups{NodeId: nodeID}}
@@ -183,7 +183,7 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 	for _, id := range slices.Compact(slices.Clone(lostNodeIDs)) {
 		plan.Command.LostNodes = append(plan.Command.LostNodes, &metadatapb.RecoverGroups_LostNode{Id: id, DiskId: s.nodes[id].DiskId})
 	}
-	return plan, cmp.Or(s.checkSilence(lostNodeIDs), checkRemainingGroups(plan, lostNodeIDs))
+	return plan, cmp.Or(s.checkSilence(lostNodeIDs), s.checkLeaders(), checkRemainingGroups(plan, lostNodeIDs))
 }
 
 // PlanFromMetadata returns the plan for nodeID, and the metadata that it applies to. That is state or, if the plan
@@ -233,15 +233,18 @@ func (s *Survey) checkNodes(nodeID uint32) *fairlogv1.Failure {
 	return nil
 }
 
-// checkLeaders refuses while a replica follows a leader that has just lost its disk, so that its group seems to have a quorum.
+// checkLeaders refuses while a group only seems to have a quorum, because its last running replica has not noticed the loss.
 func (s *Survey) checkLeaders() *fairlogv1.Failure {
-	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
-		for _, report := range s.reports[id].Replicas {
-			leaderID := report.LeaderNodeId
-			if s.isRunning(report.ReplicaId) && s.reports[leaderID] != nil && !s.isOnRegisteredDisk(leaderID) {
-				return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
-					"node %d has not noticed yet that node %d, the leader of group %d, has lost its disk", id, leaderID, report.GroupId)
-			}
+	for _, group := range s.groups {
+		running := slices.DeleteFunc(slices.Clone(group.MemberReplicas), func(replicaID uint64) bool { return !s.isRunning(replicaID) })
+		if len(running) != 1 {
+			continue
+		}
+		report, nodeID := s.replicas[running[0]], metadata.GetNodeID(running[0])
+		isOtherVoter := func(progress *fairlogv1.ProgressReport) bool { return progress.Voter && progress.NodeId != nodeID }
+		if leaderID := report.GetLeaderNodeId(); leaderID != 0 && (leaderID != nodeID || slices.ContainsFunc(report.Progress, isOtherVoter)) {
+			return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d is the only member of group %d that answers from its disk, "+
+				"but it still knows node %d as the leader: retry, or repair the network", nodeID, group.Id, leaderID)
 		}
 	}
 	return nil
