@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -33,7 +34,7 @@ type outgoingSnapshot struct {
 // AbandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries are
 // then partly trimmed records, which the leader would keep and read, and the follower write. See journal/catch-up.md.
 func (g *Group) AbandonLongReplays() {
-	if g.member.NeedsCatchUpForQuorum() { // A snapshot needs a checkpoint, and the leader's disk may be the stalled one.
+	if g.prefersReplay() {
 		return
 	}
 	// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
@@ -43,6 +44,17 @@ func (g *Group) AbandonLongReplays() {
 			g.Logger.Info("a follower's lag is growing, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 		}
 	}
+}
+
+// prefersReplay reports whether a snapshot could take far longer than the retained bytes suggest. It needs a checkpoint,
+// and the leader's disk may be the slow one. It also copies all keys of an importing log, whatever the follower has.
+func (g *Group) prefersReplay() bool {
+	for _, log := range g.member.GetState().Logs {
+		if log.Phase == groupstate.Importing {
+			return true
+		}
+	}
+	return g.member.NeedsCatchUpForQuorum()
 }
 
 // AbandonScatteredReplays chooses a snapshot for each follower whose entries would take many small disk reads. A
@@ -56,7 +68,7 @@ func (g *Group) AbandonScatteredReplays() {
 	for _, follower := range leader.GetFollowers() {
 		entryCount := g.countScatteredEntries(follower)
 		previousCount, isRepeat := abandonedCounts[follower.ID]
-		if entryCount <= maxScatteredEntryCount || isRepeat && entryCount > previousCount/2 || g.member.NeedsCatchUpForQuorum() {
+		if entryCount <= maxScatteredEntryCount || isRepeat && entryCount > previousCount/2 || g.prefersReplay() {
 			continue
 		}
 		abandonedCounts[follower.ID] = entryCount

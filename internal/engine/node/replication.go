@@ -104,9 +104,15 @@ func (g *group) hasQuorumWithoutQueues() bool {
 	})
 }
 
-// NeedsCatchUpForQuorum reports whether the group cannot commit until a lagging follower has caught up.
+// NeedsCatchUpForQuorum reports whether the group cannot commit, or only through a slow disk, until a lagging follower
+// has caught up.
 func (g *group) NeedsCatchUpForQuorum() bool {
-	return !g.replica.GetConfiguration().HasQuorum(g.replica.IsCurrent)
+	configuration := g.replica.GetConfiguration()
+	isFastAndReachable := func(replicaID uint64) bool {
+		follower, p := g.replica.GetFollower(replicaID), g.node.getPeer(metadata.GetNodeID(replicaID))
+		return (follower == nil || follower.IsReachable()) && !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull
+	}
+	return !configuration.HasQuorum(g.replica.IsCurrent) || !g.hasFastQuorum() && configuration.HasQuorum(isFastAndReachable)
 }
 
 // hasQuorumWithSpace reports whether a majority of the group is reachable and has more space than level.

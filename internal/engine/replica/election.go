@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -13,14 +14,19 @@ const (
 	electionTicks = 9
 	// HeartbeatTicks is the heartbeat period. Heartbeats are most of an idle node's CPU time: see journal/scale.md.
 	HeartbeatTicks = 2
+	// maxFlushWaitTicks bounds the time that a slow disk adds to one election.
+	maxFlushWaitTicks = 8 * electionTicks
 )
 
 // electionTimer replaces raft's timer, whose random source cannot be seeded.
 type electionTimer struct {
 	silentTicks  int
 	campaignTick int
-	failedCount  int  // Elections since the replica last heard from a leader, or led.
-	hasYielded   bool // Since the last campaign, to the pre-vote of a replica with a lower ID.
+	// flushWaitTicks is added to campaignTick. While this replica's vote or vote request waits for its disk, the
+	// election has not failed, and the other voters' disks may take as long.
+	flushWaitTicks int
+	failedCount    int  // Elections since the replica last heard from a leader, or led.
+	hasYielded     bool // Since the last campaign, to the pre-vote of a replica with a lower ID.
 }
 
 func (t *electionTimer) restart(random *rand.Rand) {
@@ -30,7 +36,7 @@ func (t *electionTimer) restart(random *rand.Rand) {
 // waitForElection leaves time for the two sequential fsyncs of an election, and more after each failure.
 func (t *electionTimer) waitForElection(random *rand.Rand) {
 	timeout := electionTicks << min(t.failedCount, 4)
-	t.silentTicks, t.campaignTick = 0, timeout+random.IntN(timeout)
+	t.silentTicks, t.campaignTick, t.flushWaitTicks = 0, timeout+random.IntN(timeout), 0
 	t.failedCount++
 }
 
@@ -50,13 +56,21 @@ func (r *Replica) Tick(tickCount int, reluctant bool) {
 	if r.timer.silentTicks == electionTicks {
 		r.ForgetLeader()
 	}
-	campaignTick := r.timer.campaignTick
+	if r.leaderID == 0 && slices.ContainsFunc(r.held, r.isCurrentVote) {
+		r.timer.flushWaitTicks = min(r.timer.flushWaitTicks+2, maxFlushWaitTicks)
+	}
+	campaignTick := r.timer.campaignTick + r.timer.flushWaitTicks
 	if reluctant {
 		campaignTick += electionTicks
 	}
 	if r.timer.silentTicks >= campaignTick {
 		r.Campaign()
 	}
+}
+
+func (r *Replica) isCurrentVote(held heldMessage) bool {
+	message := &held.message
+	return message.Term == r.log.term && (message.Type == raftpb.MsgVote || message.Type == raftpb.MsgVoteResp && !message.Reject)
 }
 
 // stepDownWithoutQuorum ends a leadership whose quorum has not answered for an election timeout, so that its clients
@@ -81,7 +95,7 @@ func (r *Replica) ForgetLeader() {
 // Campaign starts a pre-vote, which has no effect while a majority hears from a leader.
 func (r *Replica) Campaign() {
 	r.timer.silentTicks, r.timer.campaignTick = 0, 2+r.random.IntN(electionTicks/2)
-	r.timer.hasYielded = false
+	r.timer.hasYielded, r.timer.flushWaitTicks = false, 0
 	switch {
 	case !r.IsStarted():
 	case r.IsBelowFloor():

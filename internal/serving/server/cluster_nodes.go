@@ -158,6 +158,9 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 		s.writeAuditStart(ctx, entry)
 	}
 	failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.TransferLeader(request.GroupId, request.NodeId, done) })
+	if failure.GetReason() == fairlogv1.Reason_TIMEOUT && s.waitForSuccessor(ctx, request) {
+		failure = nil
+	}
 	if failure.GetReason() == fairlogv1.Reason_NOT_LEADER && shouldForward(ctx, failure) {
 		failure = s.callLeader(ctx, request.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
 			_, err := fairlogv1.NewClusterServiceClient(connection).TransferLeader(ctx, request)
@@ -168,6 +171,30 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 		s.writeAudit(ctx, entry, failure)
 	}
 	return answerEmpty(failure)
+}
+
+const (
+	// lateTransferTimeout covers the rest of a transfer's longest steps, and ends before an SDK attempt does.
+	lateTransferTimeout   = 3 * time.Second
+	successorPollInterval = 20 * time.Millisecond
+)
+
+// waitForSuccessor reports whether the requested node takes over from this one. On slow disks a transfer continues
+// after the engine's timeout.
+func (s *Server) waitForSuccessor(ctx context.Context, request *fairlogv1.TransferLeaderRequest) bool {
+	ctx, cancel := context.WithTimeout(ctx, lateTransferTimeout)
+	defer cancel()
+	for {
+		leaders, _ := s.getLeaders(ctx, []uint32{request.GroupId})
+		if leaderID := leaders[request.GroupId]; leaderID != 0 && leaderID != s.options.NodeID {
+			return request.NodeId == 0 || leaderID == request.NodeId
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(successorPollInterval):
+		}
+	}
 }
 
 // maxSyntheticKeyCount keys take about 2 TB.

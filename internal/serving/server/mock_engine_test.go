@@ -16,10 +16,12 @@ import (
 // mockCluster is the state of all mock engines, which share one event loop.
 type mockCluster struct {
 	leaderNodeID uint32
-	engines      []*mockEngine
-	commands     []*metadatapb.Command
-	logs         map[uint64][]record.Append
-	watches      map[*func()]uint64
+	// lateSuccessorID, unless 0, leads after a transfer that times out.
+	lateSuccessorID uint32
+	engines         []*mockEngine
+	commands        []*metadatapb.Command
+	logs            map[uint64][]record.Append
+	watches         map[*func()]uint64
 	// intercept may take over an append that a node receives.
 	intercept func(nodeID uint32, request *nodeapi.Append) bool
 }
@@ -250,7 +252,10 @@ func (e *mockEngine) GetLeader(uint32) uint32 { return e.leaderNodeID }
 
 func (e *mockEngine) TransferLeader(_, nodeID uint32, done func(*fairlogv1.Failure)) {
 	failure := e.checkLeader()
-	if failure == nil {
+	if failure == nil && e.lateSuccessorID != 0 {
+		nodeID, failure = e.lateSuccessorID, fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the transfer has not ended")
+	}
+	if failure.GetOutcome() != fairlogv1.Outcome_NOT_STORED {
 		e.leaderNodeID = nodeID
 		e.notifyWatches(0)
 	}

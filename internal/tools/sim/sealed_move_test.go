@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
 )
 
 const targetSyncDelay = 50 * time.Millisecond
@@ -89,4 +90,22 @@ func TestNewLeaderCopiesNoKeysAgainInTheLastRound(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowerReplaysInsteadOfCopyingTheKeysOfARunningMove(t *testing.T) {
+	runTwoCellScript(t, func(s *script) {
+		moving := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+		for _, m := range s.listMemberMachines(2) {
+			m.disk.isSyncStalled = true // The move cannot end.
+		}
+		s.moveTenant(moving, scriptGroupID)
+		s.startPayments(2 * time.Millisecond)
+		s.advance(time.Second)
+		link := s.getLink(s.a.id, s.c.id)
+		link.dropsFrame = func(class transport.Class, _ []byte) bool { return class != transport.Control }
+		s.advance(15 * time.Second)
+		link.dropsFrame = nil
+		s.waitFor("the catch-up", func() bool { return s.c.getReplicaReport().AppliedIndex+10 > s.a.getReplicaReport().AppliedIndex })
+		s.assertTrue(s.counts[scatteredReplayLog] == 0, "abandoned replay count = %d, expected 0", s.counts[scatteredReplayLog])
+	})
 }

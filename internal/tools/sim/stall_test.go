@@ -80,3 +80,50 @@ func TestLeaderWithAStalledReadIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerCatchesUpAtOnceIfCommitsWaitForASlowDisk(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			runLoadScript(t, func(s *script) {
+				payments := &load{}
+				s.workload.isRunning = true
+				s.repeat(paymentInterval, func() {
+					if s.workload.isRunning {
+						s.sendLoadWrite(payments, s.newWrite(s.tenant, 1, 16_000), func() {})
+					}
+				})
+				s.advance(time.Second)
+				s.c.stopNode(false)
+				s.advance(2 * time.Second)
+				// The longer path looks like a queue, so spare entries get the least link window.
+				s.getLink(s.a.id, s.c.id).extraDelay, s.getLink(s.b.id, s.c.id).extraDelay = 8*time.Millisecond, 8*time.Millisecond
+				map[string]*machine{"leader": s.a, "follower": s.b}[role].disk.syncDelay = 150 * time.Millisecond
+				s.c.restartNode()
+				s.advance(time.Second)
+				s.expectLatency(payments, 2*time.Second)
+			})
+		})
+	}
+}
+
+func TestTargetOfATransferWinsOnUniformlySlowDisks(t *testing.T) {
+	for _, syncDelay := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				for _, m := range s.machines {
+					m.disk.syncDelay = syncDelay
+				}
+				s.startPayments(10 * time.Millisecond)
+				for _, target := range []*machine{s.b, s.c, s.a, s.c, s.b, s.a} {
+					s.advance(5 * time.Second)
+					leader := s.waitForLeader()
+					term := leader.getReplicaReport().Term
+					s.transferLeader(leader, scriptGroupID, target.id)
+					actual := s.waitForLeader(leader)
+					actualTerm := actual.getReplicaReport().Term
+					s.assertTrue(actual == target && actualTerm == term+1, "node %d leads term %d, expected node %d and %d", actual.id, actualTerm, target.id, term+1)
+				}
+			})
+		})
+	}
+}
