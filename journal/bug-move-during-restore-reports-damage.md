@@ -8,6 +8,6 @@
 
 **Fix.** The packs are listed at least twice, and again while a listed one has disappeared. That also finds the copy of a deleted pack.
 
-**Tests.** No deterministic test. The reproduction with a delayed listing passes.
+**Tests.** `TestRestoreFindsAPackThatOneListingMisses`.
 
 **Cost.** One more listing.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,7 +50,12 @@ func (c *processCluster) restoreIntercepted(
 	c.t.Helper()
 	bucket, err := objectstore.Open(address)
 	c.requireNoError(err)
-	source, err := restore.OpenSource(interceptedBucket{bucket, intercept}, restore.Selection{})
+	return c.restoreBucket(interceptedBucket{bucket, intercept}, stallTimeout)
+}
+
+func (c *processCluster) restoreBucket(bucket objectstore.Bucket, stallTimeout time.Duration) restore.Result {
+	c.t.Helper()
+	source, err := restore.OpenSource(bucket, restore.Selection{})
 	c.requireNoError(err)
 	results, err := (&restore.Restore{Source: source, Client: c.sdk, StallTimeout: stallTimeout}).Run(c.newContext())
 	c.requireNoError(err)
@@ -110,6 +116,29 @@ func TestRestoreRepeatsTheRequestForAManifest(t *testing.T) {
 		return nil
 	})
 	if result.Error != "" || result.EndOffset != 1 {
+		t.Errorf("result = %+v, expected end offset 1", result)
+	}
+}
+
+// racingBucket omits the packs of group 1 from its first listing of them, as if they had been stored just after it.
+type racingBucket struct {
+	objectstore.Bucket
+	hasListed atomic.Bool
+}
+
+func (b *racingBucket) List(directory, after string, limit int) ([]string, error) {
+	if strings.HasSuffix(directory, "/packs/1/") && !b.hasListed.Swap(true) {
+		return nil, nil
+	}
+	return b.Bucket.List(directory, after, limit)
+}
+
+func TestRestoreFindsAPackThatOneListingMisses(t *testing.T) {
+	_, address := startSourceWithOneRecord(t)
+	target := startRestoreTarget(t)
+	bucket, err := objectstore.Open(address)
+	target.requireNoError(err)
+	if result := target.restoreBucket(&racingBucket{Bucket: bucket}, 0); result.Error != "" || result.EndOffset != 1 {
 		t.Errorf("result = %+v, expected end offset 1", result)
 	}
 }
