@@ -33,7 +33,11 @@ func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uin
 			cluster.NextId, mayReuseIDs = cluster.NextId+unconfirmedIDSkip, false
 			salvaged.Restore(cluster)
 		}
-		_ = salvaged.Apply(index, metasync.DecodeCommand(index, encoded))
+		command := metasync.DecodeCommand(index, encoded)
+		if command.GetDeleteTenant() != nil && r.MayHaveLedLastTerm() {
+			return // The tenant can have lived on, and the deletion would erase its archive too.
+		}
+		_ = salvaged.Apply(index, command)
 		salvaged.SetTerm(term)
 	}}
 	state := groupstate.New()

@@ -320,3 +320,15 @@ func TestRecoveryFromAPartialCopyStoresNoExpiredKeyAgain(t *testing.T) {
 		s.submitTo(s.waitForLeader(), expired).expectReason(fairlogv1.Reason_KEY_EXPIRED)
 	})
 }
+
+func TestRecoveryAppliesNoDeletionThatOnlyADeposedLeaderHas(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.moveMetadataLeader(s.c)
+		s.advance(time.Second)
+		s.c.setIsolated(true)
+		p := s.c.process
+		p.Post(func() { p.engine.ProposeMetadata(makeDeletion(s.tenant), func(*fairlogv1.Failure) {}) })
+		s.advance(10 * time.Second)
+		s.recoverFromC()
+	})
+}
