@@ -27,6 +27,14 @@ was steered toward it twice, so it shows that the checkers detect the loss, not 
 
 That seed needs the engine of 77f9a9b at format version 3 with the kept fault. At one hit in 6,000 seeds, a run without a failure says little about this bug; the scripted test does.
 
+**Runs after the fix,** with all faults, membership changes included. Each failure was a hang, and is fixed.
+
+| Seeds | Commit | Failures |
+|---|---|---|
+| 3,000 from 2,448,001 | f640e4a | 2450083, [a learner beside a lost voter](bug-old-disk-votes-beside-lost-voter.md); 2450846, [a removed node](bug-removed-node-blocks-elections.md) |
+| 10,000 from 2,451,001 | 0e9852a | 2453175, [a healed disk](bug-healed-disk-disputed-again.md) |
+| 5,000 from 2,461,001 | e5010d5 | None |
+
 **Tests.** `TestOldDiskDoesNotCombineAnswersFromBeforeAndAfterACommit` (simulator; failed without the fix), `TestAnswerCountsOnlyIfItsQuestionFollowedTheFirstAnswerOfEveryOtherVoter`,
 `TestFloorDoesNotFallToTheFirstAnswerOfANewVoter`, `TestAnswersWithoutNumbersClearAReplicaInTwoRounds`. The peers of the clearance fixture now answer every question instead of one.
 
