@@ -42,3 +42,31 @@ func TestTrimOfLargeRecordsBeforeManySmallOnesFreesTheirFiles(t *testing.T) {
 	}
 	h.verifyLogs()
 }
+
+func TestHolePunchingWaitsForReadsThatPrecedeTheTrim(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		h := newHarness(t, 1, 1<<20, 10, time.Millisecond)
+		h.writeSteadily(100, 10_000)
+		h.runIdle(3 * time.Minute)
+		scheduler := &h.store.reads
+		if isCopy {
+			scheduler = &h.store.copies
+		}
+		// This request has no disk operations, so it stays active like a read on a stalled disk.
+		scheduler.active = append(scheduler.active, &readRequest{changeCount: h.store.changeCount, pinnedPosition: noPosition})
+		compactedBytes := h.store.GetStats().CompactedBytes
+		h.store.SetSpaceLow(true)
+		h.trimLog(3, h.logs[3].end.Offset)
+		h.runCheckpoint()
+		h.loop.Advance(time.Minute)
+		if actual := h.store.GetStats().CompactedBytes; actual != compactedBytes {
+			t.Fatalf("isCopy = %t: CompactedBytes during the read = %d, expected %d", isCopy, actual, compactedBytes)
+		}
+		scheduler.active = nil
+		h.loop.Advance(time.Second)
+		if actual := h.store.GetStats().CompactedBytes; actual >= compactedBytes {
+			t.Errorf("isCopy = %t: CompactedBytes after the read = %d, expected less than %d", isCopy, actual, compactedBytes)
+		}
+		h.verifyLogs()
+	}
+}
