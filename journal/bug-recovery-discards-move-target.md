@@ -9,12 +9,14 @@ It first compares the last append that both have. A deposed leader's can differ,
 
 Activating the target in its own group would save the copy, but its surplus keys would have to be removed by replicated commands.
 
-**Not fixed.** A target whose group is rebuilt on another node is still dropped. The reported offset is right.
+**Not fixed.** A target whose group is rebuilt on another node is still dropped. So is a target on the survivor that is shorter than
+the source with its uncommitted appends. The reported offset is right in both cases.
 
 **Cost.** The source group waits until one replica of the target answers, or that group is recovered. A member that is down adds 10 s.
 If the target is lost while a log is copied whole, the log is shorter than the survivor's was, and is reported from its end.
 
 **Tests.** `TestRecoveryExtendsTheSourceOfAMoveFromItsTarget`, `TestRecoveryAdoptsAnUnfinishedTargetThatIsLongerThanItsSource`. The simulator's model now expects both.
 
-**A limit of the model.** Of 2,400 recovery seeds, 695 failed at this change. Its adopted target had only an unapplied skip to a trim at offset 22. The log rightly continued there,
+**A limit of the model.** Of 4,000 recovery seeds, two failed at this change. In 3861 the model took the uncommitted appends of a source that was about to be replaced
+for the tenant's log, which is corrected. 695 still fails. Its adopted target had only an unapplied skip to a trim at offset 22. The log rightly continued there,
 but the model predicts a log's end from appends alone. Seed 3336, which the model got wrong at 880b05e, passes only because its schedule has changed.

@@ -27,7 +27,7 @@ func (s *simulation) observeAdoptedAppends() {
 	for _, a := range deferred {
 		switch {
 		case s.metadata.GetTenant(a.tenantID).GetGroupId() == a.groupID:
-			if s.model.tenantsByID[a.tenantID].isReplacedByCopy(&s.model, &a.envelope) {
+			if s.model.tenantsByID[a.tenantID].isReplacedByCopy(&s.model, a.groupID, &a.envelope) {
 				continue
 			}
 			s.model.applyingGroupID = a.groupID

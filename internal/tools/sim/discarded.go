@@ -22,7 +22,7 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 		w.key.stored, w.key.isResolving, w.key.wasDiscarded, w.isAbandoned = nil, true, true, true
 	}
 	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
-	t.expectsChain, t.contradictsCopy = false, false
+	t.expectsChain, t.contradictingGroupID = false, 0
 	for _, k := range t.keys {
 		k.fenceToken = 0
 	}
@@ -37,12 +37,12 @@ func (s *simulation) isApplyingWholeLog() bool {
 }
 
 // isReplacedByCopy reports whether the recovery must drop such an append, because it or an earlier one contradicts
-// the archive or the target of a move.
-func (t *tenant) isReplacedByCopy(m *model, envelope *record.Append) bool {
+// the archive or the target of a move. The append is in groupID.
+func (t *tenant) isReplacedByCopy(m *model, groupID uint32, envelope *record.Append) bool {
 	if index := t.findAppendIndex(envelope.FirstOffset); t.expectsChain && index < len(t.appends) && !t.appends[index].isEqual(m, envelope) {
-		t.contradictsCopy = true
+		t.contradictingGroupID = groupID
 	}
-	return t.contradictsCopy
+	return t.contradictingGroupID == groupID
 }
 
 // isLost reports whether nothing will store w's key, so that its successors must give up.

@@ -40,13 +40,13 @@ func newModel() model {
 
 // tenant is the model of one log.
 type tenant struct {
-	id              uint64
-	request         *fairlogv1.CreateTenantRequest
-	isDeleted       bool // Its deletion has been requested.
-	isGone          bool // Its deletion has been acknowledged, or its name is in use again.
-	hasLostAppends  bool // In a recovery.
-	expectsChain    bool // The last recovery is expected to keep archived or moved appends that its survivor lacks.
-	contradictsCopy bool // See isReplacedByCopy.
+	id                   uint64
+	request              *fairlogv1.CreateTenantRequest
+	isDeleted            bool   // Its deletion has been requested.
+	isGone               bool   // Its deletion has been acknowledged, or its name is in use again.
+	hasLostAppends       bool   // In a recovery.
+	expectsChain         bool   // The last recovery is expected to keep archived or moved appends that its survivor lacks.
+	contradictingGroupID uint32 // See isReplacedByCopy.
 
 	appends            []*storedAppend
 	endOffset, endByte uint64
@@ -122,7 +122,7 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 		s.deferAppend(t, envelope)
 		return
 	}
-	if t.expectsChain && s.isApplyingWholeLog() && t.isReplacedByCopy(&s.model, &envelope) {
+	if t.expectsChain && s.isApplyingWholeLog() && t.isReplacedByCopy(&s.model, s.model.applyingGroupID, &envelope) {
 		return
 	}
 	if index := t.findAppendIndex(envelope.FirstOffset); index < len(t.appends) {

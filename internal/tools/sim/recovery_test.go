@@ -64,7 +64,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
 			s.deferImportedAppends(m.process, t, record, command)
 			s.discardAppendsFrom(t, max(s.findRecoveredEnd(m.process, record), s.findSurvivingTargetEnd(record, command)))
-			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(record.LogId)
+			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(s.metadata.GetTenant(t.id).LogId)
 		}
 	}
 }
