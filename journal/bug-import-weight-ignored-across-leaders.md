@@ -18,7 +18,9 @@ Ratios of the goodputs in the admission model, at seed 1:
 The additive increase is too small to move a window of megabytes. Without the tolerance of 15%, the last row was closer (3.8, 16, 20, 5.1, 3.1), but three equal leaders all gave way on noise:
 imports beside floods fell from 127 to 119 MB/s.
 
+With those options the window kept its least size of 16 KiB, and real processes gave only 5.4 for 20:1. The factor now also scales that size and the additive increase, since pacing makes a window below one chunk effective.
+The model then gives 17 for 20:1, 75 to 80 for 100:1, and 14 for 20:1 beside floods.
+
 **Tests.** `TestImportsOfDifferentLeadersShareByWeight`, and `TestLightImportGetsWhatAHeavyOneLeaves` as the control.
 
 **Cost.** A field in the status. Two unequal imports at 1 GB/s store about 790 MB/s together instead of 970, since one leader alone fills a disk less well.
-A window never falls below 16 KiB, which bounds the ratio.

@@ -18,6 +18,9 @@ A stalled group also stopped the promotion clock of its whole node, and with it 
 Tests: `TestSteadyPayerKeepsItsShareAfterAnInterruption` (six interruptions), `TestStalledGroupDoesNotStopTheSharesOfOtherBacklogs`,
 and as the control `TestPayerThatTurnsIntoAFloodFallsToTheFairRate`.
 
+The first version restored every share. When the disks lost two thirds of their bandwidth, the restored shares exceeded the capacity for seconds, and payers waited 300 to 440 ms
+(`TestEstablishedTenantsGiveWayWhenTheDisksSlowDown`, seeds 2 and 12). While promotions are overdue, a share is now restored only up to 8 times the guaranteed rate.
+
 ## Cost
 
 A tenant that pauses and then floods keeps its earlier share for up to 8 times the pause, within the bound of 8 times its fair or guaranteed rate.

@@ -78,12 +78,14 @@ func TestImportsOfDifferentLeadersShareByWeight(t *testing.T) {
 	}
 	largeDisk := hardware{flushLatency: time.Millisecond, bandwidth: 1e9, linkDelay: 100 * time.Microsecond}
 	runCases(t, map[string]weights{
-		"4 to 1":         {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 4)},
-		"20 to 1":        {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 20)},
-		"large disks":    {machine: largeDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 20)},
-		"slow flushes":   {machine: slowFlush, light: newImports(1, 0, 2), heavy: newImports(1, 1, 10)},
-		"8 tenants to 1": {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(8, 1, 1)},
-		"beside floods":  {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 4), hasFloods: true},
+		"4 to 1":                {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 4)},
+		"20 to 1":               {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 20)},
+		"large disks":           {machine: largeDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 20)},
+		"slow flushes":          {machine: slowFlush, light: newImports(1, 0, 2), heavy: newImports(1, 1, 10)},
+		"8 tenants to 1":        {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(8, 1, 1)},
+		"100 to 1":              {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 100)},
+		"20 to 1 beside floods": {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 20), hasFloods: true},
+		"beside floods":         {machine: smallDisk, light: newImports(1, 0, 1), heavy: newImports(1, 1, 4), hasFloods: true},
 	}, func(t *testing.T, w weights) {
 		c, payments := startPayments(w.machine)
 		if w.hasFloods {

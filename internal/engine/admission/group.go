@@ -205,7 +205,9 @@ func (g *Group) readMembers(commitLag time.Duration) {
 		case member.State == Behind:
 			g.path.isCatchingUp = true
 		case member.State == Current && member.DurableIndex < g.ledger[g.flushedCount-1].index:
-			lag := g.GetLag(s.now, member.DurableIndex) - max(member.Window.baseline, commitLag)
+			// No probe drains this replica's queue, so its baseline may include it.
+			baseline := min(member.Window.baseline, g.path.baseline+s.getTime(maxLagTime)/2)
+			lag := g.GetLag(s.now, member.DurableIndex) - max(baseline, commitLag)
 			if lag < s.getTime(stallTime) {
 				g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime)
 				member.Window.laggingBytes += g.countLaggingBytes(g.findInLedger(member.DurableIndex))

@@ -52,7 +52,11 @@ func (t *Tenant) retainShare(rate float64, duration time.Duration) {
 // restoreShare gives a backlogged tenant its retained share. Its token bucket stays empty, so it gets no larger burst.
 func (t *Tenant) restoreShare() {
 	now := t.group.scheduler.now
-	if rate := t.retained.getRate(now); rate > t.shareRate && t.IsBacklogged() {
+	rate := t.retained.getRate(now)
+	if t.group.scheduler.hasOverduePromotion { // The shares exceed the capacity, so the largest ones must decay.
+		rate = min(rate, fairRateFactor*t.guaranteedRate)
+	}
+	if rate > t.shareRate && t.IsBacklogged() {
 		t.establishedRate.perSecond = max(t.establishedRate.perSecond, rate/establishedRateFactor)
 		t.keptShareRate = max(t.keptShareRate, rate)
 		t.shareRate = t.GetShareRate(now)

@@ -40,7 +40,11 @@ func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, nodeBytes int) Refus
 		return Refusal{}
 	}
 	// The rate of a new backlog is unknown, because the windows are still growing.
-	hasWaited := t.IsBacklogged() && now-t.points.GetFirst().ArrivedAt > MaxQueueTime-maxExpectedWait
+	minWaitTime := MaxQueueTime - maxExpectedWait
+	if !t.group.scheduler.hasLastingBacklog() {
+		minWaitTime = MaxQueueTime / 2
+	}
+	hasWaited := t.IsBacklogged() && now-t.points.GetFirst().ArrivedAt > minWaitTime
 	isTooSlow := hasWaited && t.estimateDrainTime(now, tenantBytes) > maxExpectedWait
 	if isTooSlow || tenantBytes > (maxNodeQueueBytes-nodeBytes)/8 {
 		return Refusal{"the tenant is over its share, and its queue is full", t.EstimateRetryDelay(now, tenantBytes)}

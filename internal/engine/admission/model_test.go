@@ -83,7 +83,11 @@ type group struct {
 }
 
 func newCluster(policy admission.Policy, machine hardware) *cluster {
-	c := &cluster{random: rand.New(rand.NewPCG(*seed, 2))}
+	return newSeededCluster(*seed, policy, machine)
+}
+
+func newSeededCluster(seed uint64, policy admission.Policy, machine hardware) *cluster {
+	c := &cluster{random: rand.New(rand.NewPCG(seed, 2))}
 	for index := range c.nodes {
 		n := &node{hardware: machine, cluster: c, index: index, scheduler: admission.NewScheduler(policy, latencyTarget)}
 		n.clockOffset = time.Duration(c.random.IntN(1000)) * time.Millisecond

@@ -76,6 +76,9 @@ func (p *path) startRound(s *Scheduler, elapsed time.Duration) {
 	}
 	p.startProbe(s.timing, probeStart)
 	p.extendProbe(s.now, s.now-p.commitLag)
+	if p.inShare.isFullProbe {
+		p.repeatSamples(s.timing, s.now, p.commitLag)
+	}
 	p.lacksDiskCredit = p.unappliedBytes >= diskCreditBytes
 	for _, replica := range p.replicas {
 		p.lacksDiskCredit = p.lacksDiskCredit || replica.laggingBytes >= diskCreditBytes
@@ -129,6 +132,11 @@ func (p *path) resizeWindows(s *Scheduler) {
 	// It counts from the lowest probe, so imports give way first on a path whose delay varies.
 	lowestDelay := slices.Min(p.probeDelays[:])
 	allowance := bulkDelay * sizeFactor * max(s.bulkRate.factor, minBulkAllowanceFactor)
-	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(lowestDelay, allowance), minBulkBytes*s.bulkRate.factor)
+	bulk.yieldedFraction = 1 - s.bulkRate.factor
+	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(lowestDelay, allowance), minBulkBytes)
+	// The baseline takes three probes to follow a step. Until then the backlogs get what the in-share band leaves of its rate.
+	if delay := min(p.inShare.provenDelay, p.getStandingDelay()); delay > s.latencyTarget {
+		minBytes = max(minBytes, (p.inShare.rate-p.inShare.usualRate)*delay.Seconds())
+	}
 	overShare.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, overShareDelay*s.getNeighborFactor()), minBytes)
 }

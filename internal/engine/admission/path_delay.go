@@ -22,6 +22,8 @@ type PathDelay struct {
 	isSampling                        bool
 	probeDelays                       [probeCount]time.Duration // Newest first.
 	peakDelay                         time.Duration             // The highest delay in a probe. It decays.
+	highestDelay                      time.Duration             // peakDelay without the bound of maxPeakFactor.
+	sampleStartLag                    time.Duration             // The age of the oldest uncommitted entry at sampleStart; 0 once the queue has drained.
 	finishedProbeCount                int                       // Up to probeCount.
 	baseline                          time.Duration
 }
@@ -76,7 +78,8 @@ func (p *PathDelay) startProbe(t timing, start time.Duration) {
 		drainTime := min(max(p.rounds[0].highest, p.baseline), t.getTime(maxLagTime))
 		p.probeStart, p.sampleStart, p.probeEnd = start, start+drainTime, start+2*drainTime
 		p.isSampling = true
-		p.peakDelay = scaleDuration(p.peakDelay, math.Exp(-divideDurations(t.getTime(probePeriod), 2*memoryTime)))
+		decay := math.Exp(-divideDurations(t.getTime(probePeriod), 2*memoryTime))
+		p.peakDelay, p.highestDelay = scaleDuration(p.peakDelay, decay), scaleDuration(p.highestDelay, decay)
 	}
 }
 
@@ -85,6 +88,23 @@ func (p *PathDelay) startProbe(t timing, start time.Duration) {
 func (p *PathDelay) extendProbe(now, oldestProposedAt time.Duration) {
 	if p.isSampling && oldestProposedAt < p.probeStart && now > p.sampleStart {
 		p.sampleStart, p.probeEnd = now, now+p.probeEnd-p.sampleStart
+	}
+}
+
+// repeatSamples discards the samples of a full probe and takes them again, if a long queue was still draining meanwhile.
+// The in-share band keeps its least rate, so such a queue outlasts the entries from before the probe.
+func (p *PathDelay) repeatSamples(t timing, now, commitLag time.Duration) {
+	switch {
+	case !p.isSampling:
+	case now <= p.sampleStart:
+		p.sampleStartLag = commitLag
+	case now < p.probeEnd:
+	case p.sampleStartLag > t.getTime(longQueueTime) && commitLag < scaleDuration(p.sampleStartLag, drainingFactor),
+		commitLag > t.getTime(maxLagTime) && commitLag < p.sampleStartLag-t.getTime(shortDelay):
+		p.sampleStart, p.probeEnd = now, now+p.probeEnd-p.sampleStart
+		p.probe, p.sampleStartLag = delaySamples{}, commitLag
+	default:
+		p.sampleStartLag = 0
 	}
 }
 
@@ -112,7 +132,8 @@ func (p *PathDelay) recordProbeSample(delay time.Duration, isAfterProbe bool) {
 	if !isAfterProbe {
 		return
 	}
-	p.peakDelay = max(p.probe.highest, p.peakDelay)
+	p.peakDelay = max(min(p.probe.highest, maxPeakFactor*p.highestDelay), p.peakDelay)
+	p.highestDelay = max(p.probe.highest, p.highestDelay)
 	copy(p.probeDelays[1:], p.probeDelays[:])
 	p.probeDelays[0], p.probe, p.isSampling = p.probe.getMean(), delaySamples{}, false
 	p.finishedProbeCount = min(p.finishedProbeCount+1, probeCount)

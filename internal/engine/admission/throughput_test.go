@@ -64,16 +64,17 @@ func TestDelayThatThrottlingDoesNotCureDoesNotIdleTheDisks(t *testing.T) {
 }
 
 func TestFloodsDoNotOutrunAReplicaWithLessBandwidth(t *testing.T) {
-	t.Parallel()
-	c, _ := startPayments(smallDisk)
-	narrow := c.nodes[2]
-	narrow.bandwidth = 80e6
-	floods := c.addPopulation(floodLoad)
-	c.runFor(3 * time.Second)
-	floods.expectGoodput(t, 0.75*narrow.bandwidth)
-	if actual := narrow.disk.bucketsFullAt - c.now; actual > 5*latencyTarget {
-		t.Errorf("the replica's disk has a queue of %v, expected at most %v", actual, 5*latencyTarget)
-	}
+	runSeeds(t, []uint64{3, 9, 10}, func(t *testing.T, seed uint64) {
+		c, _ := startSeededPayments(seed, smallDisk)
+		narrow := c.nodes[2]
+		narrow.bandwidth = 80e6
+		floods := c.addPopulation(floodLoad)
+		c.runFor(3 * time.Second)
+		floods.expectGoodput(t, 0.75*narrow.bandwidth)
+		if actual := narrow.disk.bucketsFullAt - c.now; actual > 5*latencyTarget {
+			t.Errorf("the replica's disk has a queue of %v, expected at most %v", actual, 5*latencyTarget)
+		}
+	})
 }
 
 func TestImportsDoNotPauseWhenAReplicaTurnsSlow(t *testing.T) {
@@ -163,32 +164,33 @@ func TestBusyProcessorsKeepTheirGoodput(t *testing.T) {
 // The mean delay moves between 5 and 50 ms several times a second, and commits stall once a second,
 // as on virtual machines behind a busy tunnel.
 func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
-	t.Parallel()
-	run := func(policy admission.Policy) (meanP99 time.Duration) {
-		c := newCluster(policy, hardware{flushLatency: time.Millisecond, bandwidth: 1e9, jitter: time.Millisecond, stealFraction: 0.1})
-		payments := c.addPopulation(load{tenantCount: 700, weight: 4, rate: 20_000, cost: 5000})
-		random := rand.New(rand.NewPCG(*seed, 3))
-		const warmupCount, periodCount = 8, 32
-		for period := range warmupCount + periodCount {
-			linkDelay := time.Duration(min(random.ExpFloat64(), 4) * float64(3*time.Millisecond))
-			c.changeHardware(func(m *hardware) { m.linkDelay = linkDelay })
-			if period%4 == 0 {
-				for _, n := range c.nodes[:2] {
-					n.disk.bucketsFullAt = c.now + 100*time.Millisecond
+	runSeeds(t, []uint64{16, 23}, func(t *testing.T, seed uint64) {
+		run := func(policy admission.Policy) (meanP99 time.Duration) {
+			c := newSeededCluster(seed, policy, hardware{flushLatency: time.Millisecond, bandwidth: 1e9, jitter: time.Millisecond, stealFraction: 0.1})
+			payments := c.addPopulation(load{tenantCount: 700, weight: 4, rate: 20_000, cost: 5000})
+			random := rand.New(rand.NewPCG(seed, 3))
+			const warmupCount, periodCount = 8, 32
+			for period := range warmupCount + periodCount {
+				linkDelay := time.Duration(min(random.ExpFloat64(), 4) * float64(3*time.Millisecond))
+				c.changeHardware(func(m *hardware) { m.linkDelay = linkDelay })
+				if period%4 == 0 {
+					for _, n := range c.nodes[:2] {
+						n.disk.bucketsFullAt = c.now + 100*time.Millisecond
+					}
+				}
+				if c.runFor(time.Second / 4); period >= warmupCount {
+					payments.expectLatency(t, admission.MaxQueueTime)
+					meanP99 += payments.getWorstP99() / periodCount
 				}
 			}
-			if c.runFor(time.Second / 4); period >= warmupCount {
-				payments.expectLatency(t, admission.MaxQueueTime)
-				meanP99 += payments.getWorstP99() / periodCount
-			}
+			return meanP99
 		}
-		return meanP99
-	}
-	reference, actual := run(admission.None), run(admission.Fair)
-	t.Logf("mean p99 = %v, and %v without admission", actual, reference)
-	if actual > reference*11/10 {
-		t.Errorf("mean p99 = %v, expected at most 1.1 times %v", actual, reference)
-	}
+		reference, actual := run(admission.None), run(admission.Fair)
+		t.Logf("mean p99 = %v, and %v without admission", actual, reference)
+		if actual > reference*11/10 {
+			t.Errorf("mean p99 = %v, expected at most 1.1 times %v", actual, reference)
+		}
+	})
 }
 
 // An election backlogs the busiest payers, so the over-share band must carry them while the third replica catches up.
@@ -220,22 +222,23 @@ func TestBacklogDrainsOverALongPathDuringCatchUp(t *testing.T) {
 }
 
 func TestPaymentsThatFitAreNotThrottledOnANoisyHost(t *testing.T) {
-	t.Parallel()
-	run := func(policy admission.Policy) (time.Duration, *population) {
-		c := newCluster(policy, hardware{
-			flushLatency: 2 * time.Millisecond, bandwidth: 400e6, linkDelay: time.Millisecond, jitter: time.Millisecond, stealFraction: 0.2,
-		})
-		c.runFor(time.Second)
-		payments := c.addPopulation(load{tenantCount: 700, weight: 4, rate: 24_000, cost: 5000})
-		if policy == admission.Fair {
-			c.addPopulation(importLoad)
+	runSeeds(t, []uint64{19}, func(t *testing.T, seed uint64) {
+		run := func(policy admission.Policy) (time.Duration, *population) {
+			c := newSeededCluster(seed, policy, hardware{
+				flushLatency: 2 * time.Millisecond, bandwidth: 400e6, linkDelay: time.Millisecond, jitter: time.Millisecond, stealFraction: 0.2,
+			})
+			c.runFor(time.Second)
+			payments := c.addPopulation(load{tenantCount: 700, weight: 4, rate: 24_000, cost: 5000})
+			if policy == admission.Fair {
+				c.addPopulation(importLoad)
+			}
+			c.runFor(2 * time.Second)
+			payments.expectLatency(t, admission.MaxQueueTime/2)
+			c.runFor(6 * time.Second)
+			return payments.getWorstP99(), payments
 		}
-		c.runFor(2 * time.Second)
-		payments.expectLatency(t, admission.MaxQueueTime/2)
-		c.runFor(6 * time.Second)
-		return payments.getWorstP99(), payments
-	}
-	referenceP99, _ := run(admission.None)
-	_, payments := run(admission.Fair)
-	payments.expectLatency(t, referenceP99*5/4)
+		referenceP99, _ := run(admission.None)
+		_, payments := run(admission.Fair)
+		payments.expectLatency(t, referenceP99*5/4)
+	})
 }

@@ -23,6 +23,8 @@ const (
 	// maxLagTime is the longest queue that a probe drains, that a replica may have beyond the commits, and that a
 	// backlogged tenant can be owed.
 	maxLagTime = 2
+	// longQueueTime is the delay from which a full probe waits for as long as the delay falls to drainingFactor of itself.
+	longQueueTime = 1.5
 	// stallTime is how long a replica, a group or a started upload may make no progress before nothing waits for it.
 	stallTime = 10
 	// burstTime sizes a tenant's token buckets, in time at their rates.
@@ -53,6 +55,10 @@ const (
 	probeCount = 5
 	// lateFactor is the multiple of the highest delay in the recent probes from which a commit can be late.
 	lateFactor = 1.5
+	// maxPeakFactor bounds what one probe adds to that delay, so that a stall which meets it excuses no later ones.
+	maxPeakFactor = 4
+	// drainingFactor: see longQueueTime.
+	drainingFactor = 0.7
 
 	// inShareGain is the rate of the in-share band, as a multiple of its usual rate.
 	inShareGain = 1.5

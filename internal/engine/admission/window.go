@@ -24,6 +24,9 @@ type window struct {
 	maxBytes      float64
 	timeSinceLate time.Duration
 
+	// yieldedFraction lowers the least size and the additive increase. Pacing makes a size below one item effective.
+	yieldedFraction float64
+
 	nanosecondsPerByte float64
 	pacedUntil         time.Duration
 }
@@ -64,12 +67,12 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 		factor = min(math.Sqrt(divideDurations(delayLimit, highestMean)), 1+divideDurations(delay, t.getTime(growthTime)))
 	}
 	// The additive increase makes the windows of a disk's leaders converge.
-	sizeBytes := w.sizeBytes*factor + driftExponent*minWindowBytes
+	sizeBytes := w.sizeBytes*factor + driftExponent*minWindowBytes*(1-w.yieldedFraction)
 	// An unused window drifts down to the load at which the delay would reach its limit if all of it were queueing.
 	safeBytes := float64(max(w.peakBytes, idleWindowBytes)) * max(ratio, windowGain)
 	sizeBytes = min(sizeBytes, max(safeBytes, w.sizeBytes*math.Pow(windowGain, -driftExponent)))
 
-	w.minBytes = max(minBytes, minWindowBytes)
+	w.minBytes = max(minBytes, minWindowBytes) * (1 - w.yieldedFraction)
 	w.sizeBytes, w.peakBytes = max(min(sizeBytes, w.maxBytes), w.minBytes), 0
 	w.nanosecondsPerByte = float64(min(delay, delayLimit)) / (windowGain * w.sizeBytes)
 }

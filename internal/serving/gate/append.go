@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -14,7 +15,8 @@ const (
 	// shareBurstTime is what a tenant may hold of a scarce pool, in time at its share.
 	shareBurstTime = 250 * time.Millisecond
 	// overShareTime is how long a tenant counts as over its share after a result that says so.
-	overShareTime = time.Second
+	overShareTime   = time.Second
+	maxKeyCheckWait = time.Second
 	// maxThrottleTime is the longest time for which a refusal is repeated without asking the engine.
 	maxThrottleTime = 250 * time.Millisecond
 
@@ -54,16 +56,41 @@ func (t *throttle) isActive(now time.Duration, metadataVersion uint64) bool {
 // The append of a throttled tenant may be the retry of a stored one. So while the tenant has key checks
 // left, the append is admitted with its Refusal set, and the engine only looks its key up.
 func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration) *fairlogv1.Failure {
+	if a.tryReserve(request, costBytes, now) {
+		return nil
+	}
+	return a.countRefusal(request)
+}
+
+// AwaitAdmission is AdmitAppend for an append with a call of its own, which can wait for a key check without
+// delaying another tenant. It waits until ctx ends, and for at most maxKeyCheckWait.
+func (a *Account) AwaitAdmission(ctx context.Context, request *Append, costBytes int) *fairlogv1.Failure {
+	if a.tryReserve(request, costBytes, ReadClock()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxKeyCheckWait)
+	defer cancel()
+	if a.holders[KeyChecks].Acquire(ctx, 1) == nil {
+		return nil
+	}
+	return a.countRefusal(request)
+}
+
+// tryReserve reports whether request has got its memory, or else its Refusal and a key check.
+func (a *Account) tryReserve(request *Append, costBytes int, now time.Duration) bool {
 	request.account, request.arrivalTime, request.metadataVersion = a, now, a.gate.options.Metadata.GetVersion()
 	if current := a.throttle.Load(); current.isActive(now, request.metadataVersion) {
 		request.Refusal = current.failure
 	} else if request.Refusal = a.reserveAppend(costBytes+appendOverheadBytes, now); request.Refusal == nil {
 		request.chargedBytes, request.accountBytes = costBytes+appendOverheadBytes, a.holders[AppendBytes].GetUsed()
-		return nil
+		return true
 	}
-	if a.TryAcquire(KeyChecks, 1) == nil {
-		return nil
-	}
+	return a.holders[KeyChecks].TryAcquire(1)
+}
+
+// countRefusal counts an append that is refused without a key check, and returns its refusal.
+func (a *Account) countRefusal(request *Append) *fairlogv1.Failure {
+	a.gate.pools[KeyChecks].countRefusal()
 	if a.uncountedRefusals.Add(1) == 1 {
 		a.Post(func() { a.gate.options.Engine.CountThrottled(a.tenantID, a.uncountedRefusals.Swap(0)) })
 	}

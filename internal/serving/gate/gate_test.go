@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -279,4 +280,33 @@ func TestFirstAppendsOfFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
 	if refusal := submitAppends(g, 3999, 1, 2*time.Second).Refusal; refusal != nil {
 		t.Errorf("the first append of a tenant that was over its share 2s ago was refused: %v", refusal)
 	}
+}
+
+func TestAppendWithItsOwnCallWaitsForAKeyCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _, _ := newTestGate()
+		account, now := g.GetAccount(1), ReadClock()
+		(&Append{account: account}).startThrottle(newThrottled(time.Hour, "over its share"), now)
+		first := submitAppends(g, 1, 1, now)
+		submitAppends(g, 1, 10000, now)
+		retry, result := new(Append), make(chan *fairlogv1.Failure, 1)
+		go func() { result <- account.AwaitAdmission(t.Context(), retry, 1000) }()
+		synctest.Wait()
+		first.Finish(first.Refusal, now)
+		if failure := <-result; failure != nil || retry.Refusal == nil {
+			t.Errorf("failure = %v and Refusal = %v, expected a key check", failure, retry.Refusal)
+		}
+	})
+}
+
+// This test is expected to fail: see journal/bug-throttled-retry-without-key-check.md.
+func TestStreamAppendOfAThrottledTenantAlwaysGetsAKeyCheck(t *testing.T) {
+	g, _, _ := newTestGate()
+	account, now := g.GetAccount(1), ReadClock()
+	(&Append{account: account}).startThrottle(newThrottled(time.Hour, "over its share"), now)
+	submitAppends(g, 1, 10000, now)
+	if failure := account.AdmitAppend(new(Append), 1000, now); failure != nil {
+		t.Skipf("expected failure: the append was refused without a key check: %v", failure)
+	}
+	t.Error("the append got a key check, so this test is no longer expected to fail")
 }

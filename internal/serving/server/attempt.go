@@ -63,7 +63,7 @@ func (a *attempt) submit(ctx context.Context) {
 		return
 	}
 	costBytes := fairlogv1.ComputeCost(int(a.BodyBytes)+len(a.Headers), int(a.RecordCount))
-	if failure := a.account.AdmitAppend(&a.Append, costBytes, gate.ReadClock()); failure != nil {
+	if failure := a.account.AwaitAdmission(ctx, &a.Append, costBytes); failure != nil {
 		a.completion <- nodeapi.AppendResult{Failure: failure}
 		return
 	}

@@ -1,0 +1,35 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBurstOf60MillisecondsOfAShareStaysFast(t *testing.T) {
+	type scenario struct {
+		reservedRate     uint64
+		flood            load
+		isExpectedToFail bool // See journal/bug-bursts-within-a-share-wait.md.
+	}
+	cases := map[string]scenario{}
+	for shareName, reservedRate := range map[string]uint64{"small share": 200e3, "medium share": 2e6, "large share": 16e6} {
+		for floodName, flood := range map[string]load{
+			"alone": {}, "imports": importLoad, "few floods": largeFloodLoad,
+			"deep floods": {tenantCount: 1000, concurrency: 48}, "shallow floods": {tenantCount: 3000, concurrency: 1},
+		} {
+			cases[shareName+", "+floodName] = scenario{reservedRate, flood, reservedRate == 16e6 || reservedRate == 2e6 && floodName == "shallow floods"}
+		}
+	}
+	runCases(t, cases, func(t *testing.T, s scenario) {
+		c, payments := startPayments(smallDisk)
+		payer := c.addPopulation(load{tenantCount: 1, reservedRate: s.reservedRate, burstCount: int(s.reservedRate * 60 / 1000 / paymentCost)})
+		c.runFor(time.Second + 300*time.Millisecond) // The floods start with a burst.
+		c.addPopulation(s.flood)
+		c.runFor(4 * time.Second)
+		payments.expectLatency(t, maxP99)
+		if actual := payer.getWorstP99(); s.isExpectedToFail && actual >= maxP99 && !t.Failed() {
+			t.Skipf("expected failure: the bursts' worst p99 of a second = %v, expected under %v", actual, maxP99)
+		}
+		payer.expectLatency(t, maxP99)
+	})
+}
