@@ -12,3 +12,5 @@
 | Let an activated target serve, and the source redirect | It would work for the metadata outage. But deletions, holds and recoveries act on the group that the metadata names, and a recovery of the source restarts the move, which would drop acknowledged appends. Not built |
 
 **Change.** The source's leader reports `move_stalled` after 3 s, with the groups that the move waits for (`TestStatusReportsALastRoundThatWaitsForItsTargetGroup`).
+
+`TestTenantWritesWithoutAMetadataQuorumInItsLastRound` shows the bug, and is marked as expected to fail.

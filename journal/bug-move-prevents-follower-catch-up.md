@@ -15,3 +15,4 @@ With only that, a real follower's replay was abandoned for a second snapshot, wh
 Pausing the move was rejected: the group's other writes would outrun the snapshots too, and the move would then never end.
 
 **Cost.** About 25 small reads at the first page, and one for each further run. The cursor is opaque to its receiver, so earlier releases accept it.
+`TestRepeatedSnapshotFetchesNoKeysOfAnUnchangedImportingLog` shows the repeated copy, and is marked as expected to fail.

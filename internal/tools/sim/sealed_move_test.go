@@ -109,3 +109,24 @@ func TestFollowerReplaysInsteadOfCopyingTheKeysOfARunningMove(t *testing.T) {
 		s.assertTrue(s.counts[scatteredReplayLog] == 0, "abandoned replay count = %d, expected 0", s.counts[scatteredReplayLog])
 	})
 }
+
+// This test is expected to fail: see journal/bug-metadata-outage-strands-sealed-tenant.md.
+func TestTenantWritesWithoutAMetadataQuorumInItsLastRound(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 9, 3
+	runScriptWith(t, sizes, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 3})
+		s.appendRecords(1)
+		s.startLastRound()
+		for _, m := range s.listMemberMachines(metadata.GroupID) {
+			m.disk.isSyncStalled = true
+		}
+		s.advance(5 * time.Second)
+		for _, groupID := range []uint32{2, 3} {
+			result := s.submitTo(s.findLeader(groupID), s.newPayment())
+			s.waitFor("an answer", func() bool { return result.isDone })
+			s.assertTrue(result.failure != nil, "group %d stored the append, so this test is no longer expected to fail", groupID)
+			s.assertTrue(groupID == 2 || result.failure.Reason == fairlogv1.Reason_TENANT_MOVING, "failure = %v, expected TENANT_MOVING", result.failure)
+		}
+	})
+}
