@@ -187,3 +187,30 @@ func TestGetTenantIsStaleOnlyIfNoNodeHasCurrentMetadata(t *testing.T) {
 	_, err = c.Cluster().GetTenant(newContext(t), &fairlogv1.GetTenantRequest{Name: "a"})
 	requireNoError(t, err)
 }
+
+func TestGetTenantStaysWithinItsTotalTimeout(t *testing.T) {
+	t.Parallel()
+	const totalTimeout = 4 * time.Second
+	cluster := startCluster(t)
+	var currentTimeout, staleTimeout time.Duration
+	cluster.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
+		query, ok := request.(*fairlogv1.GetTenantRequest)
+		deadline, _ := ctx.Deadline()
+		if ok && query.RequireCurrent {
+			cluster.update(func() { currentTimeout = max(currentTimeout, time.Until(deadline)) })
+			<-ctx.Done()
+			return ctx.Err()
+		} else if ok {
+			cluster.update(func() { staleTimeout = max(staleTimeout, time.Until(deadline)) })
+		}
+		return nil
+	})
+	c := cluster.newClient(client.Config{Retry: client.RetryPolicy{TotalTimeout: totalTimeout}, SilenceTimeout: time.Minute})
+	_, err := c.Cluster().GetTenant(newContext(t), &fairlogv1.GetTenantRequest{Name: "a"})
+	requireNoError(t, err)
+	cluster.update(func() {
+		if currentTimeout > totalTimeout/2 || staleTimeout > totalTimeout*3/4 {
+			t.Errorf("the requests had timeouts of %v and %v, expected each to have about half of %v", currentTimeout, staleTimeout, totalTimeout)
+		}
+	})
+}

@@ -15,4 +15,4 @@ Found by a model that tested the clients: at a node that was partitioned from it
 
 The recovery test passed 400 of 400 runs after the fix. Its rare failure did not recur in 200 runs before the fix either, so the provoking test is the evidence for the cause.
 
-**Cost.** Without a metadata quorum, the SDK's `GetTenant` takes up to 3 s longer.
+**Cost.** Without a metadata quorum, the SDK's `GetTenant` takes up to 3 s longer, within its total timeout.

@@ -6,11 +6,11 @@ Found by a model that tested the clients. After SIGINT to `producer | fairlog ap
 
 **Fix.**
 - The end of a pipe waits for a signal, for at most 100 ms and at most as long as the pipe has been read. This covers atomic appends too.
-- A pipe with several lines and at least 4 KiB must end with a newline.
-- A lone CR at the end of the input was dropped as a line end. It is now kept with `--raw-lines`, and otherwise refused.
+- A pipe with several lines must end with a newline if its size is a multiple of 4,096 bytes. The first rule, "at least 4 KiB", [refused complete files](bug-piped-file-without-final-newline.md).
+- A lone CR at the end of the input was dropped as a line end. It is now kept with `--raw-lines`.
 
-**Rejected.** Requiring the newline of every pipe breaks `printf 'a\nb' | fairlog append`. Requiring it once the ID has been printed makes the result depend on timing. A producer that crashes within its first 4 KiB or its first line cannot be told from a complete input; `--import-id` refuses those too.
+**Rejected.** Requiring the newline of every pipe breaks `printf 'a\nb' | fairlog append`. Requiring it once the ID has been printed makes the result depend on timing. A producer that fails within its first line, or between block boundaries, cannot be told from a complete input; `--import-id` refuses those too.
 
 **Tests.** `TestPipeWithAGeneratedIDStoresNoTruncatedLine`, `TestEndOfPipeWaitsForTheSignalThatKilledItsProducer`. The reference of `FuzzLineReaderMatchesReference` dropped the final CR too, and now expects it.
 
-**Cost.** A long pipe ends up to 100 ms later. A complete pipe of 4 KiB or more without a final newline now fails at its last line.
+**Cost.** A long pipe ends up to 100 ms later. One in 4,096 complete pipes of several lines without a final newline fails at its last line.

@@ -30,6 +30,7 @@ type appendFlags struct {
 	expectedOffset uint64
 	logEpoch       uint64
 	fenceToken     uint64
+	firstSentTime  time.Time
 }
 
 // atomicAppendFlagNames lists the flags that make the whole input one append.
@@ -61,6 +62,8 @@ atomic append of at most 16 MiB and 65,536 records.`,
 	flags.BoolVar(&options.newImport, "new-import", false, "append the file again, even if it was imported before")
 	flags.BoolVar(&options.rawLines, "raw-lines", false, "split the input at each LF even if it is not text")
 	flags.StringVar(&options.key, "key", "", "idempotency key of the append")
+	flags.TimeVar(&options.firstSentTime, "first-sent-time", time.Time{}, []string{time.RFC3339},
+		"when --key was first sent, in RFC 3339 form (default: the time in a UUIDv7, otherwise now)")
 	flags.BoolVar(&options.binary, "binary", false, "store the whole input, unchanged, as one record")
 	flags.StringArrayVar(&options.headers, "header", nil, "NAME=VALUE header of the append; repeatable")
 	flags.Var((*decimalValue)(&options.expectedOffset), "expected-offset", "append only if the log ends at this offset")
@@ -73,6 +76,9 @@ atomic append of at most 16 MiB and 65,536 records.`,
 		command.MarkFlagsMutuallyExclusive("new-import", name)
 	}
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
+		if flags.Changed("first-sent-time") && !flags.Changed("key") {
+			return newUsageError("--first-sent-time needs --key")
+		}
 		if err := checkLogEpochFlag(command, "expected-offset"); err != nil {
 			return err
 		}
@@ -107,7 +113,9 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 	if command.Flags().Changed("key") && options.key == "" {
 		return newUsageError("--key is empty, expected 1 to %d bytes", fairlogv1.MaxKeyBytes)
 	}
-	request := client.AppendRequest{Tenant: tenant, Key: options.key, FenceToken: options.fenceToken, Headers: map[string]string{}}
+	request := client.AppendRequest{
+		Tenant: tenant, Key: options.key, FenceToken: options.fenceToken, FirstSentTime: options.firstSentTime, Headers: map[string]string{},
+	}
 	if command.Flags().Changed("expected-offset") {
 		request.ExpectedOffset, request.LogEpoch = &options.expectedOffset, options.logEpoch
 	}
@@ -133,6 +141,10 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 			"%w\nRepeat the command with --key %q, or run 'fairlog resolve' with --tenant-id %d --first-sent-time %s",
 			err, result.Key, result.TenantID, result.FirstSentTime.UTC().Format(time.RFC3339))}
 	} else if err != nil {
+		if _, hasKeyTime := fairlogv1.FindKeyCreationTime(options.key); hasKeyTime && options.firstSentTime.IsZero() && errors.Is(err, client.ErrKeyExpired) {
+			return fmt.Errorf("%w\nThe key is a UUIDv7 from %s. If it was never sent before, add --first-sent-time %s",
+				err, result.FirstSentTime.UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
+		}
 		return err
 	}
 	verb := "appended"

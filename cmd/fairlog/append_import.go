@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/importer"
 )
 
@@ -31,6 +33,7 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 	information := input.information
 	options := importer.Options{Tenant: tenant, ID: flags.importID, Stream: !information.Mode().IsRegular()}
 	options.Raw = flags.rawLines
+	options.BulkRetry = &client.RetryPolicy{TotalTimeout: cmp.Or(globalFlags.timeout, clientcore.DefaultBulkTotalTimeout)}
 	interactive := term.IsTerminal(int(input.Fd()))
 	totalBytes := int64(0)
 	if !options.Stream {

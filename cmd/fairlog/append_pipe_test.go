@@ -24,6 +24,17 @@ func TestPipeWithAGeneratedIDStoresNoTruncatedLine(t *testing.T) {
 	runner.checkCommand("append payments", strings.Repeat("x", 10000), 0, "appended 1 record")
 }
 
+func TestPipedFileNeedsNoFinalNewline(t *testing.T) {
+	for _, lineEnding := range []string{"\n", "\r\n"} {
+		node, runner := startMockCluster(t, mocknode.Options{})
+		input := strings.TrimSuffix(strings.Repeat("payment 10"+lineEnding, 1000), "\n") // As the shell's $(cat FILE) does.
+		runner.checkCommand("append payments", input, 0, "appended 1000 records")
+		if records := node.GetRecords(); records[len(records)-1] != "payment 10" {
+			t.Errorf("last record = %q, expected the last line", records[len(records)-1])
+		}
+	}
+}
+
 func TestEndOfPipeWaitsForTheSignalThatKilledItsProducer(t *testing.T) {
 	for _, isInterrupted := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
@@ -116,4 +117,22 @@ func TestZeroPaddedOffsetIsDecimal(t *testing.T) {
 	runner.checkCommand("append payments", strings.Repeat("earlier\n", 10), 0, "at offsets 0 to 9")
 	runner.checkCommand("append payments --expected-offset 010", "last\n", 0, "at offset 10")
 	runner.checkCommand("read payments --offset 010 --limit 1", "", 0, "last")
+}
+
+func TestFirstSentTimeFlagOverridesTheTimeInAUUIDKey(t *testing.T) {
+	horizon := time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+	node, runner := startMockCluster(t, mocknode.Options{HandleAppend: func(request *fairlogv1.AppendRequest, store func() *fairlogv1.AppendResult) *fairlogv1.AppendResult {
+		if request.FirstSentTime.AsTime().Before(horizon) {
+			return &fairlogv1.AppendResult{Failure: fairlogv1.NewRefusal(fairlogv1.Reason_KEY_EXPIRED, "the key is too old")}
+		}
+		return store()
+	}})
+	const commandLine = "append payments --key 018f0000-0000-7000-8000-000000000001" // From April 2024.
+	runner.checkCommand(commandLine, "a\n", exitFailure, "If it was never sent before, add --first-sent-time 20")
+	runner.checkCommand(commandLine+" --first-sent-time 2025-01-02T00:00:00Z", "a\n", 0, "appended 1 record")
+	runner.checkCommand("append payments --key old --first-sent-time 2024-12-31T00:00:00Z", "b\n", exitFailure, "KEY_EXPIRED")
+	runner.checkCommand("append payments --first-sent-time 2025-01-02T00:00:00Z", "c\n", exitUsage, "needs --key")
+	if actual := node.GetRecords(); !slices.Equal(actual, []string{"a"}) {
+		t.Errorf("records = %q, expected only the first", actual)
+	}
 }

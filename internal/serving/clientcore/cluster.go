@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -49,18 +50,25 @@ const currentTenantTimeout = 3 * time.Second
 // invokePreferringCurrent accepts a stale answer to GetTenant only if no node gives a current one in time. A node
 // that is partitioned from its peers would otherwise keep answering.
 func (a administrationConnection) invokePreferringCurrent(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	if query, ok := request.(*fairlogv1.GetTenantRequest); ok && query != nil && !query.RequireCurrent {
-		timeout := currentTenantTimeout
-		if deadline, ok := ctx.Deadline(); ok {
-			timeout = min(timeout, time.Until(deadline)/2)
-		}
-		current := anyNodeConnection{a.client, &RetryPolicy{Attempts: 1, Timeout: max(timeout, 1)}}
-		err := current.Invoke(ctx, method, &fairlogv1.GetTenantRequest{Name: query.Name, RequireCurrent: true}, response, options...)
-		if !IsTransient(GetFailure(err).GetReason()) {
-			return err
-		}
+	query, ok := request.(*fairlogv1.GetTenantRequest)
+	if !ok || query == nil || query.RequireCurrent {
+		return a.anyNodeConnection.Invoke(ctx, method, request, response, options...)
 	}
-	return a.anyNodeConnection.Invoke(ctx, method, request, response, options...)
+	startTime, policy := time.Now(), a.client.config.Retry
+	limits := policy.withDefaults(classRead)
+	timeout := min(currentTenantTimeout, cmp.Or(limits.TotalTimeout, limits.Timeout)/2)
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	current := anyNodeConnection{a.client, &RetryPolicy{Attempts: 1, Timeout: max(timeout, 1)}}
+	err := current.Invoke(ctx, method, &fairlogv1.GetTenantRequest{Name: query.Name, RequireCurrent: true}, response, options...)
+	if !IsTransient(GetFailure(err).GetReason()) {
+		return err
+	}
+	if limits.TotalTimeout != 0 {
+		policy.TotalTimeout = max(limits.TotalTimeout-time.Since(startTime), 1)
+	}
+	return anyNodeConnection{a.client, &policy}.Invoke(ctx, method, request, response, options...)
 }
 
 func (c *Client) discoverNodes(ctx context.Context, policy *RetryPolicy) error {

@@ -94,11 +94,14 @@ func (p *RetryPolicy) validate() error {
 	return nil
 }
 
+// DefaultBulkTotalTimeout is the default RetryPolicy.TotalTimeout of a bulk append.
+const DefaultBulkTotalTimeout = 10 * time.Minute
+
 // withDefaults returns the policy in effect for a call of the given class.
 func (p *RetryPolicy) withDefaults(class callClass) RetryPolicy {
 	timeout, totalTimeout := 5*time.Second, 30*time.Second
 	if class == classBulk {
-		timeout, totalTimeout = 2*time.Minute, 10*time.Minute
+		timeout, totalTimeout = 2*time.Minute, DefaultBulkTotalTimeout
 	}
 	policy := *p
 	policy.Timeout = cmp.Or(p.Timeout, timeout)

@@ -30,20 +30,28 @@ var beforeAllKeys = time.Unix(1, 0)
 // ErrProgressExpired means that the tenant may have forgotten an earlier run of the import. Nothing was appended.
 var ErrProgressExpired = errors.New("the tenant's oldest keys have expired, so an earlier import of this input cannot be ruled out")
 
+// errNoKeyState is the result of probeKey for a key that is neither stored nor fenced.
+var errNoKeyState = errors.New("the key is neither stored nor fenced")
+
 func (m *Importer) formatMarkerKey() string { return m.formatKeyPrefix() + "marker" }
 
 // probeKey sends an append that cannot be stored, because no log ends at its expected offset. It returns the
-// result of a duplicate, or an error such as a conflict or a fence, which LookupKey does not report. If key
-// has no state, the error satisfies isOffsetRefusal.
+// result of a duplicate, or an error such as a conflict or a fence, which LookupKey does not report. If a
+// recovery has discarded the import's last append, that is the error, whatever the state of key.
 func (m *Importer) probeKey(ctx context.Context, key string, records [][]byte) (client.AppendResult, error) {
 	probe := m.newAppend(key, records)
-	probe.ExpectedOffset = new(uint64(math.MaxUint64))
-	return m.client.Append(ctx, probe)
+	probe.ExpectedOffset, probe.LogEpoch = new(uint64(math.MaxUint64)), probe.After.LogEpoch
+	result, err := m.client.Append(ctx, probe)
+	// Any recovery also discards the expected offset. EndOffset is then the end of the last append's epoch.
+	if failure := client.GetFailure(err); failure.GetReason() == fairlogv1.Reason_OFFSET_MISMATCH ||
+		isPositionDiscarded(err) && failure.EndOffset >= probe.After.Offset {
+		err = errNoKeyState
+	}
+	return result, err
 }
 
-func isOffsetRefusal(err error) bool {
-	reason := client.GetFailure(err).GetReason()
-	return reason == fairlogv1.Reason_OFFSET_MISMATCH || reason == fairlogv1.Reason_POSITION_DISCARDED
+func isPositionDiscarded(err error) bool {
+	return client.GetFailure(err).GetReason() == fairlogv1.Reason_POSITION_DISCARDED
 }
 
 // checkUnstarted returns nil if the import, whose first key is not stored, has never stored one.
@@ -62,7 +70,8 @@ func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyReques
 
 // checkOwnership returns ErrSuperseded if another process has resumed an import that was idle for so long that the
 // fence of its next key may have expired. That fence is newer than the last key, and so is the other process's marker.
-func (m *Importer) checkOwnership(ctx context.Context) error {
+// records are those of the next append.
+func (m *Importer) checkOwnership(ctx context.Context, records [][]byte) error {
 	last := m.getLastAppend()
 	// The monotonic clock stops while the machine is suspended.
 	if max(time.Since(last.resultTime), time.Since(last.resultTime.Round(0))) < maxUncheckedIdleTime {
@@ -70,6 +79,9 @@ func (m *Importer) checkOwnership(ctx context.Context) error {
 	}
 	query := m.newKeyRequest(last.key)
 	query.FirstSentTime = beforeAllKeys
+	if isBulk(records) { // An outage that the append would outlast must not end the import here.
+		query.Retry = m.options.BulkRetry
+	}
 	if key, err := m.client.LookupKey(ctx, query); key.State != client.KeyExpired {
 		return err
 	}
@@ -80,12 +92,20 @@ func (m *Importer) checkOwnership(ctx context.Context) error {
 	return err
 }
 
+func isBulk(records [][]byte) bool {
+	payloadBytes := 0
+	for _, record := range records {
+		payloadBytes += len(record)
+	}
+	return fairlogv1.ComputeCost(payloadBytes, len(records)) > fairlogv1.MaxPointCost
+}
+
 // hasUnexpiredState reports whether the tenant holds the import's marker, or a key of its oldest retained records.
 func (m *Importer) hasUnexpiredState(ctx context.Context) (bool, error) {
 	switch _, err := m.probeKey(ctx, m.formatMarkerKey(), [][]byte{nil}); {
 	case errors.Is(err, client.ErrKeyFenced):
 		return true, nil
-	case !isOffsetRefusal(err):
+	case !errors.Is(err, errNoKeyState):
 		return false, err
 	}
 	return m.hasRetainedKey(ctx)
@@ -128,10 +148,14 @@ func (m *Importer) checkLastKey(ctx context.Context) error {
 		return nil
 	}
 	key, err := m.client.LookupKey(ctx, m.newKeyRequest(last.key))
-	if err == nil && key.State != client.KeyStored {
-		return ErrProgressExpired
+	if err != nil || key.State == client.KeyStored {
+		return err
 	}
-	return err
+	// A recovery also removes keys, but that import can be resumed.
+	if _, err := m.probeKey(ctx, last.key, [][]byte{nil}); err != nil && !errors.Is(err, errNoKeyState) {
+		return err
+	}
+	return ErrProgressExpired
 }
 
 // renewMarkerAfterAppends renews the marker after each signal of m.appendSignal, until ctx ends.

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
@@ -57,4 +59,85 @@ func TestIdleImportIsSupersededEvenAfterItsFenceHasExpired(t *testing.T) {
 			checkRecords(t, node, "a", "b")
 		})
 	}
+}
+
+func requireDiscardedPosition(t *testing.T, err error) {
+	t.Helper()
+	if _, ok := errors.AsType[*client.PositionDiscardedError](err); !ok {
+		t.Errorf("import = %v, expected a PositionDiscardedError", err)
+	}
+}
+
+// ErrProgressExpired would advise a new import, which repeats the records that the recovery has kept.
+func TestRecoveryDuringAResumptionIsNotReportedAsExpiry(t *testing.T) {
+	// The recovery precedes the verification of the third append, or the check of the last verified key.
+	for _, isDuringVerification := range []bool{true, false} {
+		var node *mocknode.Node
+		var isResuming atomic.Bool
+		node = mocknode.Start(t, mocknode.Options{HandleAppend: func(request *fairlogv1.AppendRequest, store storeFunc) *fairlogv1.AppendResult {
+			if request.IdempotencyKey == "import/test/0/2" && isResuming.Swap(false) {
+				if isDuringVerification {
+					node.DiscardRecords(1)
+				} else {
+					defer node.DiscardRecords(1)
+				}
+			}
+			return store()
+		}})
+		importEachLine(t, node, "a", "b", "c")
+		isResuming.Store(true)
+		_, err := runImport(t.Context(), node, strings.NewReader("a\nb\nc\nd\n"), false)
+		requireDiscardedPosition(t, err)
+		requireImportError(t, node, "a\nb\nc\nd\n", nil)
+		checkRecords(t, node, "a", "b", "c", "d")
+	}
+}
+
+func TestRecoveryDuringAnIdleImportIsNotReportedAsATakeover(t *testing.T) {
+	t.Parallel()
+	node := mocknode.Start(t, mocknode.Options{})
+	node.ExpireKey("another key", time.Now())
+	pipe, result := startPipeImport(t, node)
+	writeLineAndWait(t, pipe, "a", node, 1)
+	waitForMarker(t, node)
+	node.ExpireKey(markerKey, time.Now())
+	writeLineAndWait(t, pipe, "b", node, 2)
+	waitForMarker(t, node) // The import has received the second result.
+	node.DiscardRecords(1)
+	time.Sleep(maxUncheckedIdleTime)
+	fmt.Fprintln(pipe, "c")
+	_ = pipe.Close()
+	requireDiscardedPosition(t, <-result)
+	checkRecords(t, node, "a")
+}
+
+func TestOwnershipCheckBeforeABulkAppendUsesTheBulkPolicy(t *testing.T) {
+	t.Parallel()
+	var refusalCount atomic.Int32
+	node := mocknode.Start(t, mocknode.Options{CheckLookup: func(*fairlogv1.KeyRequest) *fairlogv1.Failure {
+		if refusalCount.Add(-1) >= 0 {
+			return fairlogv1.NewRefusal(fairlogv1.Reason_INTERNAL, "transient failure")
+		}
+		return nil
+	}})
+	config := client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token, Retry: client.RetryPolicy{Attempts: 1, Timeout: time.Minute}}
+	connection, err := client.New(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	job := New(connection, Options{Tenant: mocknode.TenantName, ID: "test", Stream: true, BulkRetry: &client.RetryPolicy{Attempts: 2, Timeout: time.Minute}})
+	reader, pipe := io.Pipe()
+	result := make(chan error, 1)
+	go func() { result <- job.ImportLines(t.Context(), reader) }()
+	writeLineAndWait(t, pipe, "a", node, 1)
+	waitForMarker(t, node)
+	time.Sleep(maxUncheckedIdleTime)
+	refusalCount.Store(1)
+	largeLine := strings.Repeat("x", fairlogv1.MaxPointCost)
+	fmt.Fprintln(pipe, largeLine)
+	if err := errors.Join(pipe.Close(), <-result); err != nil || refusalCount.Load() >= 0 {
+		t.Fatalf("import = %v with refusalCount = %d, expected success after a repeated lookup", err, refusalCount.Load())
+	}
+	checkRecords(t, node, "a", largeLine)
 }

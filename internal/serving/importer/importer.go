@@ -53,6 +53,8 @@ type Options struct {
 	LineOptions
 	// EarliestStartTime, if set, is a time before which no run of the import can have started.
 	EarliestStartTime time.Time
+	// BulkRetry, if set, is the policy of a key lookup that a bulk append waits for.
+	BulkRetry *client.RetryPolicy
 	// OnLongInput, if set, is called before the first append of a run, unless that append holds the rest of the input.
 	OnLongInput func()
 }
@@ -131,7 +133,7 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 		return m.renewMarker(ctx)
 	}
 	// After a recovery, a new marker could outlast every append of the import, and prevent its repetition.
-	if m.hasSent && client.GetFailure(err).GetReason() != fairlogv1.Reason_POSITION_DISCARDED {
+	if m.hasSent && !isPositionDiscarded(err) {
 		markerContext, cancelMarker := context.WithTimeout(context.WithoutCancel(ctx), finalMarkerTimeout)
 		defer cancelMarker()
 		_ = m.renewMarker(markerContext) // err is the result, and hasRetainedKey covers a missing renewal.
@@ -291,7 +293,7 @@ func (m *Importer) skipStoredAppend(ctx context.Context, recordCount int) error 
 		result, err := m.probeKey(ctx, m.formatNextKey(), records)
 		if err == nil {
 			m.advancePast(result, true)
-		} else if isOffsetRefusal(err) {
+		} else if errors.Is(err, errNoKeyState) {
 			return ErrProgressExpired // Since the lookup.
 		}
 		if !errors.Is(err, client.ErrKeyConflict) {
@@ -310,7 +312,7 @@ func (m *Importer) appendRemainder(ctx context.Context) error {
 	for {
 		records, readErr := m.readNewBatch(readContext)
 		if readErr == nil {
-			readErr = m.checkOwnership(ctx)
+			readErr = m.checkOwnership(ctx, records)
 		}
 		if readErr != nil {
 			// Cancellation of ctx ends each pending append, so this wait is bounded.

@@ -19,16 +19,16 @@ const (
 	byteOrderMark    = "\xef\xbb\xbf"
 	// maxLineBytes is the size of the longest valid line, with a byte order mark and CRLF.
 	maxLineBytes = len(byteOrderMark) + fairlogv1.MaxPayloadBytes + len("\r\n")
-	// minProducerBufferBytes is the usual size of the blocks in which a program writes to a pipe. A shorter input was
-	// written at its producer's exit, so a failure cannot have truncated it between two blocks.
-	minProducerBufferBytes = 4096
+	// producerBlockBytes divides the sizes of the blocks in which programs usually write to a pipe. A producer that
+	// is killed leaves whole blocks, whereas one that exits also writes the rest of its buffer.
+	producerBlockBytes = 4096
 )
 
 // LineOptions configures how an input is split into lines.
 type LineOptions struct {
 	// RequireFinalNewline makes an unterminated last line an error, since a failed producer may have truncated it.
 	RequireFinalNewline bool
-	// RejectTruncatedPipe is RequireFinalNewline for an input with several lines and at least minProducerBufferBytes.
+	// RejectTruncatedPipe is RequireFinalNewline for an input with several lines whose size is a multiple of producerBlockBytes.
 	RejectTruncatedPipe bool
 	// Raw accepts the input that would otherwise fail with ErrNotText.
 	Raw bool
@@ -80,7 +80,7 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, options Li
 			data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 		}
 		inputBytes += int64(len(scanner.Bytes()))
-		mayBeTruncated := options.RejectTruncatedPipe && lineCount > 0 && inputBytes >= minProducerBufferBytes
+		mayBeTruncated := options.RejectTruncatedPipe && lineCount > 0 && inputBytes%producerBlockBytes == 0
 		if (options.RequireFinalNewline || mayBeTruncated) && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
 			return fmt.Errorf("line %d was not appended: it has no newline, so the pipe may have been truncated; if it is complete, add the newline", lineCount+1)
 		}
@@ -88,7 +88,8 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, options Li
 		var lengthErr error
 		for line := range bytes.Lines(data) {
 			lineCount++
-			if content, isTerminated := bytes.CutSuffix(line, []byte("\n")); isTerminated {
+			// In text, a CR at the end of the input is a CRLF without its LF, as the shell's $(...) leaves it.
+			if content, isTerminated := bytes.CutSuffix(line, []byte("\n")); isTerminated || !options.Raw {
 				line = bytes.TrimSuffix(content, []byte("\r"))
 			}
 			if len(line) > fairlogv1.MaxPayloadBytes {

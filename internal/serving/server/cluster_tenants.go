@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -158,7 +159,9 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 	var syncFailure *fairlogv1.Failure
 	if c.NodeID == 0 {
 		// Without a metadata quorum, a known tenant is described from this node's copy.
-		syncFailure = s.syncMetadata(ctx)
+		syncContext, cancel := withHalfOfDeadline(ctx)
+		defer cancel()
+		syncFailure = s.syncMetadata(syncContext)
 	}
 	tenant, failure := s.lookUpTenant(c, request.Name, 0)
 	if syncFailure != nil && (isTenantMissing(failure) || failure == nil && request.RequireCurrent) {
@@ -173,6 +176,8 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 		return nil, newStatusError(failure)
 	}
 	if shouldForward(ctx, failure) {
+		ctx, cancelHalf := withHalfOfDeadline(ctx)
+		defer cancelHalf()
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
 		_ = s.callLeader(ctx, tenant.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
@@ -184,6 +189,14 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 		})
 	}
 	return described, newStatusError(s.checkToken(c))
+}
+
+// withHalfOfDeadline returns the context of a step whose timeout must leave time for an answer.
+func withHalfOfDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		return context.WithTimeout(ctx, time.Until(deadline)/2)
+	}
+	return ctx, func() {}
 }
 
 func (s *Server) getLocalUsage(ctx context.Context, tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
@@ -79,6 +80,17 @@ func TestLocalRouteLookupNeedsNoMetadataQuorum(t *testing.T) {
 	request.LocalOnly = true
 	if routes := must(f.leader.cluster.GetRoutes(f.admin, request)).Routes; len(routes) != 1 || routes[0].Tenant != "alpha" {
 		t.Errorf("routes = %v, expected that of alpha", routes)
+	}
+}
+
+func TestGetTenantAnswersFromItsCopyBeforeTheDeadline(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runOnLoop(func() { f.leader.mock.isSyncStalled = true })
+	ctx, cancel := context.WithTimeout(f.admin, 4*time.Second)
+	defer cancel()
+	if _, err := f.leader.cluster.GetTenant(ctx, &fairlogv1.GetTenantRequest{Name: "alpha"}); err != nil {
+		t.Errorf("GetTenant = %v, expected the node's copy", err)
 	}
 }
 

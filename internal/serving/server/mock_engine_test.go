@@ -35,6 +35,7 @@ type mockEngine struct {
 	appliedCount   int
 	uploads        map[*nodeapi.Append][]byte
 	syncFailure    *fairlogv1.Failure
+	isSyncStalled  bool // SyncMetadata never answers.
 	chunkSizes     []int
 	throttledCount int
 	isSlow         bool
@@ -242,6 +243,9 @@ func (e *mockEngine) ProposeMetadata(command *metadatapb.Command, done func(*fai
 }
 
 func (e *mockEngine) SyncMetadata(done func(*fairlogv1.Failure)) {
+	if e.isSyncStalled {
+		return
+	}
 	if e.syncFailure == nil {
 		e.applyCommands()
 	}

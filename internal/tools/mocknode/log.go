@@ -171,6 +171,11 @@ func (n *Node) Trim(_ context.Context, request *fairlogv1.TrimRequest) (*fairlog
 
 // LookupKey implements fairlogv1.LogServiceServer.
 func (n *Node) LookupKey(_ context.Context, request *fairlogv1.KeyRequest) (*fairlogv1.KeyResponse, error) {
+	if n.options.CheckLookup != nil {
+		if failure := n.options.CheckLookup(request); failure != nil {
+			return nil, NewError(failure)
+		}
+	}
 	response := n.queryKey(request.IdempotencyKey, false)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -30,6 +30,8 @@ type Options struct {
 	HandleAppend func(request *fairlogv1.AppendRequest, store func() *fairlogv1.AppendResult) *fairlogv1.AppendResult
 	// CheckRead, if set, can refuse a Read.
 	CheckRead func(request *fairlogv1.ReadRequest) *fairlogv1.Failure
+	// CheckLookup, if set, can refuse a LookupKey.
+	CheckLookup func(request *fairlogv1.KeyRequest) *fairlogv1.Failure
 	// OnTail, if set, is called at the start of each Tail.
 	OnTail func()
 	// HandleCluster, if set, answers the ClusterService methods other than GetRoutes.
