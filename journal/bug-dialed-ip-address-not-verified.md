@@ -10,6 +10,6 @@
 
 **Tests.** `TestNodeVerifiesTheAddressThatItDials`, `TestHandshakeFailureNamesItsCause`.
 
-**Cost.** A certificate must have the IP addresses of the cluster spec and of `--join`, as the documents always required.
+**Cost.** A certificate must have the IP addresses of the cluster spec, as the documents always required, and now also those of `--join`.
 
 An address that a connected peer advertises is not compared: it is dialed only while the configured one is unknown or out of date, and the peer has proved the cluster key.

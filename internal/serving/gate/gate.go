@@ -67,6 +67,9 @@ type Gate struct {
 
 // Account is what one tenant holds of a node.
 type Account struct {
+	// HasEvictedUpload is set when a slow bulk append is refused after it has yielded its memory.
+	HasEvictedUpload atomic.Bool
+
 	gate     *Gate
 	tenantID uint64 // 0 for the shared account.
 	throttle atomic.Pointer[throttle]

@@ -93,7 +93,12 @@ func TestTailWithoutForwardingNamesTheLeader(t *testing.T) {
 	}
 }
 
-func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
+func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) { checkStalledTails(t, 1000) }
+
+// The reads of so few tails end before the eviction, so the other reads run while the tails are stalled.
+func TestTailsThatNeverReadLeaveMemoryForOtherReads(t *testing.T) { checkStalledTails(t, 80) }
+
+func checkStalledTails(t *testing.T, tailCount int) {
 	f := startFixture(t)
 	payload := strings.Repeat("x", 1<<20)
 	for _, tenant := range []string{"alpha", "beta"} {
@@ -102,7 +107,6 @@ func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	must(f.leader.log.Append(f.admin, newAppend("alpha", "small", "x")))
 	ctx, cancel := context.WithCancel(f.admin)
 	defer cancel()
-	const tailCount = 1000
 	tenantLimit := f.leader.getCapacity(gate.ResponseBytes)/4 + len(payload)
 	stalled := fairlogv1.NewLogServiceClient(f.connect(f.leader))
 	for range tailCount {

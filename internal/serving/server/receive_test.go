@@ -192,6 +192,79 @@ func TestSlowImportYieldsItsMemoryToAnotherTenant(t *testing.T) {
 	}
 }
 
+// startSlowImport reserves the memory of an append of bodyBytes, of which a quarter has arrived in age.
+func (f *fixture) startSlowImport(tenant string, bodyBytes int, now time.Time, age time.Duration) *requestReceiver {
+	memory := newAppendMemory(f.getLeaderAccount(tenant), bodyBytes)
+	if failure := memory.growTo(memory.sizeBytes); failure != nil {
+		f.Fatalf("reservation of %d bytes: %v", memory.sizeBytes, failure)
+	}
+	receiver := new(caller).startReceive(func(*fairlogv1.Failure) {})
+	receiver.memory, receiver.bodyBytes, receiver.bufferedBytes = memory, bodyBytes, bodyBytes/4
+	receiver.bodyStartTime, receiver.progressTime = now.Add(-age), now
+	return receiver
+}
+
+func sweepReceivers(now time.Time, receivers ...*requestReceiver) {
+	selectExemptReceivers(receivers, now)
+	for _, receiver := range receivers {
+		receiver.checkProgress(now, nil)
+	}
+}
+
+func TestOldestSlowImportKeepsItsMemoryWhileItProgresses(t *testing.T) {
+	f, now := startFixture(t), time.Now()
+	bodyBytes := f.leader.getCapacity(gate.BulkBytes) / 9 * 2
+	older, newer := f.startSlowImport("alpha", bodyBytes, now, 4*time.Second), f.startSlowImport("beta", bodyBytes, now, 3*time.Second)
+	sweepReceivers(now, newer, older)
+	if older.memory.reservedBytes != 2*bodyBytes || newer.memory.reservedBytes != bodyBytes/4 {
+		t.Fatalf("reserved bytes = %d and %d, expected %d and %d", older.memory.reservedBytes, newer.memory.reservedBytes, 2*bodyBytes, bodyBytes/4)
+	}
+	newer.memory.release()
+	newer = f.startSlowImport("beta", bodyBytes, now.Add(evictionDelay), 3*time.Second)
+	sweepReceivers(now.Add(evictionDelay), older, newer)
+	if older.memory.reservedBytes != bodyBytes/4 || newer.memory.reservedBytes != 2*bodyBytes {
+		t.Errorf("reserved bytes after a stall = %d and %d, expected %d and %d",
+			older.memory.reservedBytes, newer.memory.reservedBytes, bodyBytes/4, 2*bodyBytes)
+	}
+}
+
+func TestImportAboveHalfOfThePoolIsExemptOnceAfterItsEviction(t *testing.T) {
+	f, now := startFixture(t), time.Now()
+	capacity := f.leader.getCapacity(gate.BulkBytes)
+	bodyBytes := capacity / 3
+	if failure := f.getLeaderAccount("beta").TryAcquire(gate.BulkBytes, capacity/4); failure != nil {
+		t.Fatal(failure)
+	}
+	for attemptIndex, expected := range []int{bodyBytes / 4, 2 * bodyBytes, bodyBytes / 4} {
+		receiver := f.startSlowImport("alpha", bodyBytes, now, 3*time.Second)
+		sweepReceivers(now, receiver)
+		sweepReceivers(now, receiver)
+		if actual := receiver.memory.reservedBytes; actual != expected {
+			t.Errorf("attempt %d has %d reserved bytes, expected %d", attemptIndex, actual, expected)
+		}
+		receiver.memory.release()
+		_ = receiver.finish(newThrottled("the pool is full"))
+	}
+}
+
+func TestEvictedImportThatProgressesEndsWithoutAnInterruption(t *testing.T) {
+	f, now := startFixture(t), time.Now()
+	capacity, interruptionCount := f.leader.getCapacity(gate.BulkBytes), 0
+	receiver := f.startSlowImport("alpha", capacity/3, now, 2*evictionDelay)
+	receiver.bufferedBytes, receiver.interrupt = capacity/3, func(*fairlogv1.Failure) { interruptionCount++ }
+	receiver.memory.shrinkTo(receiver.bufferedBytes)
+	if failure := f.getLeaderAccount("beta").TryAcquire(gate.BulkBytes, capacity/2); failure != nil {
+		t.Fatal(failure)
+	}
+	sweepReceivers(now, receiver)
+	if failure := receiver.reserveBuffer(receiver.bufferedBytes); failure.GetReason() != fairlogv1.Reason_THROTTLED || interruptionCount != 0 {
+		t.Errorf("the next piece has failure %v after %d interruptions, expected THROTTLED after 0", failure, interruptionCount)
+	}
+	if sweepReceivers(now.Add(tokenCheckInterval), receiver); interruptionCount != 1 {
+		t.Errorf("interruption count after the next sweep = %d, expected 1", interruptionCount)
+	}
+}
+
 func TestOversizedAppendWithoutAReservationFailsAlone(t *testing.T) {
 	f := startFixture(t)
 	f.leader.gate.GetAccount(0).TryAcquire(gate.MessageBytes, f.leader.getCapacity(gate.MessageBytes))

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
 )
 
@@ -21,6 +24,7 @@ const maxReceiveTime = 10 * time.Minute
 //
 // An append reserves all of its memory first, so that concurrent ones cannot each hold a part and wait for the rest.
 // If the pool is scarce, a slow one keeps only what has arrived, and is refused when it cannot grow.
+// Some bulk appends are exempt from that: see selectExemptReceivers.
 type requestReceiver struct {
 	caller    *caller
 	interrupt func(*fairlogv1.Failure) // Ends a blocked read.
@@ -29,7 +33,11 @@ type requestReceiver struct {
 	mutex        sync.Mutex
 	isFinished   bool
 	progressTime time.Time          // When the last piece was complete.
-	failure      *fairlogv1.Failure // Why it was interrupted.
+	failure      *fairlogv1.Failure // Why it must end.
+
+	isInterrupted  bool
+	isExempt       bool          // It does not yield its memory.
+	yieldedAccount *gate.Account // Nil unless it has yielded bulk memory.
 
 	// Of a running receiveBytes.
 	memory                   *requestMemory
@@ -54,8 +62,9 @@ func (r *requestReceiver) finish(failure *fairlogv1.Failure) *fairlogv1.Failure 
 	r.caller.receiver.Store(nil)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isFinished = true; r.failure != nil {
-		return r.failure
+	r.isFinished, failure = true, cmp.Or(r.failure, failure)
+	if r.yieldedAccount != nil && failure.GetReason() == fairlogv1.Reason_THROTTLED {
+		r.yieldedAccount.HasEvictedUpload.Store(true)
 	}
 	return failure
 }
@@ -65,17 +74,22 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case r.isFinished || r.failure != nil:
+	case r.isFinished || r.isInterrupted:
 		return
+	case r.failure != nil:
 	case tokenFailure != nil:
 		r.failure = tokenFailure
 	case now.Sub(r.progressTime) >= receiveTimeout || now.Sub(r.startTime) >= maxReceiveTime:
 		r.failure = fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the request has not arrived after %v: expected %d bytes in each %v, and all in %v",
 			now.Sub(r.startTime).Round(time.Second), pieceBytes, receiveTimeout, maxReceiveTime)
-	case r.memory != nil:
+	case r.memory != nil && !r.isExempt:
 		r.failure = r.yieldMemory(now.Sub(r.bodyStartTime))
+		// reserveBuffer ends it at its next piece. An interruption would reset an HTTP client before it reads the refusal.
+		if now.Sub(r.progressTime) < tokenCheckInterval {
+			return
+		}
 	}
-	if r.failure != nil {
+	if r.isInterrupted = r.failure != nil; r.isInterrupted {
 		r.interrupt(r.failure)
 	}
 }
@@ -83,16 +97,56 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 // yieldMemory takes scarce memory from a slow request. It returns a refusal if the request must give up all of it.
 func (r *requestReceiver) yieldMemory(age time.Duration) *fairlogv1.Failure {
 	holder := r.memory.account.GetHolder(r.memory.resource)
-	remainingTime := age.Seconds() * float64(r.bodyBytes-r.bufferedBytes) / float64(max(r.bufferedBytes, 1))
-	isSlow := age > maxRemainingReceiveTime || age > tokenCheckInterval/2 && remainingTime > maxRemainingReceiveTime.Seconds()
+	isSlow := age > maxRemainingReceiveTime || age > tokenCheckInterval/2 && r.estimateRemainingSeconds(age) > maxRemainingReceiveTime.Seconds()
 	if !isSlow || !holder.Pool.IsScarce() {
 		return nil
 	}
-	r.memory.shrinkTo(r.bufferedBytes)
+	if r.memory.shrinkTo(r.bufferedBytes); r.memory.resource == gate.BulkBytes {
+		r.yieldedAccount = r.memory.account
+	}
 	if age > evictionDelay && holder.Pool.IsScarce() && holder.GetUsed() > holder.GetLimit() {
 		return newThrottled("the request has been arriving for %v, and other tenants need its memory", age.Round(time.Second))
 	}
 	return nil
+}
+
+func (r *requestReceiver) estimateRemainingSeconds(age time.Duration) float64 {
+	return age.Seconds() * float64(r.bodyBytes-r.bufferedBytes) / float64(max(r.bufferedBytes, 1))
+}
+
+// selectExemptReceivers lets the oldest bulk appends that make progress keep their reservations, in half of the pool.
+// If all yielded, each would admit another slow one that takes the memory which it needs later, and none would complete.
+func selectExemptReceivers(receivers []*requestReceiver, now time.Time) {
+	startTimes := make(map[*requestReceiver]time.Time, len(receivers))
+	for _, r := range receivers {
+		r.mutex.Lock()
+		startTimes[r] = r.bodyStartTime
+		r.mutex.Unlock()
+	}
+	slices.SortFunc(receivers, func(a, b *requestReceiver) int { return startTimes[a].Compare(startTimes[b]) })
+	exemptBytes := 0
+	for _, r := range receivers {
+		exemptBytes += r.updateExemption(now, exemptBytes)
+	}
+}
+
+// updateExemption returns the bytes that r adds to exemptBytes, those of the older requests.
+func (r *requestReceiver) updateExemption(now time.Time, exemptBytes int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch memory := r.memory; {
+	case memory == nil || memory.resource != gate.BulkBytes || memory.reservedBytes < memory.sizeBytes,
+		now.Sub(r.progressTime) >= evictionDelay, r.estimateRemainingSeconds(now.Sub(r.bodyStartTime)) > receiveTimeout.Seconds():
+		r.isExempt = false
+	case exemptBytes+memory.sizeBytes <= memory.account.GetHolder(gate.BulkBytes).Pool.GetCapacity()/2:
+		r.isExempt = true
+	default: // One that needs more than half delays other tenants, so it is exempt only once for each eviction.
+		r.isExempt = exemptBytes == 0 && (r.isExempt || memory.account.HasEvictedUpload.Swap(false))
+	}
+	if !r.isExempt {
+		return 0
+	}
+	return r.memory.sizeBytes
 }
 
 // receiveBytes reads source up to maxBytes or io.EOF. Unless it fails, memory then has its full size. memory may be nil.
@@ -142,8 +196,8 @@ func (r *requestReceiver) stopYielding() {
 func (r *requestReceiver) reserveBuffer(bufferedBytes int) *fairlogv1.Failure {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.bufferedBytes, r.progressTime = bufferedBytes, time.Now(); r.memory == nil {
-		return nil
+	if r.bufferedBytes, r.progressTime = bufferedBytes, time.Now(); r.memory == nil || r.failure != nil {
+		return r.failure
 	}
 	return r.memory.growTo(bufferedBytes)
 }

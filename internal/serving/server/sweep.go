@@ -33,7 +33,9 @@ func (s *Server) sweepConnections(now time.Time) {
 	defer s.sweepMutex.Unlock()
 	clusterTime := s.options.GetClusterTime()
 	isValid := func(claims *auth.Claims) bool { return s.checkClaims(claims, clusterTime) == nil }
-	for _, swept := range s.connections.listConnections() {
+	connections := s.connections.listConnections()
+	selectExemptReceivers(listReceivers(connections), now)
+	for _, swept := range connections {
 		for _, c := range swept.listCalls() {
 			s.sweepCall(c, now)
 		}
@@ -42,6 +44,17 @@ func (s *Server) sweepConnections(now time.Time) {
 			_ = swept.Close()
 		}
 	}
+}
+
+func listReceivers(connections []*connection) (receivers []*requestReceiver) {
+	for _, source := range connections {
+		for _, c := range source.listCalls() {
+			if receiver := c.receiver.Load(); receiver != nil {
+				receivers = append(receivers, receiver)
+			}
+		}
+	}
+	return receivers
 }
 
 func (s *Server) sweepCall(c *caller, now time.Time) {
