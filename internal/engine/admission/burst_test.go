@@ -3,13 +3,15 @@ package admission_test
 import (
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestBurstOf60MillisecondsOfAShareStaysFast(t *testing.T) {
 	type scenario struct {
 		reservedRate     uint64
 		flood            load
-		isExpectedToFail bool // See journal/bug-bursts-within-a-share-wait.md.
+		isExpectedToFail bool
 	}
 	cases := map[string]scenario{}
 	for shareName, reservedRate := range map[string]uint64{"small share": 200e3, "medium share": 2e6, "large share": 16e6} {
@@ -27,8 +29,8 @@ func TestBurstOf60MillisecondsOfAShareStaysFast(t *testing.T) {
 		c.addPopulation(s.flood)
 		c.runFor(4 * time.Second)
 		payments.expectLatency(t, maxP99)
-		if actual := payer.getWorstP99(); s.isExpectedToFail && actual >= maxP99 && !t.Failed() {
-			t.Skipf("expected failure: the bursts' worst p99 of a second = %v, expected under %v", actual, maxP99)
+		if actual := payer.getWorstP99(); s.isExpectedToFail {
+			knownissue.AllowFailure(t, "bursts-within-a-share-wait", actual >= maxP99, "the bursts' worst p99 of a second = %v, expected under %v", actual, maxP99)
 		}
 		payer.expectLatency(t, maxP99)
 	})

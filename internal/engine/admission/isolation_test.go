@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // maxP99 leaves 3 ms of the latency target to the client and its network, which the model omits.
@@ -339,15 +340,16 @@ func TestFloodsAndImportsGiveWayOnASharedDeviceThatTurnsSlow(t *testing.T) {
 
 // The mean delay hides these stalls, and the probes do not meet them.
 func TestFloodsGiveWayOnADiskThatStallsUnderLoad(t *testing.T) {
-	const expectedFailureSeed = 19 // See journal/bug-admission-model-fails-at-other-seeds.md.
+	const expectedFailureSeed = 19
 	runSeeds(t, []uint64{10, expectedFailureSeed}, func(t *testing.T, seed uint64) {
 		machine := hardware{flushLatency: 2 * time.Millisecond, bandwidth: 125e6, stallRate: 100e6}
 		c, payments := startSeededPayments(seed, machine)
 		floods := c.addPopulation(largeFloodLoad)
 		c.runFor(3 * time.Second)
 		c.runFor(8 * time.Second)
-		if actual := payments.getFractionAbove(latencyTarget); actual > 0.02 && seed == expectedFailureSeed {
-			t.Skipf("expected failure: %.1f%% of the payments took over %v, expected at most 2%%", 100*actual, latencyTarget)
+		if actual := payments.getFractionAbove(latencyTarget); seed == expectedFailureSeed {
+			knownissue.ExpectFailure(t, "admission-model-fails-at-other-seeds", actual > 0.02,
+				"%.1f%% of the payments took over %v, expected at most 2%%", 100*actual, latencyTarget)
 		} else if actual > 0.02 {
 			t.Errorf("%.1f%% of the payments took over %v, expected at most 2%%", 100*actual, latencyTarget)
 		}

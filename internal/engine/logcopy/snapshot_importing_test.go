@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-// This test is expected to fail: see journal/bug-move-prevents-follower-catch-up.md.
 func TestRepeatedSnapshotFetchesNoKeysOfAnUnchangedImportingLog(t *testing.T) {
 	f := newFixture(t, 1, 400)
 	f.source.state.Logs[1].Phase = groupstate.Importing
@@ -16,7 +16,6 @@ func TestRepeatedSnapshotFetchesNoKeysOfAnUnchangedImportingLog(t *testing.T) {
 			t.Fatal("the snapshot was not installed")
 		}
 	}
-	if f.receiver.fetchedBytes < 400 {
-		t.Errorf("the second snapshot fetched %d bytes, so this test is no longer expected to fail", f.receiver.fetchedBytes)
-	}
+	knownissue.ExpectFailure(t, "move-prevents-follower-catch-up", f.receiver.fetchedBytes >= 400,
+		"the second snapshot fetched %d bytes, expected less than 400", f.receiver.fetchedBytes)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // recordingEngine keeps the appends of each round.
@@ -299,14 +300,11 @@ func TestAppendWithItsOwnCallWaitsForAKeyCheck(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: see journal/bug-throttled-retry-without-key-check.md.
 func TestStreamAppendOfAThrottledTenantAlwaysGetsAKeyCheck(t *testing.T) {
 	g, _, _ := newTestGate()
 	account, now := g.GetAccount(1), ReadClock()
 	(&Append{account: account}).startThrottle(newThrottled(time.Hour, "over its share"), now)
 	submitAppends(g, 1, 10000, now)
-	if failure := account.AdmitAppend(new(Append), 1000, now); failure != nil {
-		t.Skipf("expected failure: the append was refused without a key check: %v", failure)
-	}
-	t.Error("the append got a key check, so this test is no longer expected to fail")
+	failure := account.AdmitAppend(new(Append), 1000, now)
+	knownissue.ExpectFailure(t, "throttled-retry-without-key-check", failure != nil, "refusal before the key check = %v, expected none", failure)
 }

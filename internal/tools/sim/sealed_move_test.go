@@ -9,6 +9,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 const targetSyncDelay = 50 * time.Millisecond
@@ -110,7 +111,6 @@ func TestFollowerReplaysInsteadOfCopyingTheKeysOfARunningMove(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: see journal/bug-metadata-outage-strands-sealed-tenant.md.
 func TestTenantWritesWithoutAMetadataQuorumInItsLastRound(t *testing.T) {
 	sizes := makeScriptSettings()
 	sizes.nodeCount, sizes.groupCount = 9, 3
@@ -122,11 +122,10 @@ func TestTenantWritesWithoutAMetadataQuorumInItsLastRound(t *testing.T) {
 			m.disk.isSyncStalled = true
 		}
 		s.advance(5 * time.Second)
-		for _, groupID := range []uint32{2, 3} {
-			result := s.submitTo(s.findLeader(groupID), s.newPayment())
-			s.waitFor("an answer", func() bool { return result.isDone })
-			s.assertTrue(result.failure != nil, "group %d stored the append, so this test is no longer expected to fail", groupID)
-			s.assertTrue(groupID == 2 || result.failure.Reason == fairlogv1.Reason_TENANT_MOVING, "failure = %v, expected TENANT_MOVING", result.failure)
-		}
+		target, source := s.submitTo(s.findLeader(2), s.newPayment()), s.submitTo(s.findLeader(3), s.newPayment())
+		s.waitFor("the target's answer", func() bool { return target.isDone })
+		source.expectReason(fairlogv1.Reason_TENANT_MOVING, fairlogv1.Reason_REASON_UNSPECIFIED)
+		knownissue.ExpectFailure(t, "metadata-outage-strands-sealed-tenant", source.failure != nil && target.failure != nil,
+			"failures of the source and the target = %v and %v, expected one of them to store the append", source.failure, target.failure)
 	})
 }

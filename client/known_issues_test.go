@@ -1,0 +1,72 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+// As on a node, the page that the first client does not receive holds the memory that the read needs.
+func TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), newContext(t)
+	for index := range 3 * mockPageRecords {
+		cluster.storeRecord("a", fmt.Sprint(index), nil)
+	}
+	cluster.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
+		if _, isRead := request.(*fairlogv1.ReadRequest); !isRead {
+			return nil
+		}
+		return cluster.awaitState(ctx, func() bool { return cluster.eventCounts["open tails of node 1"] == 0 })
+	})
+	tailer, reader := cluster.newClient(client.Config{}), cluster.newClient(client.Config{})
+	var readErr error
+	err := tailer.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"a": 0}}, func(client.TailBatch) error {
+		readContext, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		_, readErr = reader.Read(readContext, client.ReadRequest{Tenant: "a"})
+		return errTailDone
+	})
+	requireEqual(t, "error of Tail", err, errTailDone)
+	knownissue.ExpectFailure(t, "read-in-tail-handler", readErr != nil, "error of Read = %v, expected none", readErr)
+}
+
+// The mock stores every later attempt, as a node does once limit_rate is lifted.
+func TestLongRetryHintDoesNotOutlastTheLimit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.injectFaults(refuseWith(fairlogv1.Reason_THROTTLED, time.Hour))
+	c := cluster.newClient(client.Config{Retry: oneAttempt})
+	_, err := c.Append(newContext(t), newRequest("a", "first"))
+	requireEqual(t, "reason", client.GetFailure(err).GetReason(), fairlogv1.Reason_THROTTLED)
+	_, err = cluster.newClient(client.Config{}).Append(newContext(t), newRequest("a", "other client"))
+	requireNoError(t, err)
+	time.Sleep(time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = c.Append(ctx, newRequest("a", "second"))
+	knownissue.ExpectFailure(t, "lifted-limit-still-throttles", err != nil, "error of a later append = %v, expected none", err)
+}
+
+func TestUploadSucceedsAtARoundTripAboveOneSecond(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for many round trips of over a second")
+	}
+	t.Parallel()
+	cluster := startCluster(t)
+	leader, listener := cluster.nodes[1], listenLocally(t, "127.0.0.1:0")
+	leader.address = listener.Addr().String()
+	leader.startServer(slowListener{Listener: listener, ctx: t.Context(), latency: 1200 * time.Millisecond})
+	request := client.AppendRequest{Tenant: "a", Records: [][]byte{make([]byte, 2*fairlogv1.MaxChunkBytes)}}
+	_, err := cluster.newClient(client.Config{SilenceTimeout: 20 * time.Second}).Append(newContext(t), request)
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err = cluster.newClient(client.Config{}).Append(ctx, request)
+	knownissue.AllowFailure(t, "slow-round-trip-fails-calls", err != nil, "error with the default SilenceTimeout = %v, expected none", err)
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+	"github.com/hollowmere/fairlog/internal/tools/mocknode"
+)
+
+// readOutput runs commandLine, and returns its stdout and stderr, whatever its exit code.
+func (r *commandRunner) readOutput(commandLine, input string) string {
+	process := r.newProcess(commandLine)
+	process.Stdin = strings.NewReader(input)
+	output, _ := process.CombinedOutput()
+	return string(output)
+}
+
+func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
+	node, runner := startMockCluster(t, mocknode.Options{})
+	output, records := runner.readOutput("append payments", "payment 10\npayme"), node.GetRecords()
+	if len(records) == 0 {
+		t.Fatalf("the log is empty, expected the complete line: %s", output)
+	}
+	knownissue.ExpectFailure(t, "interrupt-stores-partial-line", slices.Contains(records, "payme"), "records = %q, expected only the complete line", records)
+}
+
+func TestFirstLogEpochOfADeletedTenantDoesNotMatchItsSuccessor(t *testing.T) {
+	const commandLine = "read payments --offset 1 --log-epoch 1"
+	runner := newClusterRunner(t, startLocalCluster(t))
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "a\nb\n", 0, "")
+	runner.checkStdout(commandLine, "b\n")
+	runner.checkCommand("tenant delete payments --yes", "", 0, "")
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "c\nd\n", 0, "")
+	output := runner.readOutput(commandLine, "")
+	knownissue.ExpectFailure(t, "log-epoch-matches-recreated-tenant", output == "d\n", "the same read in the successor = %q, expected a refusal", output)
+}
+
+func TestRestoreKeepsARevocationWithinTheArchiveLag(t *testing.T) {
+	c, address := startSourceWithOneRecord(t)
+	token, err := c.sdk.Cluster().CreateToken(c.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})
+	c.requireNoError(err)
+	commandLine := "read payments --token " + token.Token
+	c.checkStdout(commandLine, "first\n")
+	bucket := t.TempDir() + "/bucket"
+	c.requireNoError(os.Rename(strings.TrimPrefix(address, "file://"), bucket)) // An outage of the bucket.
+	_, err = c.sdk.Cluster().RevokeToken(c.newContext(), &fairlogv1.RevokeTokenRequest{TokenId: token.TokenId})
+	c.requireNoError(err)
+	c.applyToNodes(c.Reinitialize, 1) // A new cluster with the same key.
+	c.requireNoError(os.MkdirAll(strings.TrimPrefix(address, "file://"), 0o700))
+	c.applyToNodes(c.Restart, 1)
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "")
+	output := c.readOutput(commandLine, "")
+	knownissue.ExpectFailure(t, "revoked-token-valid-after-restore", output == "first\n", "a read with the revoked token = %q, expected a refusal", output)
+}
