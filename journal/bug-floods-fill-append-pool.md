@@ -14,3 +14,9 @@ Counting the new append against the 250 ms did not help. Now a tenant that the e
 **Tests.** `TestFirstAppendsOfFloodsLeaveMemoryForATenantWithinItsShare`, `TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare`, `TestWindowFitsWhatAScarcePoolAdmits`, `TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare`.
 
 **Cost.** Beside a scarce pool, a client more than about 100 ms away gets less than its share. A new leader's gate knows the share only from the tenant's first results.
+
+**Still open.** Floods that the engine has not reported within the last second can fill the pool with their first appends (`TestNewFloodsLeaveMemoryForATenantWithinItsShare`, expected to fail).
+On real processes the fix passed two runs at 1 GiB, and one at 256 MiB refused a single payment; the payers kept their shares and rates. Two attempts failed and were removed:
+
+- Shrinking every burst with what is free of the last eighth passed twice at 256 MiB, but refused three payments in its one run at 1 GiB.
+- Also holding large first appends to the burst in the last sixteenth refused payments in two of four runs at 1 GiB. The shrinking cuts the payers' bursts too. Those refusals were not traced.
