@@ -171,7 +171,10 @@ func (t *TCP) chooseSeeds(seeds []string) []string {
 			isPeerMissing = isPeerMissing || p.dialError != nil
 			continue
 		}
-		connectedAddresses[p.process.advertisedAddress], connectedAddresses[p.process.seedAddress] = true, true
+		for _, address := range p.process.seedAddresses {
+			connectedAddresses[address] = true
+		}
+		connectedAddresses[p.process.advertisedAddress] = true
 		connectedAddresses[p.address] = connectedAddresses[p.address] || p.process.verifiedAddress != ""
 	}
 	if !isPeerMissing {

@@ -36,7 +36,7 @@ type peerProcess struct {
 	id                uint64
 	connections       []*connection
 	advertisedAddress string
-	seedAddress       string // The last seed at which a dial has reached the process.
+	seedAddresses     []string // The seeds at which a dial has reached the process.
 	// verifiedAddress is the IP address and port at which a dial of the node's address reached the process.
 	verifiedAddress string
 	verifiedAt      time.Time // The start of that dial.
@@ -180,8 +180,8 @@ func (t *TCP) startConnection(c *connection, remote hello, target *dialTarget) e
 	if p.isAddressOf(target) {
 		p.process.verifiedAddress, p.process.verifiedAt, p.dialError = c.socket.RemoteAddr().String(), target.startTime, nil
 	}
-	if target != nil && target.nodeID == 0 {
-		p.process.seedAddress = target.address
+	if target != nil && target.nodeID == 0 && !slices.Contains(p.process.seedAddresses, target.address) {
+		p.process.seedAddresses = append(p.process.seedAddresses, target.address)
 	}
 	p.process.advertisedAddress = resolveAdvertisedAddress(remote.address, c.socket.RemoteAddr())
 	p.process.connections, t.connections[c] = append(p.process.connections, c), struct{}{}

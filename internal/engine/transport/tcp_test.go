@@ -211,6 +211,25 @@ func TestSeedsAreDialedWhileAPeerDoesNotAnswerAtItsAddress(t *testing.T) {
 	}
 }
 
+func TestSeedsOfOneConnectedPeerAreNotDialedAgain(t *testing.T) {
+	running := startNode(t, 2)
+	firstAlias, _ := startProxy(t, running.address)
+	secondAlias, _ := startProxy(t, running.address)
+	node := startNode(t, 1)
+	closed := listenOnLoopback(t, "127.0.0.1:0")
+	_ = closed.Close()
+	node.SetAddress(3, closed.Addr().String())
+	node.sendText(3, Control, "status")
+	seeds := []string{firstAlias, secondAlias, closed.Addr().String()}
+	node.dialSeed(firstAlias)
+	node.dialSeed(secondAlias)
+	var chosen []string
+	node.waitUntil(t, "a failed dial of node 3", func() bool { chosen = node.chooseSeeds(seeds); return chosen != nil })
+	if !slices.Equal(chosen, seeds[2:]) {
+		t.Fatalf("chooseSeeds(%q) = %q, expected only the last", seeds, chosen)
+	}
+}
+
 func TestHandshakeFailureNamesItsCause(t *testing.T) {
 	withTLS := newTLSModifier(t)
 	withOwnVerification := func(o *Options) {
