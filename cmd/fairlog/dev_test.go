@@ -98,3 +98,28 @@ func TestDevRestartsItsClusterWithoutARemovedNode(t *testing.T) {
 	}
 	runner.checkCommand("tenant create payments", "", 0, "")
 }
+
+func TestLocalClusterRestartsDuringARefill(t *testing.T) {
+	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	runner := newCommandRunner(t)
+	ctx, options := runner.newContext(), localcluster.Options{Directory: t.TempDir(), GroupCount: 1}
+	cluster, err := localcluster.Start(ctx, options)
+	runner.requireNoError(err)
+	defer func() { _ = cluster.Stop() }()
+	clusterFlag := " --cluster-file " + options.Directory
+	runner.checkCommand("tenant create payments"+clusterFlag, "", 0, "")
+	runner.checkCommand("append payments"+clusterFlag, "first record\n", 0, "")
+	// The replacement stays a learner, so the removed node stays a voter.
+	addedID, err := cluster.AddNode(ctx, "c")
+	runner.requireNoError(err)
+	runner.requireNoError(cluster.WaitUntilReady(ctx))
+	runner.requireNoError(cluster.Kill(3))
+	runner.requireNoError(cluster.Kill(addedID))
+	runner.checkCommand("node remove 3"+clusterFlag, "", 0, "")
+	runner.requireNoError(cluster.Stop())
+
+	restarted, err := localcluster.Start(ctx, options)
+	runner.requireNoError(err)
+	defer func() { _ = restarted.Stop() }()
+	runner.checkCommand("read payments"+clusterFlag, "", 0, "first record")
+}

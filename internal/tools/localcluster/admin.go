@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
+
+// lostVoterText is in the problem of a replica that has all answers, and waits only because another voter's disk is lost.
+const lostVoterText = "is lost, so no answer covers"
 
 const (
 	pollInterval  = 50 * time.Millisecond
@@ -125,6 +129,7 @@ func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
 	}
 	if err := c.waitForStatus(ctx, func(status *fairlogv1.GetStatusResponse, nodeIDs []uint32) error {
 		members = status.GetNodes()
+		c.confirmDisksBesideLostVoters(ctx, members)
 		return CheckReady(status, slices.DeleteFunc(nodeIDs, isRemoved))
 	}); err != nil {
 		return err
@@ -139,6 +144,17 @@ func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
 	defer c.mutex.Unlock()
 	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool { return isRemoved(n.description.ID) })
 	return nil
+}
+
+// confirmDisksBesideLostVoters resumes the groups that were replacing a lost disk when Stop deleted the continuity marks.
+// No answer can clear their voters, and no operator can reach them before the start ends. The caller repeats the call.
+func (c *Cluster) confirmDisksBesideLostVoters(ctx context.Context, members []*fairlogv1.NodeStatus) {
+	isBesideLostVoter := func(problem *fairlogv1.Problem) bool { return strings.Contains(problem.Message, lostVoterText) }
+	for _, member := range members {
+		if service, err := c.GetClusterService(member.Id); err == nil && slices.ContainsFunc(member.GetReport().GetProblems(), isBesideLostVoter) {
+			_, _ = service.ConfirmDisk(ctx, &fairlogv1.ConfirmDiskRequest{NodeId: member.Id})
+		}
+	}
 }
 
 // waitForStatus polls until check accepts the status and the IDs of the running nodes.
