@@ -211,3 +211,40 @@ func TestAcceptedDataLossStartsNewEpochsAndTenantIDs(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptedDataLossNamesTheWaitingMetadataGroup(t *testing.T) {
+	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	runner := newCommandRunner(t)
+	ctx := runner.newContext()
+	cluster, err := localcluster.Start(ctx, localcluster.Options{NodeCount: 6, GroupCount: 2})
+	runner.requireNoError(err)
+	defer func() { runner.requireNoError(cluster.Stop()) }()
+	var status *fairlogv1.GetStatusResponse
+	runner.waitUntil(ctx, "an election that every replica has applied", func() bool {
+		status, err = cluster.GetStatus(ctx)
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(node *fairlogv1.NodeStatus) bool {
+			return node.Report == nil || slices.ContainsFunc(node.Report.Replicas, func(replica *fairlogv1.ReplicaReport) bool { return replica.AppliedIndex < 2 })
+		})
+	})
+	var runningIDs []uint32
+	var nodeID uint32 // Has no replica of the metadata group.
+	for _, node := range status.Nodes {
+		if runner.requireNoError(cluster.Reboot(node.Id)); node.Zone == "c" {
+			continue
+		}
+		runningIDs = append(runningIDs, node.Id)
+		if !slices.ContainsFunc(node.Report.Replicas, func(replica *fairlogv1.ReplicaReport) bool { return replica.GroupId == 0 }) {
+			nodeID = node.Id
+		}
+	}
+	for _, runningID := range runningIDs {
+		runner.requireNoError(cluster.Restart(runningID))
+	}
+	runner.waitUntil(ctx, "a report of each running node", func() bool {
+		status, err := cluster.GetStatus(ctx)
+		return err == nil && len(slices.DeleteFunc(status.Nodes, func(node *fairlogv1.NodeStatus) bool { return node.Report == nil })) == len(runningIDs)
+	})
+	command := fmt.Sprintf("node confirm-disk %d --accept-data-loss --endpoints %s --token %s",
+		nodeID, cluster.GetEndpoints()[nodeID-1], cluster.GetAdminToken())
+	runner.checkCommand(command, "", exitFailure, "the metadata group has no leader")
+}

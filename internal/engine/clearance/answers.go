@@ -57,7 +57,7 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 			answer.Replicas = append(answer.Replicas, &peerpb.ReplicaState{
 				GroupId: groupID, ReplicaId: r.GetID(), Term: r.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
 				AppliedIndex: r.GetAppliedIndex(), Voters: r.ListVoters(), PendingVoters: r.ListPendingVoters(),
-				IsRolledBack: s.getVerdict(m).IsOld(),
+				IsRolledBack: s.countsAsOld(m),
 			})
 		}
 	}

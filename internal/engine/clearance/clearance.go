@@ -96,6 +96,9 @@ type member struct {
 	quorumSince time.Duration // Since when a majority has returned its marks; 0 before.
 	// reliesOnMark is set if the replica has started on the strength of an earlier boot's continuity mark.
 	reliesOnMark bool
+	// isDoubted is set if the operator has said that the disk may be old. That is no evidence, so the mark does not
+	// keep it, and a confirmation revokes it.
+	isDoubted bool
 }
 
 type stage int
@@ -212,7 +215,13 @@ func (s *Set) DissolveReplica(groupID uint32) {
 // IsRolledBack reports whether the replica of a group has lost writes, and has not caught up.
 func (s *Set) IsRolledBack(groupID uint32) bool {
 	m := s.findMember(groupID)
-	return m != nil && m.stage <= catchingUp && s.getVerdict(m).IsOld()
+	return m != nil && m.stage <= catchingUp && s.countsAsOld(m)
+}
+
+// countsAsOld reports whether there is evidence that m has lost writes, or the operator assumes it.
+func (s *Set) countsAsOld(m *member) bool {
+	verdict := s.getVerdict(m)
+	return verdict.IsOld() || verdict == continuity.Unknown && m.isDoubted
 }
 
 // ConfirmDisk records the operator's statement that this boot's disk is not an old copy, and fails if it is known to
@@ -232,9 +241,7 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 	for _, m := range s.members {
 		if kind, _ := s.describeWait(m); kind == KindUnconfirmed || kind == KindRolledBack {
 			groupIDs = append(groupIDs, m.groupID)
-			if acceptsDataLoss && !s.isVouchedFor(m) && s.getVerdict(m) == continuity.Unknown && !s.isUnfounded(m) {
-				s.setVerdict(m, continuity.Disputed)
-			}
+			m.isDoubted = acceptsDataLoss && !s.isVouchedFor(m) && !s.isUnfounded(m)
 		}
 	}
 	slices.Sort(groupIDs)

@@ -315,6 +315,21 @@ func TestConfirmedDiskNeedsAMajorityAndSkipsTheTermsOfALostHistory(t *testing.T)
 	}
 }
 
+func TestAcceptedDataLossPreventsALaterConfirmationOnlyWithARefutation(t *testing.T) {
+	for _, isRefuted := range []bool{false, true} {
+		f := newFixture(t, 1, 2, 3)
+		f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+		if f.set.ConfirmDisk(0, true); isRefuted {
+			f.testimonies[2] = witness.Testimony{DiskID: 1, LostMark: witness.Mark{BootID: 15}}
+		}
+		f.expectStarted(false)
+		if _, failure := f.set.ConfirmDisk(0, false); (failure != nil) != isRefuted || f.set.IsRolledBack(0) != isRefuted {
+			t.Fatalf("with isRefuted=%t, failure = %v and IsRolledBack = %t", isRefuted, failure, f.set.IsRolledBack(0))
+		}
+		f.expectStarted(!isRefuted)
+	}
+}
+
 func TestMajoritySufficesOnlyWhileAMemberRunsFormatVersion1(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.cluster.FormatVersion = metadata.FormatVersion1

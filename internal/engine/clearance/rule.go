@@ -167,7 +167,7 @@ func (s *Set) assessEarlierReplicas() {
 func (s *Set) hasAllAnswers(m *member) bool {
 	// An entry that only failed disks have committed is in no answer.
 	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
-	hasSoleVoterFailed := s.getVerdict(m).IsOld() && m.isSoleVoter()
+	hasSoleVoterFailed := s.countsAsOld(m) && m.isSoleVoter()
 	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && s.findLostVoterNode(m) == 0
 }
 

@@ -93,11 +93,7 @@ func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fair
 
 // waitForRecovery reports whether plan is finished. With mayWait it waits for most of the time that the call has left.
 func (s *Server) waitForRecovery(ctx context.Context, plan *recovery.Plan, mayWait bool) bool {
-	timeout := defaultRecoveryWaitTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = time.Until(deadline) / 10 * 9
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, getRecoveryWaitTimeout(ctx))
 	defer cancel()
 	for !plan.IsFinished(s.metadata) {
 		if !mayWait || ctx.Err() != nil {
@@ -106,6 +102,14 @@ func (s *Server) waitForRecovery(ctx context.Context, plan *recovery.Plan, mayWa
 		time.Sleep(recoveryPollInterval)
 	}
 	return true
+}
+
+// getRecoveryWaitTimeout leaves a call the time to answer before its client gives up.
+func getRecoveryWaitTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return time.Until(deadline) / 10 * 9
+	}
+	return defaultRecoveryWaitTimeout
 }
 
 func describeRecovery(plan *recovery.Plan, state *metadata.State, firstEpochID uint64) *fairlogv1.RecoverNodeResponse {

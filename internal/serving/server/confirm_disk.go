@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
@@ -56,35 +57,36 @@ func (s *Server) confirmOwnDisk(ctx context.Context, acceptsDataLoss bool) (*fai
 	if acceptsDataLoss {
 		response.Recoveries, failure = s.recoverRolledBackGroups(ctx)
 	}
+	if failure != nil && len(response.Recoveries) > 0 { // A refusal would claim that nothing has changed.
+		failure = fairlogv1.NewUnknown(fairlogv1.Reason_UNAVAILABLE, "some groups are rebuilt, but then: %s. Repeat the command", failure.Message)
+	}
 	return response, newStatusError(failure)
 }
 
 // recoverRolledBackGroups rebuilds the groups that have no quorum without this node's old disk, each on the node with
 // its newest log. If the disk voted instead, the new history would repeat the IDs, log epochs and versions of the lost one.
 func (s *Server) recoverRolledBackGroups(ctx context.Context) (recoveries []*fairlogv1.RecoverNodeResponse, _ *fairlogv1.Failure) {
-	for {
-		sourceNodeID, failure := s.findRecoverySource(ctx)
+	for retryDeadline := time.Now().Add(getRecoveryWaitTimeout(ctx)); ; time.Sleep(recoveryRetryInterval) {
+		sourceNodeID, failure := s.findRecoverySource(ctx, len(recoveries) > 0)
 		if sourceNodeID == 0 {
 			return recoveries, failure
 		}
 		response, err := clusterService{Server: s}.RecoverNode(ctx, &fairlogv1.RecoverNodeRequest{NodeId: sourceNodeID, AcceptDataLoss: true})
 		if failure = clientcore.GetFailure(err); failure != nil && failure.Reason != fairlogv1.Reason_UNAVAILABLE {
-			return nil, failure
+			return recoveries, failure
 		}
 		if len(response.GetGroups()) > 0 {
 			recoveries = append(recoveries, response)
-		}
-		select {
-		case <-time.After(recoveryRetryInterval):
-		case <-ctx.Done():
+		} else if time.Now().After(retryDeadline) {
 			return nil, fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the recovery on node %d has not ended (%s): repeat the command",
-				sourceNodeID, cmp.Or(failure.GetMessage(), ctx.Err().Error()))
+				sourceNodeID, cmp.Or(failure.GetMessage(), "it finds no group to rebuild"))
 		}
 	}
 }
 
 // findRecoverySource returns the node on which the next group of recoverRolledBackGroups is rebuilt, or 0.
-func (s *Server) findRecoverySource(ctx context.Context) (uint32, *fairlogv1.Failure) {
+// hasRecovered is set after the call's first recovery.
+func (s *Server) findRecoverySource(ctx context.Context, hasRecovered bool) (uint32, *fairlogv1.Failure) {
 	view, failure := s.collectView(ctx)
 	if failure != nil {
 		return 0, failure
@@ -100,5 +102,29 @@ func (s *Server) findRecoverySource(ctx context.Context) (uint32, *fairlogv1.Fai
 				lost.ID, describeQuorumLoss(lost, s.options.NodeID))
 		}
 	}
-	return lostGroups[0].GetSourceNodeID(), nil
+	if nodeIDs := view.listUnconfirmedMetadataNodes(); len(nodeIDs) > 0 && lostGroups[0].ID != metadata.GroupID && !hasRecovered {
+		return 0, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"the metadata group has no leader, and its replicas on nodes %v do not vote: clear those first, as 'fairlog status' says", nodeIDs)
+	}
+	sourceNodeID := lostGroups[0].GetSourceNodeID()
+	if report := view.reports[sourceNodeID]; report != nil && report.MaxFormatVersion < metadata.FormatVersion3 {
+		return 0, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"node %d has the newest log of group %d, but its release cannot replace an old disk: upgrade it first", sourceNodeID, lostGroups[0].ID)
+	}
+	return sourceNodeID, nil
+}
+
+// listUnconfirmedMetadataNodes returns the nodes whose replica of a leaderless metadata group waits under the restart rule.
+func (v *clusterView) listUnconfirmedMetadataNodes() (nodeIDs []uint32) {
+	if _, hasLeader := v.leaders[metadata.GroupID]; hasLeader {
+		return nil
+	}
+	for _, node := range v.nodes {
+		if slices.ContainsFunc(v.reports[node.Id].GetReplicas(), func(replica *fairlogv1.ReplicaReport) bool {
+			return replica.GroupId == metadata.GroupID && replica.Role == "unconfirmed"
+		}) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	return nodeIDs
 }
