@@ -86,8 +86,10 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 		if t := term.getTenant(record, logID); t.closed == nil {
 			t.isLargest = log.GetLocalBytes() >= largeLogBytes
 			t.cutFutureTimes(log)
-			t.expireKeys(log)
-			t.applyRetention(log)
+			if logID == record.LogId { // Until a move is complete, a change of the settings waits only for the source's group.
+				t.expireKeys(log)
+				t.applyRetention(log)
+			}
 		}
 	}
 }
