@@ -81,7 +81,7 @@ type ClusterServiceClient interface {
 	RestoreLog(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RestoreLogRequest, RestoreLogResponse], error)
 	// CheckDeletion counts the records that a trim or a retention limit would delete now. It changes nothing.
 	CheckDeletion(ctx context.Context, in *CheckDeletionRequest, opts ...grpc.CallOption) (*CheckDeletionResponse, error)
-	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 7 days.
+	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 8 days.
 	GetUsageHistory(ctx context.Context, in *GetUsageHistoryRequest, opts ...grpc.CallOption) (*GetUsageHistoryResponse, error)
 	// GetNodeUsage returns the part of that history that the receiving node has. Only nodes may call it.
 	GetNodeUsage(ctx context.Context, in *GetNodeUsageRequest, opts ...grpc.CallOption) (*GetNodeUsageResponse, error)
@@ -461,7 +461,7 @@ type ClusterServiceServer interface {
 	RestoreLog(grpc.BidiStreamingServer[RestoreLogRequest, RestoreLogResponse]) error
 	// CheckDeletion counts the records that a trim or a retention limit would delete now. It changes nothing.
 	CheckDeletion(context.Context, *CheckDeletionRequest) (*CheckDeletionResponse, error)
-	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 7 days.
+	// GetUsageHistory returns the usage of one tenant or of all, by minute, for at least the last 8 days.
 	GetUsageHistory(context.Context, *GetUsageHistoryRequest) (*GetUsageHistoryResponse, error)
 	// GetNodeUsage returns the part of that history that the receiving node has. Only nodes may call it.
 	GetNodeUsage(context.Context, *GetNodeUsageRequest) (*GetNodeUsageResponse, error)
