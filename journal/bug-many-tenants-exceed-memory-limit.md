@@ -1,4 +1,4 @@
-# Memory for active tenants is outside the memory limit (open)
+# Memory for active tenants is outside the memory limit (partly fixed)
 
 **Found by** a model that tested storage.
 
@@ -7,10 +7,13 @@
 **Cause.** No part of the memory plan covers state for each tenant. A heap profile of 320 MB had: usage counts 73 MB, the gate's accounts 36, usage history 32,
 key probes 26, admission 22, offset index sections 16, its logs 14 and snapshots 6, key sections 13, leader state 13, metadata 15.
 
-**Fix.** None. The two usage histograms are the only large part that could simply shrink, and without them the heap is still about 215 MB before garbage. Any
-such saving only moves the threshold. A bound needs a limit on tenants that follows from the smallest node's memory, or paging of this state. `docs/sizing.md`
-now has the real figure.
+**Fix.** Each node announces how many tenants its limit allows: one for each 8 KiB above 128 MiB. The metadata leader refuses a creation that could exceed that
+on a node, and counts the commands in flight. `Apply` is unchanged. The same case now stops at 16,000 tenants and peaks at 217 MiB.
+Shrinking the usage histograms was rejected: without them the heap is still about 215 MB, and any saving only moves the threshold.
 
-**Tests.** None.
+**Open.** The state has no part of its own in the plan, so full pools beside many tenants can still exceed the limit. A part for 100,000 tenants would take three
+quarters of 1 GiB. A restore, a move, a drain or a lower limit can put a node above its number. A node that the leader has not heard since its own start is not checked.
 
-**Cost.** None.
+**Tests.** `TestConcurrentCreationsStayWithinEachNodesTenantLimit`. `TestMoveStaysWithinTheTargetsTenantLimit` is marked as expected to fail.
+
+**Cost.** Below 910 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes.

@@ -14,13 +14,14 @@ type reservation struct{ weight, rate int64 }
 
 // demand is a sum over tenants.
 type demand struct {
+	tenantCount       int64
 	weight            int64
 	reservedRate      int64
 	reservationCounts map[reservation]int64
 }
 
 func getDemand(tenant *metadatapb.Tenant, sign int64) demand {
-	result := demand{weight: sign * int64(tenant.Weight), reservedRate: sign * int64(tenant.ReservedRate)}
+	result := demand{tenantCount: sign, weight: sign * int64(tenant.Weight), reservedRate: sign * int64(tenant.ReservedRate)}
 	if tenant.ReservedRate > 0 {
 		result.reservationCounts = map[reservation]int64{{int64(tenant.Weight), int64(tenant.ReservedRate)}: sign}
 	}
@@ -28,6 +29,7 @@ func getDemand(tenant *metadatapb.Tenant, sign int64) demand {
 }
 
 func (d *demand) addDemand(other demand) {
+	d.tenantCount += other.tenantCount
 	d.weight += other.weight
 	d.reservedRate += other.reservedRate
 	for key, tenantCount := range other.reservationCounts {
@@ -195,4 +197,17 @@ func (s *State) GetGuaranteedRate(tenant *metadatapb.Tenant) uint64 {
 		return min(rate, limitRate)
 	}
 	return rate
+}
+
+// CountTenantsByNode returns the number of tenants with a desired replica on each node that has a data group.
+func (s *State) CountTenantsByNode() map[uint32]int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	counts := map[uint32]int{}
+	for _, group := range s.shares {
+		for _, node := range group.nodes {
+			counts[node.nodeID] = int(node.tenantCount)
+		}
+	}
+	return counts
 }

@@ -26,6 +26,8 @@ type Leader interface {
 	CheckNodeAddress(nodeID uint32) *fairlogv1.Failure
 	// CheckNodeAddition refuses a second node while the first is configured as a one-node cluster.
 	CheckNodeAddition() *fairlogv1.Failure
+	// ReserveTenants refuses tenants that may not fit into a node's memory. Otherwise it counts them until release is called.
+	ReserveTenants(requests []*fairlogv1.CreateTenantRequest) (release func(), failure *fairlogv1.Failure)
 }
 
 // ServeVersion answers GET_METADATA_VERSION.
@@ -42,13 +44,15 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "malformed metadata command for group %d", request.GroupId))
 		return
 	}
-	failure := l.CheckCommitting()
+	failure, releaseTenants := l.CheckCommitting(), func() {}
 	if registration := command.GetRegisterDisk(); failure == nil && registration != nil {
 		failure = c.checkRegistration(l, registration.NodeId)
 	} else if failure == nil && command.GetAddNode() != nil {
 		failure = l.CheckNodeAddition()
 	} else if failure == nil && command.GetAddGroups() != nil {
 		failure = c.state.CheckGroupAddition()
+	} else if failure == nil && command.GetCreateTenants() != nil {
+		releaseTenants, failure = l.ReserveTenants(command.GetCreateTenants().Tenants)
 	} else if failure == nil && command.GetDeleteTenant() != nil {
 		failure = c.state.CheckCommandFields(command) // The proposer may run the first release.
 	}
@@ -58,6 +62,7 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 	}
 	l.ProposeEntry()
 	l.AddCommands(groupstate.Batch{}.ChangeMetadata(request.Data), func(failure *fairlogv1.Failure) {
+		releaseTenants()
 		if failure == nil {
 			failure = c.lastResult
 		}

@@ -32,6 +32,8 @@ type leadership struct {
 	nextVerificationAt      time.Duration
 	// sealedAt has, by log ID, when this leadership first saw the sealed source of each running move.
 	sealedAt map[uint64]time.Duration
+	// proposedTenantCounts has, by node ID, the most tenants that the unapplied commands add.
+	proposedTenantCounts map[uint32]int
 }
 
 func (g *group) startLeadership() {

@@ -55,6 +55,8 @@ type Config struct {
 	MarkLocation continuity.Location // Of Continuity.
 	// AssumeNoRollback lets a majority clear a disk that may be an old copy. See journal/restart-rule.md.
 	AssumeNoRollback bool
+	// MaxTenantCount, unless 0, is the result of memorylimit.Plan.GetMaxTenantCount.
+	MaxTenantCount int
 	// ReplicationBytes, unless 0, is memorylimit.Plan.ReplicationBytes.
 	ReplicationBytes int
 	// OnFatal receives the error that stopped the node. If it wraps vfs.ErrCorrupt, the data
@@ -132,6 +134,7 @@ func New(config Config) (*Node, error) {
 		Random: n.random, Logger: n.logger,
 	})
 	n.self = n.peers.GetSelf()
+	n.self.Status.MaxTenantCount = uint64(config.MaxTenantCount)
 	n.metadataCache = metasync.NewCache(n.id, n.loop, n.metadata, n.peers)
 	n.indexes = groupstate.Indexes{
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.metadataCache.ApplyCommand,

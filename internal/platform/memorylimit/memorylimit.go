@@ -19,6 +19,11 @@ const (
 	maxQueueScaleBytes  = 2 << 30
 	maxCacheScaleBytes  = 4 << 30
 	maxClientScaleBytes = 8 << 30
+
+	// tenantBytes is the state of a tenant that appends, on each of its replicas, and nonTenantBytes the least memory
+	// for all else. See journal/bug-many-tenants-exceed-memory-limit.md.
+	tenantBytes    = 8 << 10
+	nonTenantBytes = MinBytes / 2
 )
 
 // Plan has the most memory that each component may hold, in bytes. The parts add up to 13/16 of
@@ -58,6 +63,10 @@ func (p Plan) WithArchive() Plan {
 	p.RequestBytes -= p.ArchiveBytes
 	return p
 }
+
+// GetMaxTenantCount returns the number of tenants that may have a replica on the node. Their state has no part of
+// its own: it uses what the parts do not hold.
+func (p Plan) GetMaxTenantCount() int { return (p.TotalBytes - nonTenantBytes) / tenantBytes }
 
 // FindAvailableBytes returns the memory limit of the process's cgroup, or else the machine's memory.
 func FindAvailableBytes() (int, error) {

@@ -22,6 +22,7 @@ func (d *daemon) newEngine() (*node.Node, error) {
 		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
 		MarkLocation:     d.continuityFile.FindLocation(continuity.ReadMachineID(), d.store.GetMarkLocation()),
+		MaxTenantCount:   d.config.PlanMemory().GetMaxTenantCount(),
 		ReplicationBytes: d.config.PlanMemory().ReplicationBytes,
 	})
 	if err == nil {

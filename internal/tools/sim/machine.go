@@ -87,6 +87,7 @@ func (m *machine) startProcess() {
 		p.engine, err = node.New(node.Config{
 			Archive:          s.getArchiveOptions(),
 			AssumeNoRollback: s.settings.assumesNoRollback,
+			MaxTenantCount:   s.settings.maxTenantCount,
 			ReplicationBytes: s.settings.replicationBytes,
 			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			MarkLocation:     continuity.Location{IsMoved: m.isMoved},

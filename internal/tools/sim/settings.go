@@ -18,7 +18,7 @@ type settings struct {
 	storage                            storage.Options  // Only its sizes and intervals are set.
 	archive                            archiver.Options // Without the bucket. The zero value is no archive.
 	assumesNoRollback                  bool
-	replicationBytes                   int // See node.Config.
+	replicationBytes, maxTenantCount   int // See node.Config.
 
 	networkDelay  time.Duration // One way, between half and all of this.
 	linkBandwidth float64       // Bytes per second of each connection.

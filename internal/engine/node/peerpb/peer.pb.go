@@ -227,6 +227,8 @@ type Status struct {
 	ShareRates     []uint64 `protobuf:"varint,82,rep,packed,name=share_rates,json=shareRates,proto3" json:"share_rates,omitempty"`
 	// The highest format version that the sender supports. 0 means 1.
 	MaxFormatVersion uint32 `protobuf:"varint,22,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	// The number of tenants whose state fits into the sender's memory limit. 0 is no limit.
+	MaxTenantCount uint64 `protobuf:"varint,23,opt,name=max_tenant_count,json=maxTenantCount,proto3" json:"max_tenant_count,omitempty"`
 	// The sender's reading of the cluster's time; 0 until it has one. unix_nano is its wall clock.
 	ClusterUnixNano int64 `protobuf:"varint,60,opt,name=cluster_unix_nano,json=clusterUnixNano,proto3" json:"cluster_unix_nano,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -434,6 +436,13 @@ func (x *Status) GetShareRates() []uint64 {
 func (x *Status) GetMaxFormatVersion() uint32 {
 	if x != nil {
 		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *Status) GetMaxTenantCount() uint64 {
+	if x != nil {
+		return x.MaxTenantCount
 	}
 	return 0
 }
@@ -1290,7 +1299,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xb8\a\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xe2\a\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1320,7 +1329,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
 	"\vshare_rates\x18R \x03(\x04R\n" +
 	"shareRates\x12,\n" +
-	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12*\n" +
+	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12(\n" +
+	"\x10max_tenant_count\x18\x17 \x01(\x04R\x0emaxTenantCount\x12*\n" +
 	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13\"a\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +

@@ -67,6 +67,7 @@ func (m *Status) CloneVT() *Status {
 	r.BulkRate = m.BulkRate
 	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
+	r.MaxTenantCount = m.MaxTenantCount
 	r.ClusterUnixNano = m.ClusterUnixNano
 	if rhs := m.Mark; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -596,6 +597,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.MaxTenantCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTenantCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.MaxFormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
@@ -1567,6 +1575,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.MaxFormatVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
+	}
+	if m.MaxTenantCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxTenantCount))
 	}
 	if m.ClusterUnixNano != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterUnixNano))
@@ -2544,6 +2555,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTenantCount", wireType)
+			}
+			m.MaxTenantCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTenantCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5505,6 +5535,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTenantCount", wireType)
+			}
+			m.MaxTenantCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTenantCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
