@@ -13,6 +13,7 @@ A change of `retention_age`, `retention_bytes`, `key_retention` or `max_key_age`
 It waits even if it lowers a limit: the repetition of a change that timed out cannot tell whether the first attempt raised it.
 
 **Cost.** These changes need a quorum of the tenant's group. Without one they are committed, but end as `TIMEOUT` with an unknown outcome.
-The wait starts at format version 3.
+The wait first started at format version 3, so one old node anywhere disabled it, as a model that tested upgrades found
+(`TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2`). It is still skipped if the receiving node or the group's leader runs an earlier release.
 
 **Tests.** `TestHoldStopsATrimThatStartedBeforeIt`, `TestProtectingSettingIsNotConfirmedWhileATrimCanCommit`, `TestHoldIsNotConfirmedWhileTheLeaderLacksIt`.

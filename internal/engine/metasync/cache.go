@@ -229,7 +229,7 @@ func (c *Cache) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv
 			done(failure)
 		case command.GetDeleteTenant() != nil:
 			c.waitForDeletion(command.GetDeleteTenant().Name, deadline, done)
-		case affectsRetention(command.GetUpdateTenant()) && c.state.HasFormatVersion(metadata.FormatVersion3):
+		case affectsRetention(command.GetUpdateTenant()) && c.state.HasFormatVersion(metadata.FormatVersion2):
 			c.waitForSettings(command.GetUpdateTenant().Name, deadline, done)
 		default:
 			done(nil)

@@ -57,3 +57,13 @@ func TestHoldIsNotConfirmedWhileTheLeaderLacksIt(t *testing.T) {
 		s.trimAt(leader, 3).expectReason(fairlogv1.Reason_FAILED_PRECONDITION)
 	})
 }
+
+func TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.withholdMetadataFromLeader()
+		cluster := s.c.process.metadata.Snapshot()
+		cluster.FormatVersion = 2
+		s.c.process.metadata.Restore(cluster)
+		s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)}).expectReason(fairlogv1.Reason_TIMEOUT)
+	})
+}

@@ -45,7 +45,7 @@ const (
 	Request_PING Request_Method = 110
 	// Asks any node for its load, and for the tenants that could move if lists_tenants is set.
 	Request_GET_LOAD Request_Method = 111
-	// Asks the leader of group_id for an entry after which no leader acts on metadata older than version. Needs format version 3.
+	// Asks the leader of group_id for an entry after which no leader acts on metadata older than version. Earlier releases refuse it.
 	Request_COMMIT_METADATA Request_Method = 8
 )
 
