@@ -16,3 +16,8 @@
 | Records that are only in packs | A live log reads only segments. The packs are kept, and `restore --before-recovery` reads them |
 | A tenant whose whole move the survivor missed | The source's other replicas have dropped it, so without an archive it is the first case. It is reported from offset 0 |
 | The group commits on one disk | Refusing appends until a second voter exists strands a cluster whose other machines are dead, which is the usual reason for a recovery: nothing would serve until hardware arrives and a whole refill ends. `single_voter` is critical instead |
+
+## A regression of the fix
+
+A damaged last segment blocked the recovery even if the survivor needed nothing from it. The recovery now waits only for a segment that the survivor may have missed.
+Test: `TestRecoveryWaitsForADamagedSegmentOnlyIfTheSurvivorHasMissedIt`.

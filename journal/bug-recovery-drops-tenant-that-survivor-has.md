@@ -17,3 +17,6 @@ A follower's entry is on a majority unless its leader crashed before its own fsy
 **Cost.** A change whose outcome was unknown can take effect at the recovery.
 
 **Tests.** `TestRecoveryKeepsATenantFromTheUnappliedMetadataLog`, `TestRecoveryGivesAnUncommittedTenantNoIDOfTheLostHistory`, `TestRecoveryAppliesNoDeletionThatOnlyADeposedLeaderHas`.
+
+**A second path**, found by a model that reviewed the fix. Only the survivor's applied logs confirmed an ID, so a tenant whose log was on other nodes, or in an unapplied entry, got a new ID.
+Every node now reports `max_log_id`, which covers both. Test: `TestRecoveryKeepsTheIDOfATenantThatHasALog`.

@@ -12,3 +12,6 @@ A revocation that waits for every metadata replica could not be lost, but one de
 **Cost.** After a recovery of the metadata group, tenants' clients stay down for one more command, also in groups that kept their quorum. A token that was signed offline by a clock ahead of the recovery's is not covered.
 
 **Test.** `TestRecoverRevivesNoTokenWhoseRevocationItLoses`.
+
+**Mixed releases**, found by a model that reviewed the fix. A node of an earlier release ignores the suspension, so the metadata group is now recovered only once every running node supports format version 3.
+Test: `TestMetadataRecoveryRefusesAReleaseWithoutTokenSuspension`.

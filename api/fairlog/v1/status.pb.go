@@ -57,8 +57,10 @@ type NodeReport struct {
 	// The ID of the data directory that the node runs on. 0 in format version 1.
 	DiskId uint64 `protobuf:"varint,70,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The nodes that this one has just heard from.
-	RunningPeerIds []uint32      `protobuf:"varint,71,rep,packed,name=running_peer_ids,json=runningPeerIds,proto3" json:"running_peer_ids,omitempty"`
-	TenantCounts   *TenantCounts `protobuf:"bytes,32,opt,name=tenant_counts,json=tenantCounts,proto3" json:"tenant_counts,omitempty"`
+	RunningPeerIds []uint32 `protobuf:"varint,71,rep,packed,name=running_peer_ids,json=runningPeerIds,proto3" json:"running_peer_ids,omitempty"`
+	// The highest ID of the node's logs, with those that the unapplied entries of leaderless replicas create.
+	MaxLogId     uint64        `protobuf:"varint,72,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
+	TenantCounts *TenantCounts `protobuf:"bytes,32,opt,name=tenant_counts,json=tenantCounts,proto3" json:"tenant_counts,omitempty"`
 	// Arrival to commit of point appends.
 	InShareLatency   *LatencyHistogram `protobuf:"bytes,33,opt,name=in_share_latency,json=inShareLatency,proto3" json:"in_share_latency,omitempty"`
 	OverShareLatency *LatencyHistogram `protobuf:"bytes,34,opt,name=over_share_latency,json=overShareLatency,proto3" json:"over_share_latency,omitempty"`
@@ -260,6 +262,13 @@ func (x *NodeReport) GetRunningPeerIds() []uint32 {
 		return x.RunningPeerIds
 	}
 	return nil
+}
+
+func (x *NodeReport) GetMaxLogId() uint64 {
+	if x != nil {
+		return x.MaxLogId
+	}
+	return 0
 }
 
 func (x *NodeReport) GetTenantCounts() *TenantCounts {
@@ -2071,7 +2080,7 @@ var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\f\n" +
+	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -2098,7 +2107,9 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x05build\x18\x1e \x01(\tR\x05build\x12,\n" +
 	"\x12max_format_version\x18\x1f \x01(\rR\x10maxFormatVersion\x12\x17\n" +
 	"\adisk_id\x18F \x01(\x04R\x06diskId\x12(\n" +
-	"\x10running_peer_ids\x18G \x03(\rR\x0erunningPeerIds\x12=\n" +
+	"\x10running_peer_ids\x18G \x03(\rR\x0erunningPeerIds\x12\x1c\n" +
+	"\n" +
+	"max_log_id\x18H \x01(\x04R\bmaxLogId\x12=\n" +
 	"\rtenant_counts\x18  \x01(\v2\x18.fairlog.v1.TenantCountsR\ftenantCounts\x12F\n" +
 	"\x10in_share_latency\x18! \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x0einShareLatency\x12J\n" +
 	"\x12over_share_latency\x18\" \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x10overShareLatency\x12R\n" +

@@ -44,6 +44,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Build = m.Build
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.DiskId = m.DiskId
+	r.MaxLogId = m.MaxLogId
 	r.TenantCounts = m.TenantCounts.CloneVT()
 	r.InShareLatency = m.InShareLatency.CloneVT()
 	r.OverShareLatency = m.OverShareLatency.CloneVT()
@@ -701,6 +702,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
+	}
+	if m.MaxLogId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLogId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.RunningPeerIds) > 0 {
 		var pksize2 int
@@ -2673,6 +2681,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.MaxLogId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxLogId))
+	}
 	if len(m.Pools) > 0 {
 		for _, e := range m.Pools {
 			l = e.SizeVT()
@@ -4217,6 +4228,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningPeerIds", wireType)
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLogId", wireType)
+			}
+			m.MaxLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 90:
 			if wireType != 2 {
@@ -9254,6 +9284,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningPeerIds", wireType)
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLogId", wireType)
+			}
+			m.MaxLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 90:
 			if wireType != 2 {

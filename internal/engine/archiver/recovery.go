@@ -1,12 +1,14 @@
 package archiver
 
 import (
+	"errors"
+
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 )
 
 // FindChainedLog implements recovery.Archive.
-func (s *Service) FindChainedLog(tenantID uint64, done func(*groupstate.Log, error)) {
+func (s *Service) FindChainedLog(tenantID uint64, knownHead groupstate.SegmentID, done func(*groupstate.Log, error)) {
 	var chained *groupstate.Log
 	switch tenant, a := s.config.Metadata.GetTenant(tenantID), s.getArchive(); {
 	case tenant == nil:
@@ -15,7 +17,11 @@ func (s *Service) FindChainedLog(tenantID uint64, done func(*groupstate.Log, err
 		done(nil, errNoBucket)
 	default:
 		s.runJob(func() (err error) {
-			chained, err = a.FindChainedLog(tenant)
+			if chained, err = a.FindChainedLog(tenant); errors.Is(err, archive.ErrCorrupt) {
+				if isNewest, listErr := a.IsNewestSegment(tenantID, knownHead); isNewest || listErr != nil {
+					return listErr
+				}
+			}
 			return err
 		}, func(err error) { done(chained, err) })
 	}

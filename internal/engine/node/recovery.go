@@ -24,7 +24,7 @@ const (
 func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
 	state := n.metadata
 	if request.Groups[0].Id == metadata.GroupID {
-		state = n.SalvageMetadata()
+		state = n.SalvageMetadata(request.MaxLogId)
 	}
 	failure := state.CheckRecovery(request)
 	for _, lost := range request.LostNodes {
@@ -56,16 +56,26 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 }
 
 // SalvageMetadata implements nodeapi.Engine.
-func (n *Node) SalvageMetadata() *metadata.State {
-	var maxLogID uint64
-	for _, g := range n.groups {
-		maxLogID = slices.Max(append(g.state.ListLogIDs(), maxLogID))
-	}
+func (n *Node) SalvageMetadata(maxLogID uint64) *metadata.State {
 	var r *replica.Replica
 	if g := n.groupsByID[metadata.GroupID]; g != nil {
 		r = g.replica
 	}
 	return recovery.SalvageMetadata(n.metadata, r, maxLogID)
+}
+
+// findMaxLogID returns the highest ID of the group's logs. A replica without a leader cannot apply its last entries,
+// so the logs that they create count too.
+func (g *group) findMaxLogID() (maxLogID uint64) {
+	for logID := range g.state.Logs {
+		maxLogID = max(maxLogID, logID)
+	}
+	if g.getLeaderNodeID() == 0 {
+		g.replica.VisitEntriesAfter(replica.Position{}, func(_ uint64, entry replica.Entry) {
+			maxLogID = max(maxLogID, groupstate.FindMaxCreatedLogID(entry.Data))
+		})
+	}
+	return maxLogID
 }
 
 func (n *Node) getMetadataPosition() replica.Position {

@@ -49,6 +49,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	for _, g := range n.groups {
 		replicaReport := g.describeReplica()
 		report.Replicas = append(report.Replicas, replicaReport)
+		report.MaxLogId = max(report.MaxLogId, g.findMaxLogID())
 		if replicaReport.LeaderNodeId == 0 {
 			n.archiver.ReportLeaderlessGroup(report, g.id, g.state)
 		}

@@ -67,7 +67,8 @@ type Engine interface {
 	// TransferLeader hands a group that this node leads to nodeID, or to its best follower if nodeID is 0.
 	TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure))
 	// SalvageMetadata returns the metadata that a recovery of the metadata group on this node starts from. It changes nothing.
-	SalvageMetadata() *metadata.State
+	// maxLogID is the highest one in the nodes' reports.
+	SalvageMetadata(maxLogID uint64) *metadata.State
 	// RecoverGroups starts a recovery on this node. On success this node's metadata includes it.
 	RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known

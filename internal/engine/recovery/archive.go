@@ -13,7 +13,8 @@ import (
 // Archive reads the cluster's bucket.
 type Archive interface {
 	// FindChainedLog calls done on the event loop with the result of archive.Archive.FindChainedLog.
-	FindChainedLog(tenantID uint64, done func(chained *groupstate.Log, err error))
+	// If the last segment is damaged and does not follow knownHead, the result is nil instead of an error.
+	FindChainedLog(tenantID uint64, knownHead groupstate.SegmentID, done func(chained *groupstate.Log, err error))
 	// InspectChain does the same for archive.Archive.InspectChain.
 	InspectChain(log groupstate.Log, done func(archive.ChainCondition, error))
 	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
@@ -48,7 +49,11 @@ func (l *logSalvage) adoptLaterSegments() {
 		l.adoptTrim()
 		return
 	}
-	l.Archive.FindChainedLog(l.log.TenantID, func(chained *groupstate.Log, err error) {
+	var knownHead groupstate.SegmentID
+	if !l.lacksChain {
+		knownHead = l.log.GetArchive().Head
+	}
+	l.Archive.FindChainedLog(l.log.TenantID, knownHead, func(chained *groupstate.Log, err error) {
 		committedOffset := min(max(l.CommittedOffsets[l.id], l.localStart.Offset), l.log.EndOffset)
 		switch {
 		case err != nil:
@@ -92,22 +97,24 @@ func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 	})
 }
 
+// importMissingKeys selects segments by sequence number. Their end offsets do not bound their keys: those of trimmed
+// appends can take several segments, of which only the last ends at the trim.
 func (l *logSalvage) importMissingKeys(chained *groupstate.Log) {
 	if l.lacksKeys {
-		l.importKeys(chained, 0, 0)
-	} else {
-		l.importKeys(chained, l.log.EndOffset, 0)
+		l.importKeys(chained, 0)
+	} else { // The chain can have another segment at the sequence number of the survivor's head.
+		l.importKeys(chained, max(l.log.GetArchive().Head.Sequence, 1)-1)
 	}
 }
 
-// importKeys puts the keys of the segments that reach offset and follow afterSequence.
-func (l *logSalvage) importKeys(chained *groupstate.Log, offset, afterSequence uint64) {
+// importKeys puts the keys of the segments that follow afterSequence.
+func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 	if afterSequence >= chained.Archive.Head.Sequence {
 		l.mergeChained(chained)
 		l.adoptTrim()
 		return
 	}
-	l.Archive.ReadSegmentKeys(chained, offset, afterSequence, func(keys archive.SegmentKeys, err error) {
+	l.Archive.ReadSegmentKeys(chained, 0, afterSequence, func(keys archive.SegmentKeys, err error) {
 		for _, page := range keys.Pages {
 			err = errors.Join(err, l.Indexes.Keys.Import(l.id, page))
 		}
@@ -119,7 +126,7 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, offset, afterSequence u
 			stored := &keys.Appends[index]
 			l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
 		}
-		l.importKeys(chained, offset, keys.Sequence)
+		l.importKeys(chained, keys.Sequence)
 	})
 }
 

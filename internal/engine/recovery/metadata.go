@@ -18,7 +18,7 @@ const unconfirmedIDSkip = 1 << 26
 
 // SalvageMetadata returns a copy of committed with the commands of the unapplied entries of r, which is the survivor's
 // replica of the metadata group, or nil. The lost members may have committed any of them. maxLogID is the highest ID of
-// the survivor's logs.
+// the running nodes' logs.
 func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uint64) *metadata.State {
 	salvaged := copyMetadata(committed)
 	if r == nil {

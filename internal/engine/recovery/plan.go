@@ -165,6 +165,9 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 		return nil, failure
 	}
 	plan := &Plan{Command: &metadatapb.RecoverGroups{NodeId: nodeID}}
+	for _, report := range s.reports {
+		plan.Command.MaxLogId = max(plan.Command.MaxLogId, report.GetMaxLogId())
+	}
 	var lostNodeIDs []uint32
 	for _, lost := range s.ListLostGroups() {
 		rebuilt := &metadatapb.RecoverGroups_LostGroup{Id: lost.ID, MemberReplicas: s.groups[lost.ID].MemberReplicas}
@@ -183,19 +186,19 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 	for _, id := range slices.Compact(slices.Clone(lostNodeIDs)) {
 		plan.Command.LostNodes = append(plan.Command.LostNodes, &metadatapb.RecoverGroups_LostNode{Id: id, DiskId: s.nodes[id].DiskId})
 	}
-	return plan, cmp.Or(s.checkSilence(lostNodeIDs), s.checkLeaders(), checkRemainingGroups(plan, lostNodeIDs))
+	return plan, cmp.Or(s.checkSilence(lostNodeIDs), s.checkLeaders(), checkRemainingGroups(plan, lostNodeIDs), s.checkReleases(plan))
 }
 
 // PlanFromMetadata returns the plan for nodeID, and the metadata that it applies to. That is state or, if the plan
 // rebuilds the metadata group, the result of salvageMetadata.
 func (s *Survey) PlanFromMetadata(
-	nodeID uint32, state *metadata.State, salvageMetadata func() (*metadata.State, *fairlogv1.Failure),
+	nodeID uint32, state *metadata.State, salvageMetadata func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure),
 ) (*Plan, *metadata.State, *fairlogv1.Failure) {
 	plan, failure := s.PlanRecovery(nodeID)
 	if failure != nil || !plan.RebuildsGroup(metadata.GroupID) {
 		return plan, state, failure
 	}
-	if state, failure = salvageMetadata(); failure == nil {
+	if state, failure = salvageMetadata(plan.Command.MaxLogId); failure == nil {
 		plan, failure = NewSurvey(state.GetNodes(), state.GetGroups(), s.reports).PlanRecovery(nodeID)
 	}
 	return plan, state, failure
@@ -228,6 +231,18 @@ func (s *Survey) checkNodes(nodeID uint32) *fairlogv1.Failure {
 			return newRefusal("node %d supports only format version 1: upgrade every running node first", id)
 		case report.MetadataVersion > s.reports[nodeID].MetadataVersion:
 			return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d has not fetched the metadata of node %d yet", nodeID, id)
+		}
+	}
+	return nil
+}
+
+// checkReleases refuses to rebuild the metadata group beside a node that would drop the suspension of tokens from its
+// copy of the metadata, and that reports no max_log_id.
+func (s *Survey) checkReleases(plan *Plan) *fairlogv1.Failure {
+	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
+		if version := s.reports[id].MaxFormatVersion; version < metadata.FormatVersion3 && plan.RebuildsGroup(metadata.GroupID) {
+			return newRefusal("node %d supports only format version %d, and would accept tokens whose revocations are lost: "+
+				"upgrade every running node first", id, version)
 		}
 	}
 	return nil

@@ -60,8 +60,8 @@ func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fair
 	if failure != nil {
 		return nil, failure
 	}
-	plan, planned, failure := view.newSurvey().PlanFromMetadata(s.options.NodeID, s.metadata, func() (*metadata.State, *fairlogv1.Failure) {
-		return callEngine(ctx, s, func(done func(*metadata.State, *fairlogv1.Failure)) { done(s.engine.SalvageMetadata(), nil) })
+	plan, planned, failure := view.newSurvey().PlanFromMetadata(s.options.NodeID, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
+		return callEngine(ctx, s, func(done func(*metadata.State, *fairlogv1.Failure)) { done(s.engine.SalvageMetadata(maxLogID), nil) })
 	})
 	if failure != nil {
 		return nil, failure

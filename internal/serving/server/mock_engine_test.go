@@ -293,4 +293,4 @@ func (e *mockEngine) RecoverGroups(_ *metadatapb.RecoverGroups, done func(*fairl
 
 func (e *mockEngine) PrepareAppend(*nodeapi.Append) {}
 
-func (e *mockEngine) SalvageMetadata() *metadata.State { return e.metadata }
+func (e *mockEngine) SalvageMetadata(uint64) *metadata.State { return e.metadata }

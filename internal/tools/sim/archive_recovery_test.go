@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,6 +137,40 @@ func TestRecoveryAdoptsAChainThatIsAheadOfTheSurvivor(t *testing.T) {
 	}
 }
 
+// The recovery needs no segment that c knows already. A later one can have records that c lacks.
+func TestRecoveryWaitsForADamagedSegmentOnlyIfTheSurvivorHasMissedIt(t *testing.T) {
+	for _, isMissed := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isMissed=%t", isMissed), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(1)
+				s.advance(2 * time.Second)
+				if isMissed {
+					s.c.setIsolated(true)
+					s.store(s.newWrite(s.tenant, 2, objectBytes/2))
+					s.advance(3 * time.Second)
+				}
+				for _, m := range []*machine{s.a, s.b} {
+					m.eraseDisk()
+					m.restartNode()
+				}
+				s.c.setIsolated(false)
+				s.advance(3 * time.Second)
+				s.metadata = s.c.process.metadata
+				s.recoverLostGroups()
+				name := fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, slices.Min(s.listSegments(s.tenant)))
+				original, err := s.bucket.GetSuffix(name, 4*objectBytes)
+				mustSucceed(err)
+				mustSucceed(s.bucket.Memory.Put(name, []byte("damaged")))
+				s.advance(5 * time.Second)
+				isWaiting := s.metadata.GetGroup(scriptGroupID).Recovery != nil
+				s.assertTrue(isWaiting == isMissed, "isWaiting = %t, expected %t", isWaiting, isMissed)
+				mustSucceed(s.bucket.Memory.Put(name, original))
+				s.appendRecords(1)
+			})
+		})
+	}
+}
+
 // finishRun checks that a restore has every record.
 func TestRecoveryUploadsAgainWhatOnlyADiscardedSegmentHas(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
@@ -154,13 +189,20 @@ func TestRecoveryUnderLoadWithAnArchive(t *testing.T) {
 	for seed := range *recoverySeedCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := newRandom(seed)
-			sizes := drawSettings(random)
-			sizes.archive = drawArchiveOptions(random)
-			s := newSimulation(random, sizes, getTraceWriter())
-			if err := s.runScenario(s.runQuorumLoss); err != nil {
-				t.Fatal(err)
-			}
+			runArchivedQuorumLoss(t, seed)
 		})
+	}
+}
+
+// In this run the survivor ends at offset 437, and the key of that offset is in a segment that ends below it.
+func TestRecoveryImportsTheKeysOfATrimThatSpansSegments(t *testing.T) { runArchivedQuorumLoss(t, 251) }
+
+func runArchivedQuorumLoss(t *testing.T, seed uint64) {
+	random := newRandom(seed)
+	sizes := drawSettings(random)
+	sizes.archive = drawArchiveOptions(random)
+	s := newSimulation(random, sizes, getTraceWriter())
+	if err := s.runScenario(s.runQuorumLoss); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -35,8 +35,8 @@ func (s *simulation) surveyCluster(unreachable ...*machine) *recovery.Survey {
 func (s *simulation) recoverLostGroups() {
 	s.waitUntil(checkProgress, progressTimeout, func() string {
 		for _, m := range s.listMachines() {
-			plan, _, failure := s.surveyCluster().PlanFromMetadata(m.id, s.metadata, func() (*metadata.State, *fairlogv1.Failure) {
-				return m.process.engine.SalvageMetadata(), nil
+			plan, _, failure := s.surveyCluster().PlanFromMetadata(m.id, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
+				return m.process.engine.SalvageMetadata(maxLogID), nil
 			})
 			if failure != nil || len(plan.Command.Groups) == 0 {
 				continue

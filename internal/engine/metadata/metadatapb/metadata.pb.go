@@ -2162,8 +2162,10 @@ type RecoverGroups struct {
 	Groups []*RecoverGroups_LostGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Applies if groups has the metadata group. Only node_id applies such a command.
 	TokenSuspension *TokenSuspension `protobuf:"bytes,4,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest max_log_id that a node has reported. It selects the metadata to which such a command applies.
+	MaxLogId      uint64 `protobuf:"varint,5,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroups) Reset() {
@@ -2222,6 +2224,13 @@ func (x *RecoverGroups) GetTokenSuspension() *TokenSuspension {
 		return x.TokenSuspension
 	}
 	return nil
+}
+
+func (x *RecoverGroups) GetMaxLogId() uint64 {
+	if x != nil {
+		return x.MaxLogId
+	}
+	return 0
 }
 
 // VerifyLogs follows a recovery of the metadata group, for a group that has kept its quorum. It begins an epoch for
@@ -3718,13 +3727,15 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xeb\x03\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\x89\x04\n" +
 	"\rRecoverGroups\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\n" +
 	"lost_nodes\x18\x02 \x03(\v2(.fairlog.metadata.RecoverGroups.LostNodeR\tlostNodes\x12A\n" +
 	"\x06groups\x18\x03 \x03(\v2).fairlog.metadata.RecoverGroups.LostGroupR\x06groups\x12L\n" +
-	"\x10token_suspension\x18\x04 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x1a3\n" +
+	"\x10token_suspension\x18\x04 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\x1c\n" +
+	"\n" +
+	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x1a3\n" +
 	"\bLostNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1a\xb1\x01\n" +

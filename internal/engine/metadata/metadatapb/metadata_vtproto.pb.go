@@ -979,6 +979,7 @@ func (m *RecoverGroups) CloneVT() *RecoverGroups {
 	r := new(RecoverGroups)
 	r.NodeId = m.NodeId
 	r.TokenSuspension = m.TokenSuspension.CloneVT()
+	r.MaxLogId = m.MaxLogId
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]*RecoverGroups_LostNode, len(rhs))
 		for k, v := range rhs {
@@ -3837,6 +3838,11 @@ func (m *RecoverGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxLogId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLogId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.TokenSuspension != nil {
 		size, err := m.TokenSuspension.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5994,6 +6000,9 @@ func (m *RecoverGroups) SizeVT() (n int) {
 	if m.TokenSuspension != nil {
 		l = m.TokenSuspension.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxLogId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLogId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12081,6 +12090,25 @@ func (m *RecoverGroups) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLogId", wireType)
+			}
+			m.MaxLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20274,6 +20302,25 @@ func (m *RecoverGroups) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLogId", wireType)
+			}
+			m.MaxLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

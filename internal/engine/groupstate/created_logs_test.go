@@ -1,0 +1,29 @@
+package groupstate
+
+import (
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+func TestCreatedLogIsFoundAfterEveryKindOfCommand(t *testing.T) {
+	var b Batch
+	lookalike := b.CreateLog(1000, 1000, Active)
+	envelope := &record.Append{Key: lookalike, RecordCount: 1, BodyBytes: uint32(1 + len(lookalike))}
+	boundary := logstore.Boundary{Offset: 300, Byte: 301, PreviousCommitTime: 302}
+	progress, log := Progress{End: boundary, KeyTime: 303}, &Log{Start: boundary, Archive: &Archive{}}
+	for _, command := range []Batch{
+		b.CreateLog(5, 1000, Active), b.AppendRecords(500, envelope, [][]byte{lookalike}), b.StageChunk(500, lookalike),
+		b.Publish(500, 501, envelope), b.AbortUpload(500), b.Fence(500, lookalike, 501), b.Trim(500, boundary), b.SetHorizon(500, 501),
+		b.Seal(500), b.DropLog(500), b.RequireMetadata(500), b.ImportKeys(500, lookalike), b.Activate(500, log), b.ChangeMetadata(lookalike),
+		b.SetElapsed(500), b.DateHorizon(500, 501, 502), b.SetAges(500, log.EncodeAges(nil, 0)), b.AddSegment(500, SegmentID{Sequence: 501}, progress),
+		b.AddPack(500, progress), b.Evict(500, boundary), b.AdoptArchive(500, log), b.SetKeyHasher(500, &keyindex.TenantHasher{}),
+		b.CutTime(500, 501, 502),
+	} {
+		if actual, expected := FindMaxCreatedLogID(command.CreateLog(7, 6, Active)), uint64(7); actual != expected {
+			t.Errorf("log ID after a command of kind %d = %d, expected %d", command[0], actual, expected)
+		}
+	}
+}
