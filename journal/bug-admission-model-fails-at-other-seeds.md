@@ -40,3 +40,5 @@ a new run counted 50 before the fixes and 50 after them, plus 3 of the new ones 
 ## What remains
 
 The relative p99s appear to come from full probes that meet a stall or a longer path: they hold a load above `point_capacity` at the least rate for two round trips. The goodput checks were not traced.
+
+**Expected to fail.** `TestFloodsGiveWayOnADiskThatStallsUnderLoad`.

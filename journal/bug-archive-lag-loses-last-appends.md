@@ -14,3 +14,5 @@ replication of the bucket provides. A large `--archive-local-age` keeps the reco
 
 **What holds instead.** The window is reported: [a move or a leader change](bug-move-resets-archive-lag.md) no longer resets the lag, and an upload counts only
 [in the bucket that has the archive](bug-packs-committed-to-unmounted-directory.md). A position beyond the restored log gets `POSITION_DISCARDED`.
+
+**Expected to fail.** `TestRestoreHasEveryAcknowledgedAppend`.

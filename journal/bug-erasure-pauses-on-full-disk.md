@@ -13,3 +13,5 @@ does not learn that it may erase. No bound is possible there, and `erasure_overd
 **Tests.** `TestErasureEndsOnAFullDiskThatHasRoomForSomeSegments`.
 
 **Cost.** One more WAL segment on a full disk during an erasure.
+
+**Expected to fail.** `TestErasureEndsOnAFullDiskWithoutRoomForSegments`.

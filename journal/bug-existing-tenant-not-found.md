@@ -11,3 +11,5 @@ Found by a model that recorded histories. [The SDK's part](bug-recreated-tenant-
 **Tests.** `TestEngineRefusalOfAStaleIDIsNotFinalForAName`, `TestTrimByNameAtANodeWithStaleMetadataCanBeRepeated`.
 
 **Cost.** One metadata update for a request that races with a deletion.
+
+**Expected to fail.** `TestEngineRefusalOfAStaleIDIsNotFinalForANameOnAStream`.

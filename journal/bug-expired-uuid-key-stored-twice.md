@@ -11,3 +11,5 @@ The first was a documented limit. A model that tested the clients found the seco
 **Tests.** `TestOnlyAVersion7UUIDSuppliesAFirstSentTime`, `TestFirstSentTimeOfAnAppendDefaultsToTheTimeOfItsUUID`, `TestFirstSentTimeDefaultsToTheTimeOfAUUIDKey`.
 
 **Cost.** The first send of a UUIDv7 that is older than the tenant's oldest keys needs an explicit `first_sent_time`.
+
+**Expected to fail.** `TestExpiredKeyWithoutAFirstSentTimeIsNotStoredAgain`.

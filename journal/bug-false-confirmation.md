@@ -9,3 +9,5 @@ The command exists to make the first run serve, and its only further input is th
 
 **What limits it.** The status, the command's help and the flag's help state the risk. The returning replica [stops](bug-divergence-missed-after-256-terms.md), and [leads nothing](bug-diverged-metadata-drops-new-log.md) with diverged metadata.
 An operator who is unsure adds `--accept-data-loss`, which [starts new epochs and IDs](bug-confirmed-disk-keeps-log-epoch.md). Without it they can repeat.
+
+**Expected to fail.** `TestFalseConfirmationLosesNoAppend`, `TestRestoreUnderAssumeNoRollbackLosesNoAppend`.

@@ -14,3 +14,5 @@ more than that still cannot join: it has no room for the log.
 **Tests.** `TestFullFollowerRejoinsTheQuorumWhenAnotherNodeDies`, for both ways.
 
 **Cost.** None.
+
+**Expected to fail.** `TestFullFollowerThatLacksMuchOfTheLogRejoinsTheQuorum`.

@@ -16,3 +16,5 @@ Found by a model that tested the clients. An import was interrupted after 600 li
 **Tests.** `import_progress_test.go` in the importer.
 
 **Cost.** Up to 10 fences a second for each import. In a tenant that has forgotten keys, the first run of a named import reads one page, and fails if that needs an unavailable archive.
+
+**Expected to fail.** `TestKilledImportIsNotStoredAgainWithATokenThatCannotRead`.

@@ -14,3 +14,5 @@ Found by a model that tested the clients. After SIGINT to `producer | fairlog ap
 **Tests.** `TestPipeWithAGeneratedIDStoresNoTruncatedLine`, `TestEndOfPipeWaitsForTheSignalThatKilledItsProducer`. The reference of `FuzzLineReaderMatchesReference` dropped the final CR too, and now expects it.
 
 **Cost.** A long pipe ends up to 100 ms later. One in 4,096 complete pipes of several lines without a final newline fails at its last line.
+
+**Expected to fail.** `TestPipeThatEndsInsideALineStoresNoTruncatedLine`.

@@ -13,3 +13,5 @@
 **Cost.** No token can be created online without a metadata quorum; `--cluster-key-file` still works. A revocation takes a checkpoint on each node, and 2 s beside a paused one. 35 bytes for each forwarded append.
 
 **What has no fix.** A node that reaches nobody who has the revocation cannot tell it from an outage of the metadata group, in which existing tenants must still write. So a majority of a group that is cut off together accepts the token for that group, and a lone node for its own report and routes. A lease would end both, and that promise with them. A refusal that a forwarder learned from the leader is only in its memory.
+
+**Expected to fail.** `TestLeaderWithoutCurrentMetadataRefusesARevokedToken`.

@@ -10,3 +10,5 @@ The reverse change had a like fault: lowering the limit turned the burst that th
 **Tests.** `TestCachedRefusalEndsAtAMetadataChangeOrAfterMaxThrottleTime`, `TestLoweredLimitDoesNotTurnAnAllowedBurstIntoDebt`.
 
 **Cost.** The engine sees a throttled tenant four times a second. A client that was given a long hint before the change still obeys it, the SDK for up to a minute.
+
+**Expected to fail.** `TestLongRetryHintDoesNotOutlastTheLimit`.

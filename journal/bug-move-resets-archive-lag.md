@@ -13,3 +13,5 @@
 **Cost.** After a move, as after a leader change, the lag can be too high until the next upload. Each node lists the catalogs once in each interval while they are outdated.
 
 **Left.** A metadata leader that has restarted during an outage counts the catalog's lag from its start. The lag of the records is not affected.
+
+**Expected to fail.** `TestRestartOfAllNodesKeepsTheLagOfTheCatalog`.

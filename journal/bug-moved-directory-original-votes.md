@@ -12,3 +12,5 @@ On the same machine, the earlier mark is deleted instead: refusing there too wou
 **Tests.** `TestMovedDirectoryIsNotConfirmed`, `TestDirectoryCountsAsMovedWhileAnotherMarkCanExist`. It was not run on two real machines.
 
 **Cost and limit.** A volume that moves while another zone is down needs that zone or a recovery. One more small file. Machines with equal or no `/etc/machine-id`, such as containers without that mount, are not told apart.
+
+**Expected to fail.** `TestDirectoryThatMovesBetweenMachinesOfOneIDLosesNoAppend`.

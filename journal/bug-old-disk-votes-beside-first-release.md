@@ -9,3 +9,5 @@
 
 **Restored memory has no fix.** A machine snapshot with memory resumes the same process, so no start occurs. Take B paused beside C with A down, and B restored after it has committed with A while C was cut off.
 B and C have the same memory, disks and messages in both runs. They must serve in the first, so they serve in the second. The help of `--runtime-dir` states the risk.
+
+**Expected to fail.** `TestMachineSnapshotWithMemoryLosesNoAppend`.

@@ -12,3 +12,5 @@
 `TestSmallClustersGrowToThreeReplicas`, the test of `fairlog serve` with one node and the harness of package `node` now confirm the disk.
 
 **Cost and limit.** A one-node cluster needs `confirm-disk` after a reboot. An image from before the very first start still founds a new cluster, because it equals a first start.
+
+**Expected to fail.** `TestImageFromBeforeTheFirstStartOfAOneNodeClusterDoesNotLeadAlone`.

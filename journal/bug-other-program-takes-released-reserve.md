@@ -13,3 +13,5 @@ frees.
 **Tests.** `TestCheckpointOfATrimFollowsTheReleaseOfItsReserveAtOnce`.
 
 **Cost.** None.
+
+**Expected to fail.** `TestTrimIsSavedBesideAProgramThatIsFasterThanACheckpoint`.

@@ -11,3 +11,5 @@ Found by a model that tested the clients, with appends of 16 MiB and a memory li
 **Test.** `TestReadFromATailHandlerIsNotBlockedByTheNextPage`.
 
 **Cost.** One page is sent twice. A read through another `Client` still waits for the node to close the stalled connection.
+
+**Expected to fail.** `TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage`.

@@ -8,3 +8,5 @@
 Only a counter that no snapshot includes and that survives a reboot could separate them, and the node has none.
 
 **What limits it.** The status, `/readyz` and the log name the missing nodes, the command and its risk (`TestOldDiskWaitsForTheOnlyCompleteReplica`).
+
+**Expected to fail.** `TestRebootDuringAZoneOutageStopsNoGroup`.

@@ -7,3 +7,5 @@
 **Proof.** A and B have the same state and messages as when C's zone is merely down, and must serve then. A lease would have to come from outside the pair, which can be the metadata group's quorum too; needing it would stop the cluster whenever that third zone fails.
 
 **What limits it.** The command refuses while any node hears a lost one. Its help and its dry run say to power the nodes off, and so do the help of `confirm-disk` and the status that names it. After a power cycle the pair waits for C, and learns of the recovery.
+
+**Expected to fail.** `TestMembersThatARecoveryGaveUpAcknowledgeNoAppend`.

@@ -20,3 +20,5 @@ If the target is lost while a log is copied whole, the log is shorter than the s
 **A limit of the model.** Of 4,000 recovery seeds, two failed at this change. In 3861 the model took the uncommitted appends of a source that was about to be replaced
 for the tenant's log, which is corrected. 695 still fails. Its adopted target had only an unapplied skip to a trim at offset 22. The log rightly continued there,
 but the model predicts a log's end from appends alone. Seed 3336, which the model got wrong at 880b05e, passes only because its schedule has changed.
+
+**Expected to fail.** `TestRecoveryOfBothGroupsOfAMoveKeepsTheLongerTarget`.

@@ -15,3 +15,5 @@
 **Rejected.** Exporting every later key as a fence: the retry of a lost append would be refused.
 
 **Left.** The fences are in the leader's memory. If a backlog needs several objects, a new leader's first ones can lack a fence whose append follows in a later one.
+
+**Expected to fail.** `TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces`.

@@ -11,3 +11,5 @@
 **Tests.** `TestRestoreKeepsRevocationsAndDeletedNames`, `TestRestoreKeepsRevocationsAndTheOffsetsOfDeletedTenants`.
 
 **Cost.** They count toward the target's limit of 100,000, whatever its key. A revocation within the lag, or in a catalog of an earlier release, is not restored.
+
+**Expected to fail.** `TestRestoreKeepsARevocationWithinTheArchiveLag`.

@@ -17,3 +17,5 @@ years. `TestKeyExpiryIsRightAfterClocksWereWrongForAKeysWholeLife` requires the 
 the cluster's time was considered: it leaves the same ambiguity within an hour of that time, and refuses old retries for years.
 
 **Test.** `TestClocksThatAreBehindAfterAnOutageReviveNoKey`.
+
+**Expected to fail.** `TestClocksThatAreBehindForDaysReviveNoKey`.

@@ -13,3 +13,5 @@ Found by a model that tested the clients.
 **Test.** `TestUploadSucceedsAtARoundTripAboveHalfOfSilenceTimeout`.
 
 **Cost.** A client still abandons one attempt at each distant node.
+
+**Expected to fail.** `TestUploadSucceedsAtARoundTripAboveOneSecond`.

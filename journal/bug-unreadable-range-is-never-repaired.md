@@ -16,3 +16,5 @@ fails all reads instead, with the same assertions. `TestUnreadableBlocksNeverQua
 body.
 
 **Cost.** A lasting read error can now cause a refill.
+
+**Expected to fail.** `TestUnreadableIndexDoesNotPreventAStart`.
