@@ -13,3 +13,5 @@
 **Cost.** IDs have up to 11 digits, and up to 5 bytes more in each request and append command. Tenants from before format version 3 keep their IDs.
 
 **Rejected.** A random start at the founding: every founder must compute the same first state.
+
+**Expected to fail.** `TestClustersOfFormatVersion2AllocateDifferentTenantIDs`.

@@ -39,3 +39,5 @@ That seed needs the engine of 77f9a9b at format version 3 with the kept fault. A
 `TestFloorDoesNotFallToTheFirstAnswerOfANewVoter`, `TestAnswersWithoutNumbersClearAReplicaInTwoRounds`. The peers of the clearance fixture now answer every question instead of one.
 
 **Cost.** A start without continuity takes one more tick (50 ms) and one more fsync of each peer. Two optional fields in peer messages.
+
+**Expected to fail.** `TestDelayedAnswerWithoutANumberDoesNotClearAReplica`.

@@ -13,3 +13,5 @@
 **Cost.** Format version 3. Nodes with the old URL upload nothing until their restart. What was uploaded between the copy and the first restart needs a second copy.
 
 **Rejected.** Requiring equal URLs: two endpoints of one bucket would stop all uploads.
+
+**Expected to fail.** `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord`.
