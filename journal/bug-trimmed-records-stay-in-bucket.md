@@ -10,7 +10,7 @@
 
 **Tests.** `TestExpiredAppendsLeaveASegmentThatRetainedOnesKeep`, `TestRedactionRemovesExactlyTheExpiredAppends`, `TestRedactionStoresNoDamagedDownload`.
 
-**Cost.** Each tenant whose keys expire has one segment downloaded and uploaded again each hour. Objects are no longer immutable. Earlier releases cannot read a redacted block.
+**Cost.** Each tenant whose keys expire has one segment downloaded and uploaded [twice](bug-redaction-overwrites-only-copy.md) each hour. Objects are no longer immutable. Earlier releases cannot read a redacted block.
 
 **Rejected.** A replacement under a new name, which later heads would point to. A failed upload with the head's sequence number still links to the original, and a restore can choose it, so the original could be deleted only after two more segments.
 

@@ -72,6 +72,13 @@ func Open(bucket objectstore.Bucket, id string, cachedManifestCount int) *Archiv
 	return &Archive{bucket: objectstore.RequireMarker(bucket, id+"/"+markerName), root: id + "/", manifests: manifests}
 }
 
+// withoutCachedManifests returns a view that notices the segments which have been deleted or damaged.
+func (a *Archive) withoutCachedManifests() *Archive {
+	uncached := *a
+	uncached.manifests, _ = lru.New[string, *archivepb.Manifest](1)
+	return &uncached
+}
+
 // GetID returns the archive's ID.
 func (a *Archive) GetID() string { return strings.TrimSuffix(a.root, "/") }
 
@@ -109,7 +116,7 @@ func (a *Archive) ReadManifest(name string) (*archivepb.Manifest, error) {
 	switch {
 	case err != nil:
 		return nil, newCorruptError(name, "has an invalid manifest: %v", err)
-	case manifest.Name != name:
+	case manifest.Name != name && getBackupName(manifest.Name) != name:
 		return nil, newCorruptError(name, "has the manifest of %.128q", manifest.Name)
 	}
 	return manifest, nil
@@ -132,31 +139,42 @@ func (a *Archive) ReadBlock(block Block) ([]byte, error) {
 	return data, err
 }
 
-func (a *Archive) readFrame(block Block) (data []byte, lacksAppends bool, err error) {
+func (a *Archive) readFrame(block Block) (data []byte, redactedTime int64, err error) {
 	frame := bufferpool.Allocate(int(min(block.SizeBytes, maxFrameBytes)))
 	defer frame.Release()
-	if err := a.bucket.Get(a.root+block.ObjectName, int64(block.Position), frame.Data); err != nil {
-		return nil, false, err
+	if err := readObjectOrBackup(block.ObjectName, func(name string) (err error) {
+		if err := a.bucket.Get(a.root+name, int64(block.Position), frame.Data); err != nil {
+			return err
+		}
+		if data, err = getDecoder().DecodeAll(frame.Data, nil); err != nil {
+			return newCorruptError(name, "has an invalid block at position %d: %v", block.Position, err)
+		}
+		return nil
+	}); err != nil {
+		return nil, 0, err
 	}
-	if data, err = getDecoder().DecodeAll(frame.Data, nil); err != nil {
-		return nil, false, newCorruptError(block.ObjectName, "has an invalid block at position %d: %v", block.Position, err)
-	}
-	return data, isRedacted(frame.Data), nil
+	return data, decodeRedactedTime(frame.Data), nil
 }
 
 // ReadAppends returns the content of a block of appends, and the verified appends, which are not nil. A redacted block
 // lacks its first appends, or all.
 func (a *Archive) ReadAppends(block Block) (data []byte, appends []record.Append, err error) {
-	data, lacksAppends, err := a.readFrame(block)
-	if err != nil {
-		return nil, nil, err
+	data, appends, _, err = a.ReadAppendsAndRedaction(block)
+	return data, appends, err
+}
+
+// ReadAppendsAndRedaction is ReadAppends, and also describes the appends that the block lacks.
+func (a *Archive) ReadAppendsAndRedaction(block Block) (data []byte, appends []record.Append, redaction Redaction, err error) {
+	if data, redaction.LastTime, err = a.readFrame(block); err != nil {
+		return nil, nil, Redaction{}, err
 	}
 	offset, rest := block.Start.GetOffset(), data
-	if lacksAppends {
+	if redaction.LastTime != 0 {
 		offset = block.End.GetOffset()
 		if first, _, err := record.DecodeEnvelope(data); err == nil {
 			offset = min(max(first.FirstOffset, block.Start.GetOffset()), offset)
 		}
+		redaction.EndOffset = offset
 	}
 	appends = make([]record.Append, 0, min(block.End.GetOffset()-offset, uint64(len(data))/uint64(unsafe.Sizeof(record.Append{}))))
 	for len(rest) > 0 {
@@ -167,9 +185,9 @@ func (a *Archive) ReadAppends(block Block) (data []byte, appends []record.Append
 		appends, offset, rest = append(appends, stored), stored.GetEndOffset(), rest[sizeBytes:]
 	}
 	if len(rest) > 0 || offset != block.End.GetOffset() {
-		return nil, nil, newCorruptError(block.ObjectName, "has no valid append at offset %d", offset)
+		return nil, nil, Redaction{}, newCorruptError(block.ObjectName, "has no valid append at offset %d", offset)
 	}
-	return data, appends, nil
+	return data, appends, redaction, nil
 }
 
 // DecodeBoundary converts b, which may be nil.

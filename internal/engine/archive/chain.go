@@ -50,19 +50,30 @@ type segment struct {
 
 func (s segment) getLink() *archivepb.Link { return s.links[len(s.links)-1] }
 
+func newSegment(name string, manifest *archivepb.Manifest) segment {
+	return segment{Part: Part{manifest.Parts[0], name}, links: manifest.Links}
+}
+
+func (a *Archive) readSegmentManifest(name string) (*archivepb.Manifest, error) {
+	manifest, err := a.ReadManifest(name)
+	if err == nil && (len(manifest.Parts) != 1 || len(manifest.Links) == 0) {
+		return nil, newCorruptError(name, "is not a segment")
+	}
+	return manifest, err
+}
+
 func (a *Archive) loadSegment(name string) (segment, error) {
 	manifest, isCached := a.manifests.Get(name)
 	if !isCached {
-		var err error
-		if manifest, err = a.ReadManifest(name); err != nil {
+		if err := readObjectOrBackup(name, func(name string) (err error) {
+			manifest, err = a.readSegmentManifest(name)
+			return err
+		}); err != nil {
 			return segment{}, err
-		}
-		if len(manifest.Parts) != 1 || len(manifest.Links) == 0 {
-			return segment{}, newCorruptError(name, "is not a segment")
 		}
 		a.manifests.Add(name, manifest)
 	}
-	return segment{Part: Part{manifest.Parts[0], name}, links: manifest.Links}, nil
+	return newSegment(name, manifest), nil
 }
 
 func (c Chain) getName(id groupstate.SegmentID) string {
@@ -175,6 +186,9 @@ func (a *Archive) findHeads(tenant *metadatapb.Tenant) (heads []segment, err err
 			return nil, err
 		}
 		for _, name := range names {
+			if isBackup(name) {
+				continue
+			}
 			prefix := name[:min(len(name), sequencePrefixBytes)]
 			if cmp.Or(headPrefix, prefix) != prefix {
 				return heads, nil

@@ -3,8 +3,6 @@ package archive
 import (
 	"errors"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -48,9 +46,7 @@ const (
 
 // InspectChain looks for the last segment of log's chain, and the first one that log needs.
 func (a *Archive) InspectChain(log *groupstate.Log) (ChainCondition, error) {
-	uncached := *a
-	uncached.manifests, _ = lru.New[string, *archivepb.Manifest](1)
-	chain, hasStart := Chain{Archive: &uncached, TenantID: log.TenantID, Head: log.Archive.Head}, true
+	chain, hasStart := Chain{Archive: a.withoutCachedManifests(), TenantID: log.TenantID, Head: log.Archive.Head}, true
 	first, err := chain.findFirstNeeded(log)
 	if err == nil {
 		first, err = chain.findSegment(func(link *archivepb.Link) bool { return link.End.GetOffset() > log.Start.Offset })

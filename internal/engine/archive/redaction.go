@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,15 +20,33 @@ import (
 // either version gets the same result for every append that is retained or has a key.
 
 const (
-	// A redacted block starts with a skippable Zstandard frame of zeros: its magic number, its size, and the zeros.
+	// A redacted block starts with a skippable Zstandard frame: its magic number, its size, the commit time of the last
+	// removed append, and zeros.
 	skippableFrameMagic       = 0x184d2a50
 	skippableFrameHeaderBytes = 8
-	// redactionAttemptCount bounds the uploads of a redacted segment that the bucket does not return unchanged.
-	redactionAttemptCount = 3
+	redactionHeaderBytes      = skippableFrameHeaderBytes + 8
 )
 
-func isRedacted(frame []byte) bool {
-	return len(frame) >= skippableFrameHeaderBytes && binary.LittleEndian.Uint32(frame) == skippableFrameMagic
+// errBlockOverflow reports an intact block whose unexpired appends no encoding fits into its size.
+var errBlockOverflow = errors.New("the block keeps its expired appends until more have expired")
+
+// Redaction describes the last append that a block lacks. It is the zero value for a complete block.
+type Redaction struct {
+	EndOffset uint64
+	LastTime  int64
+}
+
+// IsPermittedBy reports whether log has neither a record nor a key of the removed appends.
+func (r Redaction) IsPermittedBy(log *groupstate.Log) bool {
+	return r == Redaction{} || isExpired(r.EndOffset, r.LastTime, groupstate.Progress{StartOffset: log.Start.Offset, KeyHorizon: log.KeyHorizon})
+}
+
+// decodeRedactedTime returns Redaction.LastTime.
+func decodeRedactedTime(frame []byte) int64 {
+	if len(frame) < redactionHeaderBytes || binary.LittleEndian.Uint32(frame) != skippableFrameMagic {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint64(frame[skippableFrameHeaderBytes:]))
 }
 
 // isExpired reports whether, at progress, the appends that end at endOffset and lastTime are trimmed and have no keys.
@@ -36,7 +55,8 @@ func isExpired(endOffset uint64, lastTime int64, progress groupstate.Progress) b
 }
 
 // RedactExpired follows DeleteExpired, and removes the expired appends from the remaining segments, also from those of
-// failed uploads. previous is the argument of the last successful call, or zero.
+// failed uploads. previous is the argument of the last successful call, or zero. It starts with the oldest segment,
+// because InspectChain expects the removed appends to be a prefix of the log, also after an interruption.
 func (c Chain) RedactExpired(chained, previous groupstate.Progress) error {
 	last, err := c.findSegment(func(link *archivepb.Link) bool {
 		return !isExpired(link.End.GetOffset(), link.End.GetPreviousCommitTime(), chained)
@@ -46,17 +66,22 @@ func (c Chain) RedactExpired(chained, previous groupstate.Progress) error {
 	}
 	directory := getTenantDirectory(c.TenantID)
 	after := getSegmentBaseName(getSegmentID(last.getLink()))[:sequencePrefixBytes]
-	for names, err := range objectstore.IteratePages(c.Archive.bucket, c.Archive.root+directory, after) {
+	var names []string
+	for page, err := range objectstore.IteratePages(c.Archive.bucket, c.Archive.root+directory, after) {
 		if err != nil {
 			return err
 		}
-		for _, name := range names {
-			if err := c.Archive.redactSegment(directory+name, chained, previous); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-				return err
-			}
+		names = append(names, page...)
+	}
+	var overflow error
+	for _, name := range slices.Backward(names) {
+		if err := c.Archive.redactSegment(directory+name, chained, previous); errors.Is(err, errBlockOverflow) {
+			overflow = err // No later append of the log has expired, but another upload can have the earlier ones.
+		} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			return err
 		}
 	}
-	return nil
+	return overflow
 }
 
 func (a *Archive) redactSegment(name string, chained, previous groupstate.Progress) error {
@@ -69,87 +94,77 @@ func (a *Archive) redactSegment(name string, chained, previous groupstate.Progre
 			isExpired(b.End.GetOffset(), b.End.GetPreviousCommitTime(), previous)
 	})
 	var object []byte
+	var isChanged bool
+	var blockErr error
 	for _, block := range blocks {
 		data, appends, err := a.ReadAppends(block)
 		if err != nil {
 			return err
 		}
-		expiredBytes := countExpiredBytes(appends, chained)
+		expiredBytes, lastTime := countExpiredBytes(appends, chained)
 		if expiredBytes == 0 {
 			continue
 		}
 		if object == nil {
-			if object, err = a.readVerifiedObject(s); err != nil {
+			if object, err = a.readVerifiedBlocks(s); err != nil {
 				return err
 			}
 		}
-		if err := redactBlock(object[block.Position:][:block.SizeBytes], data[expiredBytes:]); err != nil {
-			return fmt.Errorf("redact object %s at position %d: %w", name, block.Position, err)
+		if err := redactBlock(object[block.Position:][:block.SizeBytes], data[expiredBytes:], lastTime); err != nil {
+			blockErr = fmt.Errorf("redact object %s at position %d: %w", name, block.Position, err)
+			break
 		}
+		isChanged = true
 	}
-	for attemptCount := 1; object != nil; attemptCount++ {
-		if err = a.putVerified(name, object); !errors.Is(err, ErrCorrupt) || attemptCount == redactionAttemptCount {
-			return err
-		}
+	if !isChanged {
+		return blockErr
 	}
-	return nil
+	return cmp.Or(a.replaceBlocks(s, object), blockErr)
 }
 
-func countExpiredBytes(appends []record.Append, chained groupstate.Progress) (sizeBytes int) {
+func countExpiredBytes(appends []record.Append, chained groupstate.Progress) (sizeBytes int, lastTime int64) {
 	for index := range appends {
 		if !isExpired(appends[index].GetEndOffset(), appends[index].CommitTime, chained) {
 			break
 		}
-		sizeBytes += appends[index].GetStoredSize()
+		sizeBytes, lastTime = sizeBytes+appends[index].GetStoredSize(), max(lastTime, appends[index].CommitTime)
 	}
-	return sizeBytes
+	return sizeBytes, lastTime
 }
 
-// readVerifiedObject returns a whole segment. It can be the only copy of its records, so a damaged download must not
-// replace it: every block is verified, and the manifest is encoded again.
-func (a *Archive) readVerifiedObject(s segment) ([]byte, error) {
-	blocks, sizeBytes := slices.Concat(s.KeyBlocks, s.AppendBlocks), 0
-	for _, block := range blocks {
-		sizeBytes += int(block.SizeBytes)
-	}
-	b := Builder{data: make([]byte, sizeBytes, sizeBytes+suffixBytes)}
-	if err := a.bucket.Get(a.root+s.ObjectName, 0, b.data); err != nil {
-		return nil, err
-	}
-	var content []byte
-	for _, block := range blocks {
-		if block.Position+uint64(block.SizeBytes) > uint64(sizeBytes) {
-			return nil, newCorruptError(s.ObjectName, "has a block at position %d, after a gap", block.Position)
-		}
-		var err error
-		if content, err = getDecoder().DecodeAll(b.data[block.Position:][:block.SizeBytes], content[:0]); err != nil {
-			return nil, newCorruptError(s.ObjectName, "has an invalid block at position %d: %v", block.Position, err)
-		}
-	}
-	return b.endObject(&archivepb.Manifest{Name: s.ObjectName, Parts: []*archivepb.Part{s.Part.Part}, Links: s.links})
+// fallbackEncodings are tried in order if a block compresses worse without its first appends. Neither a higher level nor
+// a larger window is always better: both find more of the short matches in digits, which cost more than they save.
+var fallbackEncodings = []struct {
+	level       zstd.EncoderLevel
+	windowBytes int
+}{
+	{zstd.SpeedFastest, 128 << 10}, {zstd.SpeedFastest, 32 << 10}, {zstd.SpeedDefault, BlockBytes}, {zstd.SpeedBetterCompression, BlockBytes},
 }
 
-// redactBlock overwrites frame with a skippable frame and the appends in remaining.
-func redactBlock(frame, remaining []byte) error {
+// redactBlock overwrites frame with a skippable frame and the appends in remaining. After an error, frame is unchanged.
+func redactBlock(frame, remaining []byte, lastTime int64) error {
 	var encoded []byte
 	if len(remaining) > 0 {
 		encoded = getEncoder().EncodeAll(remaining, nil)
 	}
-	if len(encoded)+skippableFrameHeaderBytes > len(frame) { // A few appends less can compress slightly worse.
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(BlockBytes), zstd.WithLowerEncoderMem(true))
+	for _, encoding := range fallbackEncodings {
+		if len(encoded)+redactionHeaderBytes <= len(frame) {
+			break
+		}
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(encoding.level), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(encoding.windowBytes), zstd.WithLowerEncoderMem(true))
 		if err != nil {
 			return err
 		}
 		encoded = encoder.EncodeAll(remaining, nil)
 	}
-	zeroBytes := len(frame) - len(encoded) - skippableFrameHeaderBytes
-	if zeroBytes < 0 {
-		return fmt.Errorf("%w: the remaining appends need %d bytes, and the block has %d", ErrCorrupt, len(encoded), len(frame))
+	if len(encoded)+redactionHeaderBytes > len(frame) {
+		return fmt.Errorf("%w: the others need %d bytes, and the block has %d", errBlockOverflow, len(encoded)+redactionHeaderBytes, len(frame))
 	}
 	clear(frame)
 	binary.LittleEndian.PutUint32(frame, skippableFrameMagic)
-	binary.LittleEndian.PutUint32(frame[4:], uint32(zeroBytes))
+	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-len(encoded)-skippableFrameHeaderBytes))
+	binary.LittleEndian.PutUint64(frame[skippableFrameHeaderBytes:], uint64(lastTime))
 	copy(frame[len(frame)-len(encoded):], encoded)
 	return nil
 }
@@ -158,8 +173,8 @@ func redactBlock(frame, remaining []byte) error {
 func (a *Archive) hasOffset(s segment, offset uint64) (bool, error) {
 	for _, block := range s.ListAppendBlocks() {
 		if block.Start.GetOffset() <= offset && offset < block.End.GetOffset() {
-			_, appends, err := a.ReadAppends(block)
-			return len(appends) > 0 && appends[0].FirstOffset <= offset, err
+			_, _, redaction, err := a.ReadAppendsAndRedaction(block)
+			return redaction.EndOffset <= offset, err
 		}
 	}
 	return true, nil

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -31,7 +32,7 @@ func (g *Group) expireLogs(logIDs []uint64) {
 		}
 		state := t.log.GetArchive()
 		chain := archive.Chain{Archive: s.archive, TenantID: t.log.TenantID, Head: state.Head}
-		s.runJob(func() error { return chain.DeleteExpired(state.Chained) }, func(err error) {
+		s.runJob(func() error { return cmp.Or(chain.FinishReplacements(), chain.DeleteExpired(state.Chained)) }, func(err error) {
 			if err != nil || !s.config.Metadata.HasFormatVersion(metadata.FormatVersion3) { // Version 2 cannot read a redacted block.
 				g.expireLogs(logIDs[index+1:])
 				return

@@ -103,6 +103,8 @@ type tenantRestore struct {
 	state archivedState
 	// foundOffset is the highest end offset of any state, and sentOffset that of any append that was sent.
 	foundOffset, sentOffset uint64
+	// redactedOffset is the highest end offset of any append that an earlier state needed and a redaction has removed.
+	redactedOffset uint64
 }
 
 // isPermanent reports whether a repetition cannot cure err. A missing object can be one that a running cluster has replaced.
@@ -114,12 +116,16 @@ func isPermanent(err error) bool {
 	}, client.GetFailure(err).GetReason())
 }
 
+func (t *tenantRestore) getProgressOffsets() [3]uint64 {
+	return [...]uint64{t.result.EndOffset, t.sentOffset, t.redactedOffset}
+}
+
 func (t *tenantRestore) runAttempts(ctx context.Context) error {
 	var stalledAt time.Time
 	for ; ; t.attemptCount++ {
-		previousOffsets := [2]uint64{t.result.EndOffset, t.sentOffset}
+		previousOffsets := t.getProgressOffsets()
 		err := t.runAttempt(ctx)
-		if t.attemptCount == 0 || previousOffsets != [2]uint64{t.result.EndOffset, t.sentOffset} {
+		if t.attemptCount == 0 || previousOffsets != t.getProgressOffsets() {
 			stalledAt = time.Now()
 		}
 		if err == nil || isPermanent(err) || time.Since(stalledAt) > t.getStallTimeout() {
@@ -227,9 +233,10 @@ func (t *tenantRestore) runAttempt(ctx context.Context) error {
 
 // download is the content of a block. appends is nil for a page of keys.
 type download struct {
-	data    []byte
-	appends []record.Append
-	err     error
+	data      []byte
+	appends   []record.Append
+	err       error
+	redaction archive.Redaction
 }
 
 // startDownloads returns the downloads of the blocks from offset on, in order.
@@ -249,13 +256,27 @@ func (t *tenantRestore) startDownloads(ctx context.Context, history *archive.His
 				if err == nil && block.Start == nil {
 					d.data, d.err = t.Source.archive.ReadKeyPage(block)
 				} else if err == nil {
-					d.data, d.appends, d.err = t.Source.archive.ReadAppends(block)
+					d.data, d.appends, d.redaction, d.err = t.Source.archive.ReadAppendsAndRedaction(block)
 				}
 				finished <- d
 			}()
 		}
 	}()
 	return downloads
+}
+
+// checkRedaction fails if the selected state needs a record or a key that redaction has removed. A running source can
+// have done so after the selection, so the next attempt selects a state again.
+func (t *tenantRestore) checkRedaction(redaction archive.Redaction) error {
+	if redaction.IsPermittedBy(&t.state.history.Log) {
+		return nil
+	}
+	err := fmt.Errorf("the selected state needs records or keys below offset %d, which the archived cluster has deleted", redaction.EndOffset)
+	if redaction.EndOffset <= t.redactedOffset {
+		return unrestorableError{err}
+	}
+	t.redactedOffset, t.state = redaction.EndOffset, archivedState{}
+	return err
 }
 
 func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, history *archive.History) error {
@@ -265,8 +286,8 @@ func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, histo
 		if d.err == nil && d.appends == nil && d.data != nil {
 			d.data, d.err = nil, stream.sendRequest(&fairlogv1.RestoreLogRequest{KeyPage: d.data})
 		}
-		if d.err != nil {
-			return d.err
+		if err := cmp.Or(d.err, t.checkRedaction(d.redaction)); err != nil {
+			return err
 		}
 		for index := range d.appends {
 			if stored := &d.appends[index]; stored.FirstOffset < offset {

@@ -95,7 +95,7 @@ func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash
 			v.requireReadable(err)
 			continue
 		}
-		_, appends, err := v.archive.ReadAppends(block)
+		_, appends, redaction, err := v.archive.ReadAppendsAndRedaction(block)
 		v.requireReadable(err)
 		firstOffset := block.End.Offset
 		if len(appends) > 0 {
@@ -103,6 +103,9 @@ func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash
 		}
 		if firstOffset > max(block.Start.Offset, history.Log.Start.Offset) {
 			v.fail(checkArchive, "a redaction of tenant %d has removed offset %d, which its log %+v retains", t.id, firstOffset-1, history.Log)
+		}
+		if !redaction.IsPermittedBy(&history.Log) {
+			v.fail(checkArchive, "redaction %+v of tenant %d has removed a key that its log %+v retains", redaction, t.id, history.Log)
 		}
 		v.checkAppends(checkArchive, t, firstOffset, appends)
 		for _, stored := range t.appends[t.findAppendIndex(firstOffset):][:len(appends)] {
