@@ -17,4 +17,7 @@ body.
 
 **Cost.** A lasting read error can now cause a refill.
 
-**Expected to fail.** `TestUnreadableIndexDoesNotPreventAStart`.
+**At a start, in a merge and in a load of filters,** `EIO` in an index still ended the process before that minute, so the node failed again after each restart.
+A merge or a load whose read fails is now repeated after 10 s, which leaves the decision to the same check. `Open` repeats the read at once and, if only that read fails, after the minute.
+A start on such a directory takes that minute longer. Quarantining at once was rejected: a short fault of shared storage would empty several nodes together.
+Tests: `TestOpenQuarantinesOnlyAnIndexThatStaysUnreadable`, `TestOnlyALastingReadErrorOfBackgroundWorkStopsTheStore`.

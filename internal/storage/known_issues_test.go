@@ -1,10 +1,7 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -50,20 +47,4 @@ func TestTrimIsSavedBesideAProgramThatIsFasterThanACheckpoint(t *testing.T) {
 	f.restartStore()
 	actual := f.Logs.GetStartOffset(testLogID)
 	knownissue.ExpectFailure(t, "other-program-takes-released-reserve", actual < 50, "start offset after a restart = %d, expected 50", actual)
-}
-
-func TestUnreadableIndexDoesNotPreventAStart(t *testing.T) {
-	f := startFixture(t)
-	f.writeAppends(1000)
-	f.loop.Advance(10 * time.Second)
-	f.restartStore()
-	f.disk.KillProcess()
-	f.disk.SetHook(func(operation vfs.Operation, path string) error {
-		if operation == vfs.OperationRead && strings.HasSuffix(path, ".index") {
-			return syscall.EIO
-		}
-		return nil
-	})
-	_, err := Open(f.makeOptions())
-	knownissue.ExpectFailure(t, "unreadable-range-is-never-repaired", errors.Is(err, syscall.EIO), "error of Open = %v, expected a quarantine", err)
 }

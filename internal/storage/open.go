@@ -89,7 +89,7 @@ func openContent(options Options, names []string) (*Store, error) {
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(err, store.closeContent())
+		return nil, errors.Join(err, store.closeContent(), store.checkFailedOpen())
 	}
 	return store, nil
 }

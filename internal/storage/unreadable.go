@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -58,19 +59,39 @@ func (s *Store) checkFailedRead() {
 		return
 	}
 	monitor.isChecking = true
-	delay := unreadableCheckpoints * s.options.CheckpointInterval
-	s.loop.After(delay, func() {
-		var err, otherErr error
-		s.pacer.Go(pacer.SmallRead, failed.sizeBytes, func() {
-			err = vfs.ProbeRange(s.directory.fs, failed.path, failed.offset, failed.sizeBytes)
-			otherErr = vfs.ProbeRange(s.directory.fs, s.directory.getPath(identityName), 0, 1)
-		}, func() {
+	s.loop.After(s.getUnreadableDelay(), func() {
+		var damage error
+		s.pacer.Go(pacer.SmallRead, failed.sizeBytes, func() { damage = s.repeatFailedRead(failed) }, func() {
 			monitor.isChecking = false
 			monitor.failed.Store(nil)
-			if errors.Is(err, syscall.EIO) && otherErr == nil {
-				s.stopWithError(fmt.Errorf("%w: %d bytes of %q at offset %d are still unreadable after %v: %w",
-					vfs.ErrCorrupt, failed.sizeBytes, failed.path, failed.offset, delay, err))
+			if damage != nil {
+				s.stopWithError(damage)
 			}
 		})
 	})
+}
+
+// checkFailedOpen is checkFailedRead for an Open that has failed. It blocks for the delay, and returns the damage or nil.
+func (s *Store) checkFailedOpen() error {
+	failed := s.indexReads.failed.Load()
+	if failed == nil || s.repeatFailedRead(failed) == nil {
+		return nil
+	}
+	s.options.Logger.Warn("cannot read an index; the directory is quarantined if that lasts", "path", failed.path, "delay", s.getUnreadableDelay())
+	time.Sleep(s.getUnreadableDelay())
+	return s.repeatFailedRead(failed)
+}
+
+func (s *Store) getUnreadableDelay() time.Duration {
+	return unreadableCheckpoints * s.options.CheckpointInterval
+}
+
+// repeatFailedRead blocks. It returns an error that wraps vfs.ErrCorrupt if only that read fails, and otherwise nil.
+func (s *Store) repeatFailedRead(failed *failedRead) error {
+	err := vfs.ProbeRange(s.directory.fs, failed.path, failed.offset, failed.sizeBytes)
+	if !errors.Is(err, syscall.EIO) || vfs.ProbeRange(s.directory.fs, s.directory.getPath(identityName), 0, 1) != nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %d bytes of %q at offset %d are still unreadable after %v: %w",
+		vfs.ErrCorrupt, failed.sizeBytes, failed.path, failed.offset, s.getUnreadableDelay(), err)
 }

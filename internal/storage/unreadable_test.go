@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,5 +35,63 @@ func TestOnlyALastingReadErrorOfAnIndexIsDamage(t *testing.T) {
 		if f.loop.Advance(10 * time.Second); errors.Is(f.fatalErr, vfs.ErrCorrupt) != test.isDamaged {
 			t.Errorf("%+v: fatal error = %v", test, f.fatalErr)
 		}
+	}
+}
+
+func TestOpenQuarantinesOnlyAnIndexThatStaysUnreadable(t *testing.T) {
+	for _, test := range []struct {
+		suffix       string
+		failureCount int
+		isDamaged    bool
+	}{{".index", 100, true}, {".run", 100, true}, {".index", 2, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			f := startFixture(t)
+			f.writeAppends(1000)
+			f.loop.Advance(10 * time.Second)
+			f.restartStore()
+			f.disk.KillProcess()
+			f.disk.SetHook(func(operation vfs.Operation, path string) error {
+				if operation == vfs.OperationRead && strings.HasSuffix(path, test.suffix) && test.failureCount > 0 {
+					test.failureCount--
+					return syscall.EIO
+				}
+				return nil
+			})
+			options := f.makeOptions()
+			options.CheckpointInterval = time.Millisecond
+			store, err := Open(options)
+			if !test.isDamaged && errors.Is(err, syscall.EIO) {
+				store, err = Open(options)
+			}
+			if err != nil || store.HasQuarantined() != test.isDamaged {
+				t.Fatalf("error of Open = %v, expected none, and a quarantine only for damage", err)
+			}
+		})
+	}
+}
+
+// The filters are loaded after the restart, and the later appends cause merges.
+func TestOnlyALastingReadErrorOfBackgroundWorkStopsTheStore(t *testing.T) {
+	for _, test := range []struct{ isRestarted, isLasting bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			f := startFixture(t)
+			f.writeAppends(1000)
+			if f.loop.Advance(10 * time.Second); test.isRestarted {
+				f.restartStore()
+			}
+			failureCount := 0
+			f.disk.SetHook(func(operation vfs.Operation, path string) error {
+				if operation == vfs.OperationRead && strings.HasSuffix(path, ".run") && (test.isLasting || failureCount == 0) {
+					failureCount++
+					return syscall.EIO
+				}
+				return nil
+			})
+			f.writeAppends(1000)
+			f.loop.Advance(30 * time.Second)
+			if failureCount == 0 || (f.fatalErr != nil) != test.isLasting || errors.Is(f.fatalErr, vfs.ErrCorrupt) != test.isLasting {
+				t.Fatalf("fatal error after %d failed reads = %v, expected damage only if they last", failureCount, f.fatalErr)
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -164,7 +165,7 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 	}
 }
 
-// runFilterStep calls done unless the step fails.
+// runFilterStep calls done unless the step finds damage. After a failed read, the next plan repeats the changes.
 func (x *Index) runFilterStep(step *filterStep, done func()) {
 	var err error
 	startJob := func(work, done func()) { x.pacer.Go(pacer.Read, step.readBytes, work, done) }
@@ -179,11 +180,15 @@ func (x *Index) runFilterStep(step *filterStep, done func()) {
 			}
 			x.releaseRun(c.run)
 		}
-		if err != nil && !x.closed {
+		switch {
+		case err == nil || x.closed:
+			done()
+		case errors.Is(err, errReadFailed):
+			x.isPlanOutdated = true
+			x.loop.After(mergeRetryDelay, done)
+		default:
 			x.options.OnFatal(err)
-			return
 		}
-		done()
 	})
 }
 

@@ -44,7 +44,7 @@ type Options struct {
 	MergeFanout int
 	// MaxRunKeys limits a merge's output, and so its temporary memory and disk space. Default and maximum 2^30.
 	MaxRunKeys uint64
-	// OnFatal is called on the loop if a merge or a file deletion fails, except for lack of space. The
+	// OnFatal is called on the loop if a merge or a file deletion fails, except for lack of space or a failed read. The
 	// error wraps vfs.ErrCorrupt for damage. Load, Export and Flush return their errors instead.
 	// By default the index panics.
 	OnFatal func(error)

@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,7 +32,7 @@ const (
 	// While the filters do not fit in memory, the disk reads of lookups are proportional to the number of large
 	// runs, so a run with 1/largeRunDivisor of the keys is merged as soon as that doubles it.
 	largeRunDivisor = 32
-	// mergeRetryDelay follows a merge that lacked disk space.
+	// mergeRetryDelay follows a merge that lacked disk space, and a merge or a load of filters whose read failed.
 	mergeRetryDelay = 10 * time.Second
 )
 
@@ -151,7 +152,7 @@ func (x *Index) startMerge(inputs []*run) {
 			if b.hasNarrowedFilters {
 				x.expediteFilterPlan()
 			}
-		case vfs.IsNoSpace(err):
+		case vfs.IsNoSpace(err) || errors.Is(err, errReadFailed):
 			x.postponeMerge(inputs)
 		default:
 			x.options.OnFatal(err)

@@ -24,6 +24,9 @@ const (
 	stepBytes = 256 << 10
 )
 
+// errReadFailed marks an error of the filesystem, which may be temporary. Background work is repeated after it.
+var errReadFailed = errors.New("read key index run")
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // section describes the entries of one log in a run.
@@ -199,6 +202,6 @@ func (r *run) readAligned(buffer []byte, offset uint64) error {
 	case errors.Is(err, io.EOF):
 		return r.newCorruptionError("file ends before offset %d", offset+uint64(len(buffer)))
 	default:
-		return fmt.Errorf("read key index run %q at offset %d: %w", r.path, offset, err)
+		return fmt.Errorf("%w %q at offset %d: %w", errReadFailed, r.path, offset, err)
 	}
 }
