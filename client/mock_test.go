@@ -94,6 +94,7 @@ func startCluster(t testing.TB) *mockCluster {
 	m.createTenant("b", 2)
 	for id := uint32(1); id <= mockNodeCount; id++ {
 		listener := listenLocally(t, "127.0.0.1:0")
+		reservePort(t, listener)
 		m.nodes[id] = &mockNode{cluster: m, id: id, address: listener.Addr().String()}
 		m.nodes[id].startServer(listener)
 	}
@@ -106,6 +107,20 @@ func listenLocally(t testing.TB, address string) net.Listener {
 		t.Fatal(err)
 	}
 	return listener
+}
+
+// reservePort keeps a connection on the port of listener until the test ends. The kernel then assigns that port to
+// no other test's server after listener is closed, so a stopped node refuses connections.
+func reservePort(t testing.TB, listener net.Listener) {
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
 }
 
 func (n *mockNode) startServer(listener net.Listener) {
