@@ -238,6 +238,9 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the data directory of node %d has moved from another machine, "+
 			"where its original could still vote: start the other nodes of its groups, or add --accept-data-loss", s.NodeID)
 	}
+	if acceptsDataLoss { // The latest statement holds.
+		s.isDiskConfirmed = false
+	}
 	for _, m := range s.members {
 		if kind, _ := s.describeWait(m); kind == KindUnconfirmed || kind == KindRolledBack {
 			groupIDs = append(groupIDs, m.groupID)

@@ -460,3 +460,11 @@ func TestOnlyANewRefutationEndsTheCoverOfNewReplicas(t *testing.T) {
 		}
 	}
 }
+
+func TestAcceptedDataLossRevokesAnEarlierConfirmation(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.set.ConfirmDisk(0, false)
+	f.set.ConfirmDisk(0, true)
+	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
+	f.expectStarted(false)
+}
