@@ -233,7 +233,7 @@ func (s *State) CheckDiskRegistration(nodeID uint32) *fairlogv1.Failure {
 func (s *State) findOtherReplacedDisk(group *metadatapb.Group, nodeID uint32) (otherNodeID uint32) {
 	for _, replicaID := range group.MemberReplicas {
 		member := findNode(s.nodes, GetNodeID(replicaID))
-		isLeavingOwnZone := !hasReplicaOn(group.DesiredReplicas, member.Id) && member.Zone == findNode(s.nodes, nodeID).Zone
+		isLeavingOwnZone := member.Id != nodeID && !hasReplicaOn(group.DesiredReplicas, member.Id) && member.Zone == findNode(s.nodes, nodeID).Zone
 		switch isLost := IsReplicaLost(member, replicaID); {
 		case isLeavingOwnZone, isLost && member.Id == nodeID:
 			return 0

@@ -62,3 +62,13 @@ func TestAddedNodeReceivesNoReservationsAboveTheCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainingNodeIsNotRegisteredWhileItsGroupRefillsAnother(t *testing.T) {
+	s := newTestState(t, 6, 4)
+	replicas := s.GetGroup(1).MemberReplicas
+	drainedID, refillingID := GetNodeID(replicas[0]), GetNodeID(replicas[1])
+	applyCommands(t, s, newDrain(drainedID), newRegister(refillingID, 21, s.GetNode(refillingID).DiskId))
+	if failure := s.CheckDiskRegistration(drainedID); failure.GetReason() != fairlogv1.Reason_FAILED_PRECONDITION {
+		t.Fatalf("registration = %v, expected FAILED_PRECONDITION", failure)
+	}
+}
