@@ -141,3 +141,23 @@ func TestOwnershipCheckBeforeABulkAppendUsesTheBulkPolicy(t *testing.T) {
 	}
 	checkRecords(t, node, "a", largeLine)
 }
+
+func TestImportFailsIfItsInputEndsAfterDiscardedRecords(t *testing.T) {
+	node := mocknode.Start(t, mocknode.Options{})
+	pipe, result := startPipeImport(t, node)
+	writeLineAndWait(t, pipe, "a", node, 1)
+	writeLineAndWait(t, pipe, "b", node, 2)
+	node.DiscardRecords(1)
+	_ = pipe.Close()
+	requireDiscardedPosition(t, <-result)
+	requireImportError(t, node, "a\nb\n", nil)
+	checkRecords(t, node, "a", "b")
+}
+
+func TestCompleteImportSucceedsWithoutItsMarker(t *testing.T) {
+	node := mocknode.Start(t, mocknode.Options{CheckResolve: func() *fairlogv1.Failure {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "no fence can be stored")
+	}})
+	requireImportError(t, node, "a\nb\n", nil)
+	checkRecords(t, node, "a", "b")
+}

@@ -130,7 +130,7 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 		err = m.appendRemainder(ctx)
 	}
 	if err == io.EOF { //nolint:errorlint // Only the reader's own io.EOF is success, not a network error that wraps one.
-		return m.renewMarker(ctx)
+		return m.finishImport(ctx)
 	}
 	// After a recovery, a new marker could outlast every append of the import, and prevent its repetition.
 	if m.hasSent && !isPositionDiscarded(err) {
@@ -142,6 +142,19 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 		return ErrSuperseded
 	}
 	return err
+}
+
+// finishImport follows the last append. It fails only if a recovery has discarded records of the import. Every record
+// is acknowledged, so any other error would make the caller repeat a complete import.
+func (m *Importer) finishImport(ctx context.Context) error {
+	if m.GetProgress().GetRecordCount() == 0 {
+		return nil
+	}
+	if _, err := m.probeKey(ctx, m.formatMarkerKey(), [][]byte{nil}); isPositionDiscarded(err) {
+		return err
+	}
+	_ = m.renewMarker(ctx) // hasRetainedKey covers a missing renewal.
+	return nil
 }
 
 func (m *Importer) formatKeyPrefix() string { return "import/" + m.options.ID + "/" }

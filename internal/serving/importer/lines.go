@@ -82,7 +82,7 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, options Li
 		inputBytes += int64(len(scanner.Bytes()))
 		mayBeTruncated := options.RejectTruncatedPipe && lineCount > 0 && inputBytes%producerBlockBytes == 0
 		if (options.RequireFinalNewline || mayBeTruncated) && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
-			return fmt.Errorf("line %d was not appended: it has no newline, so the pipe may have been truncated; if it is complete, add the newline", lineCount+1)
+			return fmt.Errorf("line %d was not appended by this run: it has no newline, so the pipe may have been truncated; if it is complete, add the newline", lineCount+1)
 		}
 		var records [][]byte
 		var lengthErr error

@@ -203,6 +203,11 @@ func (n *Node) IsFenced(key string) bool {
 
 // ResolveKey implements fairlogv1.LogServiceServer.
 func (n *Node) ResolveKey(_ context.Context, request *fairlogv1.KeyRequest) (*fairlogv1.KeyResponse, error) {
+	if n.options.CheckResolve != nil {
+		if failure := n.options.CheckResolve(); failure != nil {
+			return nil, NewError(failure)
+		}
+	}
 	return n.queryKey(request.IdempotencyKey, true), nil
 }
 

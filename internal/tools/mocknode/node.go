@@ -32,6 +32,8 @@ type Options struct {
 	CheckRead func(request *fairlogv1.ReadRequest) *fairlogv1.Failure
 	// CheckLookup, if set, can refuse a LookupKey.
 	CheckLookup func(request *fairlogv1.KeyRequest) *fairlogv1.Failure
+	// CheckResolve, if set, can refuse a ResolveKey.
+	CheckResolve func() *fairlogv1.Failure
 	// OnTail, if set, is called at the start of each Tail.
 	OnTail func()
 	// HandleCluster, if set, answers the ClusterService methods other than GetRoutes.
