@@ -29,11 +29,17 @@ func (s *Server) checkBareOffset(ctx context.Context, tenantID, logEpoch, offset
 	if logEpoch != 0 || offset == 0 || c.NodeID != 0 { // A forwarding node has made this check.
 		return nil
 	}
-	tenant := s.metadata.GetTenant(tenantID)
-	if offset > tenant.GetAmbiguousEndOffset() || c.connection.lastPages.hasOffset(tenantID, offset) {
+	if offset > s.metadata.GetTenant(tenantID).GetAmbiguousEndOffset() || c.connection.lastPages.hasOffset(tenantID, offset) {
 		return nil
 	}
-	return metadata.RefuseAmbiguousOffset(tenant, offset)
+	// The refusal names the tenant's ID and epoch, which must be current.
+	if failure := s.syncMetadata(ctx); failure != nil {
+		return failure
+	}
+	if tenant := s.metadata.GetTenant(tenantID); tenant != nil {
+		return metadata.RefuseAmbiguousOffset(tenant, offset)
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "the tenant with tenant_id %d does not exist", tenantID)
 }
 
 // recordPage lets the caller's connection use the offsets of bounds without a log_epoch.

@@ -15,6 +15,8 @@ import (
 
 // mockCluster is the state of all mock engines, which share one event loop.
 type mockCluster struct {
+	deletedEndOffset uint64 // Of each deleted tenant.
+
 	leaderNodeID uint32
 	// lateSuccessorID, unless 0, leads after a transfer that times out.
 	lateSuccessorID uint32
@@ -235,7 +237,7 @@ func (e *mockEngine) ProposeMetadata(command *metadatapb.Command, done func(*fai
 	e.commands = append(e.commands, command)
 	failure := e.applyCommands()
 	if tombstone := e.metadata.GetTombstone(command.GetDeleteTenant().GetName()); tombstone != nil {
-		completion := &metadatapb.CompleteDeletions{TenantIds: []uint64{tombstone.TenantId}, EndOffsets: []uint64{0}}
+		completion := &metadatapb.CompleteDeletions{TenantIds: []uint64{tombstone.TenantId}, EndOffsets: []uint64{e.deletedEndOffset}}
 		e.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CompleteDeletions{CompleteDeletions: completion}}, done)
 		return
 	}
