@@ -30,19 +30,6 @@ func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
 	knownissue.ExpectFailure(t, "interrupt-stores-partial-line", slices.Contains(records, "payme"), "records = %q, expected only the complete line", records)
 }
 
-func TestFirstLogEpochOfADeletedTenantDoesNotMatchItsSuccessor(t *testing.T) {
-	const commandLine = "read payments --offset 1 --log-epoch 1"
-	runner := newClusterRunner(t, startLocalCluster(t))
-	runner.checkCommand("tenant create payments", "", 0, "")
-	runner.checkCommand("append payments", "a\nb\n", 0, "")
-	runner.checkStdout(commandLine, "b\n")
-	runner.checkCommand("tenant delete payments --yes", "", 0, "")
-	runner.checkCommand("tenant create payments", "", 0, "")
-	runner.checkCommand("append payments", "c\nd\n", 0, "")
-	output := runner.readOutput(commandLine, "")
-	knownissue.ExpectFailure(t, "log-epoch-matches-recreated-tenant", output == "d\n", "the same read in the successor = %q, expected a refusal", output)
-}
-
 func TestRestoreKeepsARevocationWithinTheArchiveLag(t *testing.T) {
 	c, address := startSourceWithOneRecord(t)
 	token, err := c.sdk.Cluster().CreateToken(c.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -45,6 +46,11 @@ func TestPositionResumesOnlyInItsOwnLog(t *testing.T) {
 	runner.checkStdout("read payments", "c\nd\n")
 }
 
+// readLogEpoch returns the epoch that the refusal of commandLine names.
+func (r *commandRunner) readLogEpoch(commandLine string) string {
+	return regexp.MustCompile(`log_epoch (\d+)`).FindStringSubmatch(r.readOutput(commandLine, ""))[1]
+}
+
 func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
 	cluster := startLocalCluster(t)
 	runner := newClusterRunner(t, cluster)
@@ -54,13 +60,14 @@ func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
 	runner.checkCommand("tenant create payments", "", 0, "")
 	runner.checkCommand("append payments --expected-offset 0", "c", 0, "")
 	runner.checkCommand("append payments --expected-offset 1", "stale", exitFailure, "deleted and created again")
-	runner.checkCommand("append payments --expected-offset 1 --log-epoch 1", "d", 0, "")
+	logEpoch := runner.readLogEpoch("read payments --offset 1")
+	runner.checkCommand("append payments --expected-offset 1 --log-epoch "+logEpoch, "d", 0, "")
 	runner.checkCommand("append payments", "e", 0, "")
 	runner.checkCommand("append payments --expected-offset 3", "f", 0, "")
 	for _, commandLine := range []string{"read payments --offset 2", "tail payments -n 1 --offset 1", "trim payments 2 --yes"} {
 		runner.checkCommand(commandLine, "", exitFailure, "deleted and created again")
 	}
-	runner.checkStdout("read payments --offset 2 --log-epoch 1", "e\nf\n")
+	runner.checkStdout("read payments --offset 2 --log-epoch "+logEpoch, "e\nf\n")
 	runner.checkStdout("read payments --offset 3", "f\n")
 
 	for nodeID := range uint32(3) { // Two of the nodes forward.
@@ -75,5 +82,23 @@ func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
 			}
 			request.Offset = page.NextOffset
 		}
+	}
+}
+
+func TestFirstLogEpochOfADeletedTenantDoesNotMatchItsSuccessor(t *testing.T) {
+	runner := newClusterRunner(t, startLocalCluster(t))
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "a\nb\n", 0, "")
+	logEpoch := "1"
+	runner.checkStdout("read payments --offset 1 --log-epoch 1", "b\n")
+	for _, record := range []string{"c\n", "d\n"} {
+		runner.checkCommand("tenant delete payments --yes", "", 0, "")
+		runner.checkCommand("tenant create payments", "", 0, "")
+		runner.checkCommand("append payments", record+record, 0, "")
+		for _, commandLine := range []string{"read payments --offset 1", "tail payments --limit 1 --offset 1", "trim payments 2 --yes", "append payments --expected-offset 2"} {
+			runner.checkCommand(commandLine+" --log-epoch "+logEpoch, "x\n", 1, "deleted and created again")
+		}
+		logEpoch = runner.readLogEpoch("read payments --offset 1")
+		runner.checkStdout("read payments --offset 1 --log-epoch "+logEpoch, record)
 	}
 }

@@ -81,7 +81,7 @@ func (op *operation) reportResult(result nodeapi.AppendResult) {
 		op.markIneffective()
 	}
 	if result.Failure == nil {
-		result.LogEpoch = metadata.GetLogEpoch(op.tenant.record)
+		result.LogEpoch = metadata.GetClientLogEpoch(op.tenant.record)
 	}
 	result.QueueTime = max(op.queueTime-op.set.rounds.maxWait, 0)
 	if op.upload == nil {
@@ -162,7 +162,7 @@ func (op *operation) checkConditions() bool {
 	op.queueTime = now - op.arrivedAt
 	if request.HasExpectedOffset && request.ExpectedOffset != t.endOffset {
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_MISMATCH, "expected_offset is %d, but the end offset is %d", request.ExpectedOffset, t.endOffset)
-		failure.EndOffset, failure.LogEpoch = t.endOffset, metadata.GetLogEpoch(t.record)
+		failure.EndOffset, failure.LogEpoch = t.endOffset, metadata.GetClientLogEpoch(t.record)
 		op.refuseConfirmed(failure)
 		return false
 	}

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"fmt"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -15,14 +14,25 @@ func (t *tenant) checkPosition(logEpoch, offset uint64) *fairlogv1.Failure {
 	if offset == 0 { // As in most appends, which then do not read the tenant's record.
 		return nil
 	}
-	endOffset := metadata.GetEpochEndOffset(t.record, cmp.Or(logEpoch, metadata.FirstLogEpoch))
+	storedEpoch := logEpoch
+	switch alias := t.record.GetFirstEpochAlias(); {
+	case logEpoch == 0 || logEpoch == alias:
+		storedEpoch = metadata.FirstLogEpoch
+	case logEpoch < alias:
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_POSITION_DISCARDED,
+			"offset %d of log_epoch %d is not in the log: tenant %q was deleted and created again after that epoch; start again at offset 0",
+			offset, logEpoch, t.record.Name)
+		failure.LogEpoch = metadata.GetClientLogEpoch(t.record)
+		return failure
+	}
+	endOffset := metadata.GetEpochEndOffset(t.record, storedEpoch)
 	if offset <= endOffset {
 		return nil
 	}
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_POSITION_DISCARDED,
 		"offset %d of log_epoch %d is not in the log: a recovery or a restore discarded the records from offset %d on",
 		offset, logEpoch, endOffset)
-	failure.EndOffset, failure.LogEpoch = endOffset, metadata.GetLogEpoch(t.record)
+	failure.EndOffset, failure.LogEpoch = endOffset, metadata.GetClientLogEpoch(t.record)
 	if logEpoch == 0 {
 		failure.Message = fmt.Sprintf("offset %d is ambiguous without a log_epoch: a recovery or a restore discarded "+
 			"any records from offset %d on. If the offset was obtained after that, send log_epoch %d (--log-epoch); "+

@@ -74,7 +74,7 @@ func (t *tenant) refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Fai
 		failure = fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_TRIMMED, "offset %d is below the start offset %d", offset, log.Start.Offset)
 	}
 	failure.StartOffset, failure.EndOffset = log.Start.Offset, log.EndOffset
-	failure.LogEpoch = metadata.GetLogEpoch(t.record)
+	failure.LogEpoch = metadata.GetClientLogEpoch(t.record)
 	return failure
 }
 
@@ -110,7 +110,7 @@ func (t *tenant) readApplied(request nodeapi.ReadRequest, done func(nodeapi.Read
 func (t *tenant) readLog(log *groupstate.Log, request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	s := t.set
 	result := nodeapi.ReadResult{
-		StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetLogEpoch(t.record),
+		StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetClientLogEpoch(t.record),
 		TimeCuts: log.Timeline.Cuts,
 	}
 	if request.SinceTime != 0 {

@@ -18,6 +18,11 @@ func GetLogEpoch(tenant *metadatapb.Tenant) uint64 {
 	return FirstLogEpoch
 }
 
+// GetClientLogEpoch returns the current epoch as clients know it.
+func GetClientLogEpoch(tenant *metadatapb.Tenant) uint64 {
+	return max(GetLogEpoch(tenant), tenant.GetFirstEpochAlias())
+}
+
 // GetEpochEndOffset returns the offset below which the records that were read in epoch are still the log's
 // records. A reader whose next offset is higher has read records that were discarded. The result is
 // math.MaxUint64 for the current epoch, and 0 for an epoch that the tenant does not list.

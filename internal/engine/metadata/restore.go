@@ -73,7 +73,7 @@ func validateStartRestore(request *metadatapb.StartRestore) *fairlogv1.Failure {
 		validateCreateTenants([]*fairlogv1.CreateTenantRequest{describeSettings(request.GetTenant())}),
 		validateName("archive_id", origin.GetArchiveId()),
 		validateRange("length of hash_secret", len(origin.GetHashSecret()), hashSecretBytes, hashSecretBytes),
-		validateRange("next_id", request.GetNextId(), GetLogEpoch(request.GetTenant())+1, maxRestoredNextID),
+		validateRange("next_id", request.GetNextId(), GetClientLogEpoch(request.GetTenant())+1, maxRestoredNextID),
 		validateRange("tenant_id", origin.GetTenantId(), 1, request.GetNextId()-1))
 }
 
@@ -94,7 +94,7 @@ func (s *State) startRestore(request *metadatapb.StartRestore, idSkip uint64) *f
 	origin.Restoring, origin.LimitRate = true, created.LimitRate
 	restored.Origin, restored.LimitRate, restored.Epochs, restored.Hold = origin, 0, archived.Epochs, archived.Hold
 	if s.HasFormatVersion(FormatVersion3) {
-		origin.Settings, origin.Log = selectSettings(archived), nil
+		origin.Settings, origin.Log, restored.FirstEpochAlias = selectSettings(archived), nil, archived.FirstEpochAlias
 		restored.AmbiguousEndOffset = max(created.AmbiguousEndOffset, archived.AmbiguousEndOffset)
 	}
 	if s.canKeepID(origin) {

@@ -112,7 +112,7 @@ func (s *State) invalidateDeletedEndOffsets(groupID uint32) {
 
 // RefuseAmbiguousOffset returns the failure for an offset up to tenant's ambiguous_end_offset that has no log_epoch.
 func RefuseAmbiguousOffset(tenant *metadatapb.Tenant, offset uint64) *fairlogv1.Failure {
-	logEpoch, verb := GetLogEpoch(tenant), "was"
+	logEpoch, verb := GetClientLogEpoch(tenant), "was"
 	if tenant.AmbiguousEndOffset == unknownEndOffset {
 		verb = "may have been"
 	}

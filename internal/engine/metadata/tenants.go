@@ -134,7 +134,7 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 	if failure := s.checkReservation(request.Name, s.shares[groupID].nodes, request.ReservedRate); failure != nil {
 		return failure
 	}
-	s.insertTenant(&metadatapb.Tenant{
+	tenant := &metadatapb.Tenant{
 		Id: s.allocateID(), LogId: s.allocateID(), Name: request.Name, GroupId: groupID,
 		Weight: max(request.Weight, 1), ReservedRate: request.ReservedRate, LimitRate: request.LimitRate,
 		StorageQuota: request.StorageQuota, RetentionBytes: request.RetentionBytes,
@@ -143,7 +143,11 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 		MaxKeyAgeNs:    int64(request.MaxKeyAge.AsDuration()),
 
 		AmbiguousEndOffset: s.getDeletedEndOffset(request.Name),
-	})
+	}
+	if tenant.AmbiguousEndOffset > 0 && s.HasFormatVersion(FormatVersion3) {
+		tenant.FirstEpochAlias = tenant.LogId // Epochs come from the same counter, so it is above all earlier ones.
+	}
+	s.insertTenant(tenant)
 	return nil
 }
 

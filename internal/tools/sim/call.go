@@ -88,7 +88,7 @@ func (s *simulation) sendKeyQuery(r route, t *tenant, k *key, resolve bool, done
 
 // getLogEpoch returns the epoch of the offsets that clients take from the model.
 func (p *process) getLogEpoch(t *tenant) uint64 {
-	return metadata.GetLogEpoch(p.metadata.GetTenant(t.id))
+	return metadata.GetClientLogEpoch(p.metadata.GetTenant(t.id))
 }
 
 func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {

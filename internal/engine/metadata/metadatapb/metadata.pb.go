@@ -687,6 +687,8 @@ type Tenant struct {
 	MaxKeyAgeNs      int64  `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
 	// The highest end offset of the deleted tenants that had this name.
 	AmbiguousEndOffset uint64 `protobuf:"varint,31,opt,name=ambiguous_end_offset,json=ambiguousEndOffset,proto3" json:"ambiguous_end_offset,omitempty"`
+	// If set, the number by which clients know the first epoch. It differs from every epoch of a deleted tenant of this name.
+	FirstEpochAlias uint64 `protobuf:"varint,32,opt,name=first_epoch_alias,json=firstEpochAlias,proto3" json:"first_epoch_alias,omitempty"`
 	// Set if a restore created the tenant.
 	Origin *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Set during a move that began in format version 2 or later.
@@ -847,6 +849,13 @@ func (x *Tenant) GetMaxKeyAgeNs() int64 {
 func (x *Tenant) GetAmbiguousEndOffset() uint64 {
 	if x != nil {
 		return x.AmbiguousEndOffset
+	}
+	return 0
+}
+
+func (x *Tenant) GetFirstEpochAlias() uint64 {
+	if x != nil {
+		return x.FirstEpochAlias
 	}
 	return 0
 }
@@ -3600,7 +3609,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ecommitted_ends\x18< \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\"7\n" +
 	"\x06LogEnd\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd7\x05\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x83\x06\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3621,7 +3630,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x04hold\x18\x15 \x01(\bR\x04hold\x12+\n" +
 	"\x11surviving_version\x18< \x01(\x04R\x10survivingVersion\x12#\n" +
 	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
-	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x120\n" +
+	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
+	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
 	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xa2\x01\n" +
 	"\tMoveState\x12\x14\n" +

@@ -245,6 +245,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.SurvivingVersion = m.SurvivingVersion
 	r.MaxKeyAgeNs = m.MaxKeyAgeNs
 	r.AmbiguousEndOffset = m.AmbiguousEndOffset
+	r.FirstEpochAlias = m.FirstEpochAlias
 	r.Origin = m.Origin.CloneVT()
 	r.Move = m.Move.CloneVT()
 	if rhs := m.Epochs; rhs != nil {
@@ -2062,6 +2063,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.FirstEpochAlias != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpochAlias))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AmbiguousEndOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AmbiguousEndOffset))
@@ -5193,6 +5201,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.AmbiguousEndOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AmbiguousEndOffset))
+	}
+	if m.FirstEpochAlias != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstEpochAlias))
 	}
 	if m.Origin != nil {
 		l = m.Origin.SizeVT()
@@ -8414,6 +8425,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AmbiguousEndOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpochAlias", wireType)
+			}
+			m.FirstEpochAlias = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpochAlias |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16617,6 +16647,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AmbiguousEndOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpochAlias", wireType)
+			}
+			m.FirstEpochAlias = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpochAlias |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
