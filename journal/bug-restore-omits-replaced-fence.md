@@ -4,16 +4,14 @@
 
 **Symptom.** 14 of 100 fenced keys were stored without their token.
 
-**Cause.** A part's keys are exported after its end has been chosen. An append in between replaces the fence in the index, and is not in the part either.
+**Cause.** An append replaces the fence of its key in the index. A part that ends before the append, but whose keys are exported after it, has neither.
 
-**Fix.** The leader keeps each replaced fence until its append is uploaded, and a part that ends before the append gets it.
+**Fix.** The append's entry also imports the fence into the key index, under the next hash and with the append's commit time. It thus survives leader changes, restarts and moves, and the archive's export turns it back into the fence. Every release applies that command.
 
-**Tests.** `TestUploadKeepsAFenceThatALaterAppendReplaces`.
+**Tests.** `TestUploadKeepsAFenceThatALaterAppendReplaces`, `TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces`.
 
-**Cost.** Up to 65,536 fences of 56 bytes for each tenant.
+**Cost.** An append with a fence token writes about 80 more bytes, and takes two entries of the key index.
 
-**Rejected.** Exporting every later key as a fence: the retry of a lost append would be refused.
+**Failed attempt.** Keeping up to 65,536 replaced fences of each tenant in the leader's memory. A new leader's first objects lacked them.
 
-**Left.** The fences are in the leader's memory. If a backlog needs several objects, a new leader's first ones can lack a fence whose append follows in a later one.
-
-**Expected to fail.** `TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces`.
+**Rejected.** Exporting every later key as a fence: the retry of a lost append would be refused. Giving the entry the fence's commit time: a move's later rounds copy only newer keys.

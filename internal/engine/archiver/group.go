@@ -10,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -27,8 +26,6 @@ type Term interface {
 	GetSpaceLevel() storage.SpaceLevel
 	// IsArchivable reports whether a log is the current one of its tenant, and nothing that ends it has been proposed.
 	IsArchivable(logID uint64) bool
-	// ListReplacedFences returns the fences that the unarchived appends from offset on have replaced in the key index.
-	ListReplacedFences(logID, offset uint64) []keyindex.Fence
 }
 
 // Group archives the logs of one group during one leader term.

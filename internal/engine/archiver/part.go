@@ -3,7 +3,6 @@ package archiver
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
@@ -135,24 +134,7 @@ func (p *part) finish(err error) {
 		p.progress.KeyHorizon = p.log.KeyHorizon
 	}
 	p.manifest.Log, p.manifest.EndOffset = p.log.Encode(nil), p.progress.End.Offset
-	fences := p.listReplacedFences()
-	u.config.Loop.Go(func() {
-		u.builder.FlushAppends(p.manifest)
-		for chunk := range slices.Chunk(fences, keyPageBytes/archivedKeyBytes) {
-			page, lastTime := keyindex.EncodeFences(chunk)
-			u.builder.AddKeys(p.manifest, page, lastTime)
-		}
-	}, u.startNextPart)
-}
-
-// listReplacedFences returns the fences of the part that its export lacks, and that none of its appends supersedes.
-func (p *part) listReplacedFences() []keyindex.Fence {
-	if p.upload.group.hasEnded {
-		return nil
-	}
-	return slices.DeleteFunc(p.upload.group.term.ListReplacedFences(p.tracker.logID, p.progress.End.Offset), func(fence keyindex.Fence) bool {
-		return fence.CommitTime <= p.from.KeyTime || fence.CommitTime > p.progress.KeyTime
-	})
+	u.config.Loop.Go(func() { u.builder.FlushAppends(p.manifest) }, u.startNextPart)
 }
 
 func (p *part) isComplete() bool { return p.progress.Covers(&p.log) }

@@ -129,7 +129,7 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 			op.refuse(failure)
 			return
 		}
-		op.replacesFence = found
+		op.replacesFence = found && value.IsFence()
 		op.markAccepted()
 		op.checkPredecessor()
 	}

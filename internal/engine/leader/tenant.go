@@ -46,9 +46,8 @@ type tenant struct {
 	isLargest  bool      // Among the first to be refused when space is low.
 	usage      tenantUsage
 
-	isRestoring    bool // A step of a restore is in progress.
-	retention      retentionState
-	replacedFences []replacedFence // By offset.
+	isRestoring bool // A step of a restore is in progress.
+	retention   retentionState
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.

@@ -22,46 +22,46 @@ func DecodeTenantHasher(reader *codec.Reader) *TenantHasher {
 }
 
 // FilterPage returns a page with those keys of a page from Export that satisfy isSelected, and their highest
-// commit time. The page is nil if there are none. It is safe for concurrent use.
+// commit time. The page is nil if there are none. An entry of EncodeReplacedFence becomes that fence, which can then
+// follow the append of its key. It is safe for concurrent use.
 func FilterPage(page []byte, isSelected func(Hash, Value) bool) (filtered []byte, lastTime int64, err error) {
-	pageBounds, encoded, err := decodePage(page)
-	if err != nil {
+	var selected []entry
+	var prefixes prefixRange
+	err = visitPage(page, func(current *entry, pageBounds *bounds) {
+		key := *current
+		if key.value.RecordCount == 0 && key.value.Digest > discardedDigest {
+			key = entry{Hash{key.hash[0], key.hash[1] - 1}, Value{CommitTime: int64(key.value.Digest)}}
+		}
+		if isSelected(key.hash, key.value) {
+			selected, prefixes, lastTime = append(selected, key), pageBounds.prefixes, max(lastTime, key.value.CommitTime)
+		}
+	})
+	if len(selected) == 0 {
 		return nil, 0, err
 	}
-	pageCodec := newEntryCodec(&pageBounds)
-	filtered = pageBounds.appendEncoded(startEnvelope(maxPageOverheadBytes))
-	headerBytes := len(filtered)
-	var current entry
-	for ; len(encoded) > entryPaddingBytes; encoded = encoded[pageCodec.entryBytes:] {
-		if pageCodec.decodeEntry(encoded, &current); isSelected(current.hash, current.value) {
-			filtered, lastTime = append(filtered, encoded[:pageCodec.entryBytes]...), max(lastTime, current.value.CommitTime)
-		}
-	}
-	if len(filtered) == headerBytes {
-		return nil, 0, nil
-	}
-	return finishEnvelope(append(filtered, make([]byte, entryPaddingBytes)...)), lastTime, nil
+	return encodePage(selected, prefixes), lastTime, nil
 }
 
-// Fence is a fence of a key, whose token is CommitTime.
-type Fence struct {
-	Key        Key
-	CommitTime int64
+// EncodeReplacedFence returns a page for Import that keeps the fence with token, which an append of key at commitTime
+// is about to replace. Its entry has the next hash, so no lookup finds it, and an export that has missed the fence
+// still reaches it. It has the commit time of the append, so it is copied and expires with the append's key.
+func EncodeReplacedFence(key Key, token uint64, commitTime int64) []byte {
+	kept := entry{Hash{key.Hash[0], key.Hash[1] + 1}, Value{CommitTime: commitTime, Digest: token}}
+	return encodePage([]entry{kept}, prefixRange{key.Prefix, key.Prefix})
 }
 
-// EncodeFences returns a page for Import with fences, which must not be empty, and their highest commit time.
-func EncodeFences(fences []Fence) (page []byte, lastTime int64) {
+func encodePage(entries []entry, prefixes prefixRange) []byte {
 	pageBounds := emptyBounds
-	for _, fence := range fences {
-		pageBounds.includeValue(&Value{CommitTime: fence.CommitTime})
-		pageBounds.prefixes.includeRange(prefixRange{fence.Key.Prefix, fence.Key.Prefix})
+	pageBounds.prefixes = prefixes
+	for index := range entries {
+		pageBounds.includeValue(&entries[index].value)
 	}
 	pageCodec := newEntryCodec(&pageBounds)
-	page = pageBounds.appendEncoded(startEnvelope(maxPageOverheadBytes))
+	page := pageBounds.appendEncoded(startEnvelope(maxPageOverheadBytes))
 	var encoded [maxEntryBytes + entryPaddingBytes]byte
-	for _, fence := range fences {
-		pageCodec.encodeEntry(encoded[:], &entry{fence.Key.Hash, Value{CommitTime: fence.CommitTime}})
+	for index := range entries {
+		pageCodec.encodeEntry(encoded[:], &entries[index])
 		page = append(page, encoded[:pageCodec.entryBytes]...)
 	}
-	return finishEnvelope(append(page, make([]byte, entryPaddingBytes)...)), pageBounds.maxTime
+	return finishEnvelope(append(page, make([]byte, entryPaddingBytes)...))
 }

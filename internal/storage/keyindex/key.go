@@ -29,6 +29,7 @@ type Value struct {
 }
 
 // discardedDigest, with RecordCount 0, marks a key whose append a recovery has lost. Such a key counts as absent.
+// A higher digest with RecordCount 0 is the token of EncodeReplacedFence.
 const discardedDigest = 1
 
 // IsFence reports whether an append of the key needs CommitTime as its fence token.

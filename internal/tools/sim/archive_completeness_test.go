@@ -11,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
 func (s *script) getArchiveLag() (lag time.Duration) {
@@ -263,4 +264,38 @@ func TestGroupWithoutALeaderKeepsItsArchiveLag(t *testing.T) {
 		s.advance(10 * time.Second)
 		s.assertTrue(s.getArchiveLag() > s.now-appendedAt-archiveInterval, "lag = %v, expected %v", s.getArchiveLag(), s.now-appendedAt)
 	})
+}
+
+func TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
+	for name, changeLeader := range map[string]func(s *script){
+		"transfer": func(s *script) { s.moveLeader(s.b) },
+		"restart":  func(s *script) { s.restartAllNodes() },
+		"move":     func(s *script) { s.moveTenantAndWait(s.tenant, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.waitForArchive()
+				s.bucket.isDown = true
+				w := s.newPayment()
+				s.sendKeyQuery(routeTo(s.a), s.tenant, w.key, true,
+					func(response *fairlogv1.KeyResponse, _ *fairlogv1.Failure) { w.fenceToken = response.GetFenceToken() })
+				s.waitFor("the fence", func() bool { return w.fenceToken != 0 })
+				fencedOffset := s.tenant.endOffset
+				for range 4 {
+					s.store(s.newWrite(s.tenant, 1, objectBytes))
+				}
+				s.store(w)
+				s.advance(3 * time.Second)
+				changeLeader(s)
+				s.bucket.isDown = false
+				var actual keyindex.Value
+				s.waitFor("the upload of an append that follows the fence", func() bool {
+					restored, keys := s.openBucketView().restoreTenant(s.tenant)
+					actual = keys[s.tenant.hashKey(w.key)]
+					return restored.EndOffset > fencedOffset
+				})
+				s.assertTrue(actual == keyindex.Value{CommitTime: int64(w.fenceToken)}, "a restore gives %+v, expected the fence %d", actual, w.fenceToken)
+			})
+		})
+	}
 }

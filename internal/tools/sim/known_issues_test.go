@@ -190,32 +190,6 @@ func TestRestoreHasEveryAcknowledgedAppend(t *testing.T) {
 	})
 }
 
-func TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.waitForArchive()
-		s.bucket.isDown = true
-		w := s.newPayment()
-		s.sendKeyQuery(routeTo(s.a), s.tenant, w.key, true,
-			func(response *fairlogv1.KeyResponse, _ *fairlogv1.Failure) { w.fenceToken = response.GetFenceToken() })
-		s.waitFor("the fence", func() bool { return w.fenceToken != 0 })
-		fencedOffset := s.tenant.endOffset
-		for range 4 {
-			s.store(s.newWrite(s.tenant, 1, objectBytes))
-		}
-		s.store(w)
-		s.advance(3 * time.Second)
-		s.moveLeader(s.b)
-		s.bucket.isDown = false
-		var isRestored bool
-		s.waitFor("the upload of an append that follows the fence", func() bool {
-			restored, keys := s.openBucketView().restoreTenant(s.tenant)
-			_, isRestored = keys[s.tenant.hashKey(w.key)]
-			return restored.EndOffset > fencedOffset
-		})
-		knownissue.ExpectFailure(t, "restore-omits-replaced-fence", !isRestored, "a restore has the key of an earlier fence = %t, expected true", isRestored)
-	})
-}
-
 func TestRestartOfAllNodesKeepsTheLagOfTheCatalog(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.waitForArchive()
