@@ -15,4 +15,8 @@ more than that still cannot join: it has no room for the log.
 
 **Cost.** None.
 
+**Attempts at the rest.** Resuming a replay of any length, and copying a snapshot of any size, were each tried. The trim ends as `TIMEOUT` with both: the follower acknowledges an entry only with all
+earlier ones, and has no room for them. Acknowledging without the records would let it win an election with a log that lacks acknowledged appends. Freeing the records before the trim commits
+would lose them at that follower if the trim is lost, and helps only if the trim frees more than the follower lacks. A fix needs a voter that stores no records and never leads, which was not built.
+
 **Expected to fail.** `TestFullFollowerThatLacksMuchOfTheLogRejoinsTheQuorum`.

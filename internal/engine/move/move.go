@@ -42,6 +42,8 @@ type Host interface {
 	CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response))
 	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
 	CopyLog(round logcopy.Copy, sink logcopy.Sink, done func(ok bool))
+	// HasMemoryForMove reports whether the node can run another move beside those of all its Sets.
+	HasMemoryForMove() bool
 }
 
 // Set is the moves into one group during one leader term.
@@ -83,7 +85,8 @@ func (s *Set) StartListed() {
 	maps.DeleteFunc(s.moves, func(_ uint64, m *move) bool { return !m.target.IsOpen() })
 	for _, record := range s.metadata.GetMovingTenants() {
 		isCommitted := record.Move != nil && !record.Move.Cancelable
-		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil || len(s.moves) >= maxGroupMoves && !isCommitted {
+		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil ||
+			!isCommitted && (len(s.moves) >= maxGroupMoves || !s.host.HasMemoryForMove()) {
 			continue
 		}
 		m := &move{set: s, target: s.term.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress()}

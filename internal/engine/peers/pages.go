@@ -14,8 +14,14 @@ import (
 // A page is the data of a response to a fetch. Its size suits the disks, and would occupy a slow link for longer than
 // the latency target. It is therefore sent in parts, as spare bytes of the LinkWindow.
 
-// pageTimeout is the age from which a page is dropped if its receiver answers no ping.
-const pageTimeout = 10 * time.Second
+const (
+	// pageTimeout is the age from which a page is dropped if its receiver answers no ping.
+	pageTimeout = 10 * time.Second
+	// Only one large append makes a page of records exceed largePageBytes. Smaller pages never wait for a slow receiver.
+	largePageBytes = 2 << 20
+	// largePageRetryDelay is long, because each attempt reads the append again.
+	largePageRetryDelay = 250 * time.Millisecond
+)
 
 type outgoingPage struct {
 	response  *peerpb.Response
@@ -32,6 +38,22 @@ func isFetch(method peerpb.Request_Method) bool {
 func needsParts(request *peerpb.Request, response *peerpb.Response) bool {
 	isExempt := request.Method == peerpb.Request_GET_METADATA && len(response.Data) <= transport.MaxFrameBytes/2
 	return request.AcceptsParts && len(response.Data) > 0 && !isExempt
+}
+
+// hasMemoryForPage reports whether response is small, the only large page, or fits beside the others.
+func (s *Set) hasMemoryForPage(response *peerpb.Response) bool {
+	if len(response.Data) <= largePageBytes {
+		return true
+	}
+	queuedBytes := 0
+	for _, p := range s.peers {
+		for _, page := range p.pages {
+			if sizeBytes := len(page.response.Data); sizeBytes > largePageBytes {
+				queuedBytes += sizeBytes
+			}
+		}
+	}
+	return queuedBytes == 0 || queuedBytes+len(response.Data) <= s.config.Host.GetMaxPageBytes()
 }
 
 func (s *Set) queuePage(p *Peer, response *peerpb.Response) {

@@ -29,6 +29,8 @@ type Responder = func(*peerpb.Response, *fairlogv1.Failure)
 
 // Host connects a Set to its node.
 type Host interface {
+	// GetMaxPageBytes returns the memory for the large pages that wait to be sent.
+	GetMaxPageBytes() int
 	// HandleMessages receives the Raft messages of one frame, and may modify them.
 	HandleMessages(messages []replica.Message)
 	// HandleStatus follows the arrival of p.Status, which has replaced previous.

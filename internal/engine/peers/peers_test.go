@@ -95,6 +95,7 @@ func (n *testNode) HandleEnvelope(uint32, *peerpb.Envelope)            {}
 func (n *testNode) HandleDisconnect(uint32)                            {}
 func (n *testNode) CompleteStatus(*peerpb.Status)                      {}
 func (n *testNode) GetLeader(uint32) uint32                            { return 0 }
+func (n *testNode) GetMaxPageBytes() int                               { return 8 << 20 }
 func (n *testNode) HasMetadataReplica() bool                           { return false }
 func (n *testNode) HandleFatalError(err error)                         { n.network.t.Fatal(err) }
 
@@ -210,6 +211,24 @@ func TestMetadataAboveTheFrameLimitIsSentInParts(t *testing.T) {
 	if !bytes.Equal(actual.Data, expected) || slices.ContainsFunc(source.sentFrames, isOversized) {
 		t.Fatalf("received %d bytes in %d frames with failure %v, expected %d in frames within the limit",
 			len(actual.Data), len(source.sentFrames), actual.Failure, len(expected))
+	}
+}
+
+func TestLargePagesAreRefusedBeyondTheirMemory(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	var actual []int
+	for index, sizeBytes := range []int{4 << 20, 4 << 20, 4 << 20, 1 << 20} {
+		network.nodes[2].respond = func(respond Responder) { respond(&peerpb.Response{Data: make([]byte, sizeBytes)}, nil) }
+		network.nodes[1].set.Call(2, &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS}, time.Second, func(response *peerpb.Response) {
+			if response.Failure.GetReason() == fairlogv1.Reason_THROTTLED {
+				actual = append(actual, index)
+			}
+		})
+		network.loop.Advance(time.Millisecond)
+	}
+	if expected := []int{2}; !slices.Equal(actual, expected) {
+		t.Fatalf("indexes of the throttled pages = %v, expected %v", actual, expected)
 	}
 }
 
