@@ -11,12 +11,21 @@ so each refusal's hint of 250 ms produced a burst that was refused again. The in
 That alone still refused two or three payments in each of two runs on real processes. The floods' *first* appends, which always fitted, can fill the last quarter: 300 tenants of 60 KB are 18 MB.
 Counting the new append against the 250 ms did not help. Now a tenant that the engine has just reported over its share gets nothing of the last eighth.
 
-**Tests.** `TestFirstAppendsOfFloodsLeaveMemoryForATenantWithinItsShare`, `TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare`, `TestWindowFitsWhatAScarcePoolAdmits`, `TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare`.
+## The first append, and a new leader
 
-**Cost.** Beside a scarce pool, a client more than about 100 ms away gets less than its share. A new leader's gate knows the share only from the tenant's first results.
+Floods that the engine had not yet reported could still fill the pool with their first appends. And a model that reviewed isolation traced the remaining refusals to leader transfers:
+a new leader's gate knew a share only from the tenant's first result, so it held the appends of the handoff to the guaranteed rate.
 
-**Still open.** Floods that the engine has not reported within the last second can fill the pool with their first appends (`TestNewFloodsLeaveMemoryForATenantWithinItsShare`, expected to fail).
-On real processes the fix passed two runs at 1 GiB, and one at 256 MiB refused a single payment; the payers kept their shares and rates. Two attempts failed and were removed:
+**Fix.** The gate also reads the share that the previous leader announced. In the last sixteenth, a first append must fit the burst too, and the burst shrinks with what is free.
 
-- Shrinking every burst with what is free of the last eighth passed twice at 256 MiB, but refused three payments in its one run at 1 GiB.
-- Also holding large first appends to the burst in the last sixteenth refused payments in two of four runs at 1 GiB. The shrinking cuts the payers' bursts too. Those refusals were not traced.
+The second rule had been tried alone, and removed when two of four runs refused payments. Shrinking over the whole last eighth had refused three in one run.
+With both rules, five of five runs on real processes refused nothing, at 256 MiB and 1 GiB. With six transfers of the payers' groups at 256 MiB, three of three runs refused payments before, and none of three now.
+
+## Tests
+
+`TestFirstAppendsOfFloodsLeaveMemoryForATenantWithinItsShare`, `TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare`, `TestWindowFitsWhatAScarcePoolAdmits`, `TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare`,
+`TestNewFloodsLeaveMemoryForATenantWithinItsShare`, `TestNewLeaderAdmitsABurstOfTheAnnouncedShare` and `TestFollowerKnowsTheShareOfASteadyPayer`.
+
+## Cost
+
+Beside a scarce pool, a client more than about 100 ms away gets less than its share. In the last sixteenth, an append above 250 ms of its tenant's share is refused even if it is the only one.

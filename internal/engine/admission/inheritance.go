@@ -30,15 +30,27 @@ func (s *Scheduler) TakeEstablishedShares(now time.Duration) []EstablishedShare 
 	clear(s.establishedTenants)
 	s.establishedTenants = s.establishedTenants[:0]
 	slices.SortFunc(shares, func(a, b EstablishedShare) int { return cmp.Compare(a.TenantID, b.TenantID) })
+	s.announcedMutex.Lock()
+	defer s.announcedMutex.Unlock()
 	maps.DeleteFunc(s.announcedShares, func(_ uint64, share announcedShare) bool { return now-share.recordedAt > maxInterruptionTime })
 	return shares
 }
 
 // RecordEstablishedShares retains the result of TakeEstablishedShares on any node, which may be this one.
 func (s *Scheduler) RecordEstablishedShares(now time.Duration, shares []EstablishedShare) {
+	s.announcedMutex.Lock()
+	defer s.announcedMutex.Unlock()
 	for _, share := range shares {
 		s.announcedShares[share.TenantID] = announcedShare{float64(share.Rate), now}
 	}
+}
+
+// GetAnnouncedShareRate returns the rate of the tenant's last EstablishedShare from any node, or 0 if it has none.
+// Unlike the other methods, it is safe for concurrent use.
+func (s *Scheduler) GetAnnouncedShareRate(tenantID uint64) uint64 {
+	s.announcedMutex.RLock()
+	defer s.announcedMutex.RUnlock()
+	return uint64(s.announcedShares[tenantID].rate)
 }
 
 // inheritShare gives a new Tenant the share that it had at its last leader, and its group's path the rate to serve it.

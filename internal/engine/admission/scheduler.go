@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -85,7 +86,10 @@ type Scheduler struct {
 	uploads          uploadSlots
 
 	establishedTenants []*Tenant
-	announcedShares    map[uint64]announcedShare // By tenant ID.
+
+	// announcedMutex protects changes of announcedShares, and its reads in GetAnnouncedShareRate.
+	announcedMutex  sync.RWMutex
+	announcedShares map[uint64]announcedShare // By tenant ID.
 }
 
 // fairRateMeter measures the cost per second and unit of weight that the fair queue gives a backlogged tenant.

@@ -16,14 +16,14 @@ import (
 
 // Engine serves the requests of the groups that a node leads, and answers NOT_LEADER for the others.
 //
-// Every method must be called on the node's event loop. Callbacks run there too, exactly once and
+// Every method must be called on the node's event loop, unless it says otherwise. Callbacks run there too, exactly once and
 // within a bounded time, possibly before the method returns. They must not block or call the
 // Engine. The caller has authorized and validated each request. A Failure may be shared between
 // requests, and must not be modified.
 type Engine interface {
 	Restorer
 
-	// PrepareAppend does the work for an append that needs no state of the loop. It alone is safe for concurrent
+	// PrepareAppend does the work for an append that needs no state of the loop. It is safe for concurrent
 	// use. Calling it before SubmitAppends is optional, and changes no result.
 	PrepareAppend(request *Append)
 	// SubmitAppends starts appends in order. The engine owns each request until it calls CompleteAppend.
@@ -36,6 +36,9 @@ type Engine interface {
 	CancelAppend(request *Append)
 	// CountThrottled adds appends that the caller has itself refused with THROTTLED to a tenant's usage.
 	CountThrottled(tenantID, appendCount uint64)
+	// GetAnnouncedShareRate returns the share in cost per second that the tenant's current or previous leader last
+	// announced, or 0. It is safe for concurrent use.
+	GetAnnouncedShareRate(tenantID uint64) uint64
 
 	// QueryKey serves LookupKey and ResolveKey.
 	QueryKey(query KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure))

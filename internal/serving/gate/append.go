@@ -97,23 +97,34 @@ func (a *Account) countRefusal(request *Append) *fairlogv1.Failure {
 	return request.Refusal
 }
 
-// reserveAppend keeps the last quarter of AppendBytes for a tenant's first append and for a burst of its share.
-// The last eighth is not for tenants over their shares, whose first appends alone can fill it.
-// The pool's own reserve is 3/(n+3), which hundreds of floods reduce to a few appends.
 func (a *Account) reserveAppend(sizeBytes int, now time.Duration) *fairlogv1.Failure {
-	pool, heldBytes := &a.gate.pools[AppendBytes], a.holders[AppendBytes].GetUsed()
-	if pool.IsScarce() {
-		exceedsBurst := heldBytes > 0 && float64(heldBytes+sizeBytes) > a.getShareBytes(shareBurstTime)
-		if exceedsBurst || int64(now) < a.overShareDeadline.Load() && pool.GetUsed() > pool.GetCapacity()/8*7 {
-			return pool.countRefusal()
-		}
+	if pool := &a.gate.pools[AppendBytes]; pool.IsScarce() && !a.mayUseScarcePool(sizeBytes, now) {
+		return pool.countRefusal()
 	}
 	return a.TryAcquire(AppendBytes, sizeBytes)
 }
 
-// getShareBytes returns the cost that the tenant's share covers in duration.
+// mayUseScarcePool divides the last quarter of AppendBytes. The pool's own reserve is 3/(n+3), which hundreds of
+// floods reduce to a few appends.
+//
+// A tenant may hold one append, or a burst of its share. The last eighth is not for tenants over their shares.
+// New floods are not yet known as such, so in the last sixteenth a first append must fit the burst too, and the burst
+// shrinks with what is free. No number of tenants can then exhaust the pool.
+func (a *Account) mayUseScarcePool(sizeBytes int, now time.Duration) bool {
+	pool, heldBytes := &a.gate.pools[AppendBytes], a.holders[AppendBytes].GetUsed()
+	freeSixteenths := 16 * (1 - float64(pool.GetUsed())/float64(pool.GetCapacity()))
+	if freeSixteenths < 2 && int64(now) < a.overShareDeadline.Load() {
+		return false
+	}
+	burstBytes := a.getShareBytes(shareBurstTime) * min(freeSixteenths, 1)
+	return heldBytes == 0 && freeSixteenths >= 1 || float64(heldBytes+sizeBytes) <= burstBytes
+}
+
+// getShareBytes returns the cost that the tenant's share covers in duration. A new leader has had no result of
+// the tenant, so only the previous leader's announcement has its share.
 func (a *Account) getShareBytes(duration time.Duration) float64 {
-	return float64(max(a.weight.Load(), a.shareRate.Load())) * duration.Seconds()
+	announcedRate := a.gate.options.Engine.GetAnnouncedShareRate(a.tenantID)
+	return float64(max(a.weight.Load(), a.shareRate.Load(), announcedRate)) * duration.Seconds()
 }
 
 // EstimateEngineWork returns the work of admitted appends, as far as it is known before their results.

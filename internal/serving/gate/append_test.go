@@ -3,8 +3,6 @@ package gate
 import (
 	"math"
 	"testing"
-
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestNewFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
@@ -13,6 +11,18 @@ func TestNewFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
 	for tenantID := range uint64(2000) {
 		g.GetAccount(2000+tenantID).AdmitAppend(new(Append), 60_000, 0)
 	}
-	refusal := submitAppends(g, 1, 50, 0).Refusal
-	knownissue.ExpectFailure(t, "floods-fill-append-pool", refusal != nil, "refusal of a burst of 50 ms at the share = %v, expected none", refusal)
+	if refusal := submitAppends(g, 1, 50, 0).Refusal; refusal != nil {
+		t.Errorf("refusal of a burst of 50 ms at the share = %v, expected none", refusal)
+	}
+}
+
+func TestNewLeaderAdmitsABurstOfTheAnnouncedShare(t *testing.T) {
+	g := startScarceGate(0)
+	g.options.Engine.(*recordingEngine).announcedRates = map[uint64]uint64{1: 1e6}
+	if refusal := submitAppends(g, 1, 150, 0).Refusal; refusal != nil {
+		t.Errorf("refusal of a burst of 150 ms at the announced share = %v, expected none", refusal)
+	}
+	if submitAppends(g, 1, 150, 0).Refusal == nil {
+		t.Error("a burst of 300 ms at the announced share was admitted, expected a refusal")
+	}
 }

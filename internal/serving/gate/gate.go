@@ -32,6 +32,7 @@ type Engine interface {
 	PrepareAppend(request *nodeapi.Append)
 	SubmitAppends(requests ...*nodeapi.Append)
 	CountThrottled(tenantID, appendCount uint64)
+	GetAnnouncedShareRate(tenantID uint64) uint64
 }
 
 // Options configures a Gate.

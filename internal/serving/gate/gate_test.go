@@ -17,13 +17,20 @@ import (
 )
 
 // recordingEngine keeps the appends of each round.
-type recordingEngine struct{ rounds [][]*nodeapi.Append }
+type recordingEngine struct {
+	rounds         [][]*nodeapi.Append
+	announcedRates map[uint64]uint64 // By tenant ID.
+}
 
 func (e *recordingEngine) SubmitAppends(requests ...*nodeapi.Append) {
 	e.rounds = append(e.rounds, slices.Clone(requests))
 }
 
 func (e *recordingEngine) CountThrottled(uint64, uint64) {}
+
+func (e *recordingEngine) GetAnnouncedShareRate(tenantID uint64) uint64 {
+	return e.announcedRates[tenantID]
+}
 
 func (e *recordingEngine) countAppends(round int, tenantID uint64) (appendCount int) {
 	for _, request := range e.rounds[round] {
