@@ -124,7 +124,7 @@ func (a *Account) ChargeSharedStreamWork(work time.Duration) {
 	}
 	a.queue.isPaused = true
 	go func() {
-		a.AwaitDecoding(nil, 0)
+		a.AwaitWork(nil, 0) // In turn with the tenant's other calls, which would otherwise never see it without debt.
 		b.mutex.Lock()
 		a.queue.isPaused = false
 		b.scheduleAccount(a)

@@ -39,7 +39,20 @@ func TestPausedInboxQueueResumesOnceTheDebtIsPaid(t *testing.T) {
 	account.ChargeSharedStreamWork(5 * workBurstTime)
 	submitAppends(g, 1, 1, ReadClock())
 	account.Post(func() { rounds <- engine.rounds })
-	if roundCount, delay := len(<-rounds), account.meter.getDelay(); roundCount != 1 || delay > maxStartedWorkDelay {
-		t.Errorf("%d rounds ran at a delay of %v, expected 1 at up to %v", roundCount, delay, maxStartedWorkDelay)
+	if roundCount, delay := len(<-rounds), account.meter.getDelay(); roundCount != 1 || delay > 0 {
+		t.Errorf("%d rounds ran at a delay of %v, expected 1 without a delay, at which the tenant's other calls run too", roundCount, delay)
+	}
+}
+
+// At the debt that AwaitDecoding tolerates, a shared stream would resume before any caller of AwaitWork.
+func TestPausedInboxQueueWaitsInTurnWithTheTenantsCalls(t *testing.T) {
+	g, _, _ := newTestGate()
+	account := g.GetAccount(1)
+	account.ChargeSharedStreamWork(time.Hour)
+	for len(account.meter.firstWaiter)+len(account.meter.firstDecoder) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if len(account.meter.firstWaiter) != 1 {
+		t.Error("the queue waits for firstDecoder, expected firstWaiter")
 	}
 }

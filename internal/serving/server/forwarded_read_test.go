@@ -67,4 +67,5 @@ func TestTailOfSeveralTenantsDelaysOnlyTheOneInDebt(t *testing.T) {
 	if actual := must(tail.Recv()).Tenant; actual != "beta" || f.getLeaderAccount("beta").GetTotalWork() == initialWork {
 		t.Errorf("the first page is of tenant %s, expected one that beta has paid for", actual)
 	}
+	f.waitUntil("the position of alpha is in its queue for processor time", func() bool { return f.leader.gate.GetDelayedCount() == 1 })
 }

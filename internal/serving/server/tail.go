@@ -51,6 +51,8 @@ type tailPosition struct {
 	offset     uint64
 	isRemote   bool // Another node leads the tenant.
 	isArchived bool // The next read goes through the archiveQueue.
+	// hasAwaitedWork is set if the next read has waited for its tenant's processor time.
+	hasAwaitedWork bool
 	// byName is the requested position until its first read, if that may resolve the name again.
 	byName  *fairlogv1.TailPosition
 	failure *fairlogv1.Failure // Set if the tenant cannot be followed.
@@ -260,10 +262,15 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	// A Tail of several tenants cannot wait for one of them.
 	payer := t.server.gate.GetAccount(position.tenantID)
-	if delay := payer.GetDelay(); delay > 0 && payer != t.caller.account {
-		time.AfterFunc(min(delay, tailPollInterval), func() { t.markReady(position) })
+	if !position.hasAwaitedWork && payer.GetDelay() > 0 && payer != t.caller.account {
+		position.hasAwaitedWork = true
+		go func() {
+			payer.AwaitWork(t.ctx.Done(), gate.CallWork)
+			t.markReady(position)
+		}()
 		return nil
 	}
+	position.hasAwaitedWork = false
 	if !t.caller.account.GetHolder(gate.ResponseBytes).HasHeadroom() {
 		position.readBytes = smallResponseBytes
 	}
