@@ -52,21 +52,3 @@ func TestLongRetryHintDoesNotOutlastTheLimit(t *testing.T) {
 	_, err = c.Append(ctx, newRequest("a", "second"))
 	knownissue.ExpectFailure(t, "lifted-limit-still-throttles", err != nil, "error of a later append = %v, expected none", err)
 }
-
-func TestUploadSucceedsAtARoundTripAboveOneSecond(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for many round trips of over a second")
-	}
-	t.Parallel()
-	cluster := startCluster(t)
-	leader, listener := cluster.nodes[1], listenLocally(t, "127.0.0.1:0")
-	leader.address = listener.Addr().String()
-	leader.startServer(slowListener{Listener: listener, ctx: t.Context(), latency: 1200 * time.Millisecond})
-	request := client.AppendRequest{Tenant: "a", Records: [][]byte{make([]byte, 2*fairlogv1.MaxChunkBytes)}}
-	_, err := cluster.newClient(client.Config{SilenceTimeout: 20 * time.Second}).Append(newContext(t), request)
-	requireNoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, err = cluster.newClient(client.Config{}).Append(ctx, request)
-	knownissue.AllowFailure(t, "slow-round-trip-fails-calls", err != nil, "error with the default SilenceTimeout = %v, expected none", err)
-}

@@ -8,10 +8,8 @@ Found by a model that tested the clients.
 
 **Rejected.** The first probe's own time includes the wait for a restarting node, and would delay the next failover by seconds.
 
-**Limit.** Above a round trip of 1 s, a node that is down stays down unless `SilenceTimeout` is raised.
+**Above 1 s.** The probe of a node that was down had a fixed second, so such a node stayed down. It now lasts until the next reconnection, which backs off to 10 s.
 
-**Test.** `TestUploadSucceedsAtARoundTripAboveHalfOfSilenceTimeout`.
+**Tests.** `TestUploadSucceedsAtARoundTripAboveHalfOfSilenceTimeout`, `TestAppendsSucceedAtARoundTripAboveOneSecond`.
 
 **Cost.** A client still abandons one attempt at each distant node.
-
-**Expected to fail.** `TestUploadSucceedsAtARoundTripAboveOneSecond`.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A node that is down is probed on demand, after downProbeDelay, for up to downProbeTimeout.
+	// A node that is down is probed on demand, after downProbeDelay, for at least downProbeTimeout.
 	downProbeDelay   = 5 * time.Millisecond
 	downProbeTimeout = time.Second
 	// A connection that delivers nothing for reconnectFactor times SilenceTimeout is replaced, in case it is half-open.
@@ -125,9 +125,11 @@ func (c *Client) probeNode(node *node) {
 		c.scheduleReconnection(node)
 	}
 	timeout := c.getSilenceTimeout(node) / 2
+	if wasDown { // The backoff lengthens the probe until a distant node can answer it.
+		timeout = max(timeout, downProbeTimeout, node.reconnectTime-c.now)
+	}
 	go func() {
 		if wasDown {
-			timeout = max(timeout, downProbeTimeout)
 			c.sleep(downProbeDelay)
 		}
 		if mustReconnect {
