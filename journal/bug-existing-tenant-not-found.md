@@ -6,10 +6,8 @@ Found by a model that recorded histories. [The SDK's part](bug-recreated-tenant-
 
 **Fix.** An append, read, trim or key query gets `UNAVAILABLE` if a tenant has the name after a metadata update. A `Tail` position without an ID resolves its name again until its first read has succeeded.
 
-**Not changed.** An `AppendStream` or `Upload` request without a `tenant_id` can still lose this race, which lasts from the name's lookup to the engine's next event. The SDK always sends an ID.
+An `AppendStream` or `Upload` request without a `tenant_id` cannot wait for an update, so it gets `UNAVAILABLE` whenever the engine misses its tenant. Its retry gets the final answer.
 
-**Tests.** `TestEngineRefusalOfAStaleIDIsNotFinalForAName`, `TestTrimByNameAtANodeWithStaleMetadataCanBeRepeated`.
+**Tests.** `TestEngineRefusalOfAStaleIDIsNotFinalForAName`, `TestEngineRefusalOfAStaleIDIsNotFinalForANameOnAStream`, `TestTrimByNameAtANodeWithStaleMetadataCanBeRepeated`.
 
 **Cost.** One metadata update for a request that races with a deletion.
-
-**Expected to fail.** `TestEngineRefusalOfAStaleIDIsNotFinalForANameOnAStream`.

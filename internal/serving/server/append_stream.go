@@ -64,6 +64,7 @@ type streamAppend struct {
 	ownCopy     *[]byte        // From grpccodec.Pool, if it has no message.
 	costBytes   int32
 	streamBytes int32 // tenant.unansweredBytes on arrival.
+	isByName    bool
 }
 
 // GrantBytes implements nodeapi.AppendSink. A point append needs no grant.
@@ -71,7 +72,9 @@ func (a *streamAppend) GrantBytes(*nodeapi.Append, uint32) {}
 
 // CompleteAppend implements nodeapi.AppendSink. It leaves all accounting to the sender, off the event loop.
 func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult) {
-	a.result = result
+	if a.result = result; a.isByName {
+		a.result.Failure = convertStaleNameFailure(result.Failure)
+	}
 	stream := a.stream
 	stream.mutex.Lock()
 	if stream.closed {

@@ -157,6 +157,7 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 	}
 	pending.TenantID, pending.Sink, pending.stream, pending.tenant = tenant.id, pending, s.stream, tenant
 	pending.costBytes, pending.streamBytes = int32(costBytes), tenant.unansweredBytes.Add(int32(costBytes))
+	pending.isByName = s.stream.caller.isAddressedByName(encoded.tenantID)
 	s.admitted = append(s.admitted, &pending.Append)
 	return nil
 }

@@ -151,6 +151,20 @@ func (s *Server) convertLocalFailure(ctx context.Context, name string, failure *
 	return newUnavailable("tenant %q was created again while node %d served the request", name, s.options.NodeID)
 }
 
+// isAddressedByName reports whether a request of c with tenantID is for whichever tenant has its name.
+func (c *caller) isAddressedByName(tenantID uint64) bool {
+	return tenantID == 0 && c.TenantID == 0 && c.NodeID == 0
+}
+
+// convertStaleNameFailure is convertLocalFailure for a stream's request by name, and does not wait.
+// The retry resolves the name again.
+func convertStaleNameFailure(failure *fairlogv1.Failure) *fairlogv1.Failure {
+	if isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+		return newUnavailable("the tenant was deleted during the request, and another may have its name")
+	}
+	return failure
+}
+
 // convertRemoteFailure learns from the failure of a forwarded request, and returns the one for the client.
 func (s *Server) convertRemoteFailure(ctx context.Context, failure *fairlogv1.Failure) *fairlogv1.Failure {
 	s.recordRemoteRevocation(ctx, failure)

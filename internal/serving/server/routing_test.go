@@ -80,6 +80,25 @@ func TestEngineRefusalOfAStaleIDIsNotFinalForAName(t *testing.T) {
 	}
 }
 
+func TestEngineRefusalOfAStaleIDIsNotFinalForANameOnAStream(t *testing.T) {
+	f := startFixture(t)
+	f.setIntercept(func(_ uint32, request *nodeapi.Append) bool {
+		failAppend(request, f.recreateTenant("alpha"))
+		return true
+	})
+	stream := must(f.leader.log.AppendStream(f.admin))
+	for _, expected := range []fairlogv1.Reason{fairlogv1.Reason_UNAVAILABLE, fairlogv1.Reason_TENANT_NOT_FOUND} {
+		request := newAppend("alpha", "key", "a")
+		if expected == fairlogv1.Reason_TENANT_NOT_FOUND {
+			request.TenantId = f.leader.metadata.GetTenantByName("alpha").Id
+		}
+		must(0, stream.Send(&fairlogv1.AppendBatch{Appends: []*fairlogv1.AppendRequest{request}}))
+		f.expectFailure("AppendStream", must(stream.Recv()).Results[0].Failure, fairlogv1.Outcome_NOT_STORED, expected)
+	}
+	header := &fairlogv1.UploadHeader{Append: newAppend("alpha", "key"), RecordCount: 1, BodyBytes: 1}
+	f.expectFailure("Upload", runUploadCall(f.admin, f.leader, header, []byte{0}, 1).Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_UNAVAILABLE)
+}
+
 func TestArchivedPositionDoesNotDelayTheRestOfItsTail(t *testing.T) {
 	waitingReads := make(chan func(), 1)
 	f := startFixtureWithReadHook(t, func(f *fixture, request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {

@@ -21,12 +21,15 @@ func (s *Server) serveUpload(call grpc.ServerStream) error {
 	ctx := call.Context()
 	messages := newMessageReader(ctx)
 	upload := s.newAttempt()
-	failure := s.receiveUploadHeader(ctx, messages, upload.getRequest())
+	isByName, failure := s.receiveUploadHeader(ctx, messages, upload.getRequest())
 	result := nodeapi.AppendResult{Failure: failure}
 	if failure == nil {
 		var err error
 		if result, err = s.runUpload(call, messages, upload); err != nil {
 			return err
+		}
+		if isByName {
+			result.Failure = convertStaleNameFailure(result.Failure)
 		}
 	}
 	response := &fairlogv1.UploadResponse{Result: new(fairlogv1.AppendResult)}
@@ -69,7 +72,7 @@ func receiveUploadMessage(
 }
 
 // receiveUploadHeader reads, authorizes and validates the first message, and fills converted.
-func (s *Server) receiveUploadHeader(ctx context.Context, messages *messageReader, converted *nodeapi.Append) *fairlogv1.Failure {
+func (s *Server) receiveUploadHeader(ctx context.Context, messages *messageReader, converted *nodeapi.Append) (isByName bool, _ *fairlogv1.Failure) {
 	c := getCaller(ctx)
 	receiver := c.startGRPCReceive()
 	sizeBytes, failure := readUploadSize(messages)
@@ -84,29 +87,29 @@ func (s *Server) receiveUploadHeader(ctx context.Context, messages *messageReade
 		failure = decodeMessage(data, memory, c.account, &message)
 	}
 	if failure != nil {
-		return failure
+		return false, failure
 	}
 	header, request := message.Header, message.Header.GetAppend()
 	if request == nil || len(request.Records) > 0 || len(message.Chunk) > 0 {
-		return newInvalidArgument("the first UploadRequest must have header.append, without records and without a chunk")
+		return false, newInvalidArgument("the first UploadRequest must have header.append, without records and without a chunk")
 	}
 	converted.RequestID = request.RequestId
 	tenant, failure := s.authorizeTenant(ctx, auth.ScopeAppend, request.Tenant, request.TenantId)
 	if failure != nil {
-		return failure
+		return false, failure
 	}
 	if failure := validateCounts(int(header.RecordCount), len(request.Headers)); failure != nil {
-		return failure
+		return false, failure
 	}
 	if header.BodyBytes < header.RecordCount {
-		return newInvalidArgument("body_bytes is %d, too few for record_count %d", header.BodyBytes, header.RecordCount)
+		return false, newInvalidArgument("body_bytes is %d, too few for record_count %d", header.BodyBytes, header.RecordCount)
 	}
 	if header.BodyBytes > fairlogv1.MaxPayloadBytes+maxLengthPrefixBytes*header.RecordCount {
-		return newTooLarge("body_bytes is %d, above the limit of %d bytes of records per append", header.BodyBytes, fairlogv1.MaxPayloadBytes)
+		return false, newTooLarge("body_bytes is %d, above the limit of %d bytes of records per append", header.BodyBytes, fairlogv1.MaxPayloadBytes)
 	}
 	converted.TenantID, converted.RecordCount, converted.BodyBytes, converted.Digest = tenant.Id, header.RecordCount, header.BodyBytes, header.Digest
 	_, failure = convertEnvelope(request, converted)
-	return failure
+	return c.isAddressedByName(request.TenantId), failure
 }
 
 // runUpload submits upload, and sends its grants until it completes.
