@@ -104,6 +104,28 @@ func TestImportsOfDifferentLeadersShareByWeight(t *testing.T) {
 	})
 }
 
+// A turn of all tenants then takes longer than the time over which the bulk rate is averaged.
+func TestHundredsOfImportsKeepTheirPartOfTheCapacity(t *testing.T) {
+	type scenario struct {
+		importCount int
+		flood       load
+		minFraction float64
+	}
+	runCases(t, map[string]scenario{
+		"244 beside floods": {244, largeFloodLoad, 0.25},
+		"700 beside floods": {700, largeFloodLoad, 0.25},
+		"700 alone":         {700, load{}, 0.9},
+	}, func(t *testing.T, s scenario) {
+		c, payments := startPayments(smallDisk)
+		c.addPopulation(s.flood)
+		imports := c.addPopulation(load{tenantCount: s.importCount, isBulk: true, concurrency: 2})
+		c.runFor(6 * time.Second)
+		c.runFor(4 * time.Second)
+		imports.expectGoodput(t, s.minFraction*(smallDisk.bandwidth-payments.getGoodput()))
+		payments.expectLatency(t, maxP99)
+	})
+}
+
 func TestLightImportGetsWhatAHeavyOneLeaves(t *testing.T) {
 	runCases(t, map[string]load{
 		"limited by its client": {rate: 300},
