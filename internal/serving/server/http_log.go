@@ -64,7 +64,8 @@ func receiveAppendBody(writer http.ResponseWriter, request *http.Request) (body 
 		receive(request.Body, int(request.ContentLength))
 	} else if receive(request.Body, maxPointRequestBytes); len(body) == maxPointRequestBytes {
 		defer memory.release()
-		receive(io.MultiReader(bytes.NewReader(body), request.Body), maxAppendJSONBytes+1)
+		memory = reserveUnknownAppendMemory(request.Context(), getCaller(request.Context()).account, maxAppendJSONBytes+1)
+		body, failure = receiver.receiveBytes(io.MultiReader(bytes.NewReader(body), request.Body), maxAppendJSONBytes+1, memory)
 	}
 	return body, memory, checkBody(body, maxAppendJSONBytes, receiver.finish(failure))
 }

@@ -390,3 +390,20 @@ func TestHealthWatchesOfAnOperatorAreCounted(t *testing.T) {
 	f.expectRefusal("the last Watch", err, fairlogv1.Reason_THROTTLED)
 	must(health.Check(f.admin, request))
 }
+
+func TestSmallImportOfUnknownLengthIsStoredWithoutRoomForTheLargest(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	freeBytes := 8 * maxPointRequestBytes
+	f.createTenant(f.leader, "gamma")
+	for _, tenant := range []string{"beta", "gamma"} {
+		if failure := f.getLeaderAccount(tenant).TryAcquire(gate.BulkBytes, (f.leader.getCapacity(gate.BulkBytes)-freeBytes)/2); failure != nil {
+			t.Fatal(failure)
+		}
+	}
+	body := `{"idempotencyKey":"key","records":["` + strings.Repeat("eHh4", maxPointRequestBytes/2) + `"]}`
+	result := f.streamHTTP(f.leader, f.createToken("alpha", "append").Token, "POST /v1/tenants/alpha/records", io.MultiReader(strings.NewReader(body)))
+	if result.statusCode != http.StatusOK {
+		t.Errorf("status = %d with %s, expected 200", result.statusCode, result.text)
+	}
+}

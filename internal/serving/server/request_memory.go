@@ -55,6 +55,18 @@ func reserveAppendMemory(ctx context.Context, account *gate.Account, requestByte
 	return memory, nil
 }
 
+// reserveUnknownAppendMemory is reserveAppendMemory for a request of at most maxBytes. Most are far smaller, so if the
+// eviction of slow requests has not made room for that much, it reserves nothing, and the request grows as it arrives.
+func reserveUnknownAppendMemory(ctx context.Context, account *gate.Account, maxBytes int) *requestMemory {
+	ctx, cancel := context.WithTimeout(ctx, evictionDelay)
+	defer cancel()
+	memory := newAppendMemory(account, maxBytes)
+	if account.GetHolder(memory.resource).Acquire(ctx, memory.sizeBytes) == nil {
+		memory.reservedBytes = memory.sizeBytes
+	}
+	return memory
+}
+
 // reserveGRPCAppendMemory waits only with a reservation for what gRPC buffers meanwhile.
 func reserveGRPCAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*requestMemory, *fairlogv1.Failure) {
 	if memory := newAppendMemory(account, requestBytes); account.GetHolder(memory.resource).TryAcquire(memory.sizeBytes) {
