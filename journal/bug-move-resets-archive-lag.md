@@ -12,6 +12,16 @@
 
 **Cost.** After a move, as after a leader change, the lag can be too high until the next upload. Each node lists the catalogs once in each interval while they are outdated.
 
-**Left.** A metadata leader that has restarted during an outage counts the catalog's lag from its start. The lag of the records is not affected.
+## A restart reset it too
 
-**Expected to fail.** `TestRestartOfAllNodesKeepsTheLagOfTheCatalog`.
+A model that listed the known limits found that a restarted metadata leader counted the catalog's lag from its start. Its fixer found that the lag of records
+omitted the time during which all replicas were stopped, as the elapsed clock does: 4 s in place of 24 s.
+
+**Fix.** From format version 3, the metadata leader adds to each command a time before which the catalog has every change, and the metadata keeps it.
+Until a leader has seen a log fully uploaded, it also measures that log's lag by the cluster's time.
+
+**Test.** `TestRestartOfAllNodesKeepsTheArchiveLag`.
+
+**Cost.** 11 bytes for each metadata command. A node that starts while the bucket is down cannot know that the catalog is current, and reports the age of the last change.
+
+**Rejected.** A command after each upload of the catalog: it would outdate that catalog. A local file: a new disk lacks it.

@@ -10,6 +10,18 @@
 
 **Tests.** `TestRestoreKeepsRevocationsAndDeletedNames`, `TestRestoreKeepsRevocationsAndTheOffsetsOfDeletedTenants`.
 
-**Cost.** They count toward the target's limit of 100,000, whatever its key. A revocation within the lag, or in a catalog of an earlier release, is not restored.
+**Cost.** They count toward the target's limit of 100,000, whatever its key.
+
+## Revocations that the catalog lacks
+
+A model that listed the known limits showed the same for a revocation within the lag. A catalog of an earlier release has none, and none has a recovery's suspension.
+
+**Fix.** If the catalog's hash secret shows the same cluster key, the restore suspends every earlier token but its own, as a recovery does. It does so once for each catalog, and not for the cluster's own archive.
+
+**Tests.** `TestRestoreUnderTheSameKeySuspendsTheEarlierTokens`, `TestRestoreUnderAnotherKeySuspendsNoToken`.
+
+**Cost.** Clients of a cluster that shares the archived one's key get `UNAVAILABLE` until `fairlog token accept-earlier`, also those of its other tenants.
+
+**Rejected.** Confirming a revocation only once the catalog has it: no commit may wait for the bucket. Suspending only for the restored tenants: a revoked admin token could create a new one.
 
 **Expected to fail.** `TestRestoreKeepsARevocationWithinTheArchiveLag`.

@@ -15,3 +15,19 @@
 **Rejected.** Requiring equal URLs: two endpoints of one bucket would stop all uploads.
 
 **Expected to fail.** `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord`.
+
+## An outdated copy passed for complete
+
+A model that listed the known limits found that the lag stayed 0 although the copy lacked those uploads. A restore then lacked records, and nothing kept the operator from deleting the old bucket.
+
+**Fix.** After a change of the location, every uploaded log needs a new segment. That has the content of its packs, and is stored only if the bucket lists each unexpired segment of the chain.
+Until then the log's whole age counts as lag, it evicts nothing, and the error names the missing segment. The segment's nonce starts as the location's does, which records the verification across leaders and moves.
+
+**Tests.** `TestPackThatACopyOfTheBucketLacksIsUploadedAgain`, `TestSegmentThatACopyOfTheBucketLacksCountsAsLag`.
+
+**Cost.** One segment and one listing for each tenant, and `archive_lagging` meanwhile. Nodes whose URLs differ cause that at each restart.
+
+**Rejected.** A last object in the old bucket as the proof of a second copy: no node with the old URL may be left to store it, and a copy is not atomic.
+
+**No fix exists** for the missing segments themselves. Their records are evicted, and a node that is given only the new URL cannot reach them. They are unreadable until the second copy,
+which also brings the deletion markers. `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord` shows it.

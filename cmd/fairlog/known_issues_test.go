@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
@@ -28,25 +27,6 @@ func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
 		t.Fatalf("the log is empty, expected the complete line: %s", output)
 	}
 	knownissue.ExpectFailure(t, "interrupt-stores-partial-line", slices.Contains(records, "payme"), "records = %q, expected only the complete line", records)
-}
-
-func TestRestoreKeepsARevocationWithinTheArchiveLag(t *testing.T) {
-	c, address := startSourceWithOneRecord(t)
-	token, err := c.sdk.Cluster().CreateToken(c.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})
-	c.requireNoError(err)
-	commandLine := "read payments --token " + token.Token
-	c.checkStdout(commandLine, "first\n")
-	bucket := t.TempDir() + "/bucket"
-	c.requireNoError(os.Rename(strings.TrimPrefix(address, "file://"), bucket)) // An outage of the bucket.
-	_, err = c.sdk.Cluster().RevokeToken(c.newContext(), &fairlogv1.RevokeTokenRequest{TokenId: token.TokenId})
-	c.requireNoError(err)
-	c.applyToNodes(c.Reinitialize, 1) // A new cluster with the same key.
-	c.requireNoError(os.MkdirAll(strings.TrimPrefix(address, "file://"), 0o700))
-	c.applyToNodes(c.Restart, 1)
-	c.requireNoError(c.WaitUntilReady(c.newContext()))
-	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "")
-	output := c.readOutput(commandLine, "")
-	knownissue.ExpectFailure(t, "revoked-token-valid-after-restore", output == "first\n", "a read with the revoked token = %q, expected a refusal", output)
 }
 
 func TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord(t *testing.T) {

@@ -21,7 +21,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Restore all tenants of an archive, or the named ones, into this cluster",
 		Long: `Restore reads the bucket, and creates each tenant with its records, offsets, commit times, keys,
 fences and settings. A tenant serves as soon as it is complete. Repeat an interrupted restore to continue it.
-A tenant that was restored from an older state of the archive is reported as an error, and stays as it is.`,
+A tenant that was restored from an older state of the archive is reported as an error, and stays as it is.
+If the archived cluster had this cluster's key, earlier tokens are suspended until 'fairlog token accept-earlier'.`,
 		Example: `  fairlog restore --archive-url s3://ledger-archive/production
   fairlog restore payments --archive-url file:///mnt/archive`,
 	}

@@ -304,3 +304,35 @@ func TestUnfinishedRestoreIsDeletedWithoutACount(t *testing.T) {
 	c, _ := startRestoreOfOneTenant(t)
 	c.checkCommand("tenant delete payments --yes", "", 0, "deletes the unfinished restore")
 }
+
+func TestRestoreUnderTheSameKeySuspendsTheEarlierTokens(t *testing.T) {
+	c, address := startSourceWithOneRecord(t)
+	token, err := c.sdk.Cluster().CreateToken(c.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})
+	c.requireNoError(err)
+	commandLine := "read payments --token " + token.Token
+	c.checkStdout(commandLine, "first\n")
+	bucket := t.TempDir() + "/bucket"
+	c.requireNoError(os.Rename(strings.TrimPrefix(address, "file://"), bucket)) // An outage of the bucket.
+	_, err = c.sdk.Cluster().RevokeToken(c.newContext(), &fairlogv1.RevokeTokenRequest{TokenId: token.TokenId})
+	c.requireNoError(err)
+	c.applyToNodes(c.Reinitialize, 1) // A new cluster with the same key.
+	c.requireNoError(os.MkdirAll(strings.TrimPrefix(address, "file://"), 0o700))
+	c.applyToNodes(c.Restart, 1)
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	time.Sleep(time.Second) // An issue time has whole seconds.
+	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "")
+	c.checkCommand(commandLine+" --timeout 1s", "", exitFailure, "is suspended")
+	c.checkCommand("token accept-earlier", "", 0, "")
+	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "")
+	c.checkStdout(commandLine, "first\n")
+}
+
+func TestRestoreUnderAnotherKeySuspendsNoToken(t *testing.T) {
+	_, address := startSourceWithOneRecord(t)
+	target := startRestoreTarget(t)
+	token, err := target.sdk.Cluster().CreateToken(target.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})
+	target.requireNoError(err)
+	time.Sleep(time.Second) // An issue time has whole seconds.
+	target.checkCommand("restore --archive-url "+address, "", 0, "")
+	target.checkStdout("read payments --token "+token.Token, "first\n")
+}

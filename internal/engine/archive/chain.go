@@ -161,6 +161,45 @@ func (c Chain) findFirstNeeded(log *groupstate.Log) (segment, error) {
 	return c.findSegment(func(link *archivepb.Link) bool { return isNeeded(link, log) })
 }
 
+func (c Chain) findFirstUnexpired(chained groupstate.Progress) (segment, error) {
+	return c.findFirstNeeded(&groupstate.Log{Start: logstore.Boundary{Offset: chained.StartOffset}, KeyHorizon: chained.KeyHorizon})
+}
+
+// CheckComplete returns objectstore.ErrNotFound if the bucket lacks a segment that has not expired at chained.
+func (c Chain) CheckComplete(chained groupstate.Progress) error {
+	if c.Head.Sequence == 0 {
+		return nil
+	}
+	first, err := c.findFirstUnexpired(chained)
+	if err != nil {
+		return err
+	}
+	names, err := c.Archive.listDirectory(getTenantDirectory(c.TenantID))
+	if err != nil {
+		return err
+	}
+	firstSequence := first.getLink().Sequence
+	for next := c.Head; ; { // A manifest names at least the linkFanout segments before it.
+		current, err := c.Archive.loadSegment(c.getName(next))
+		if err != nil {
+			return err
+		}
+		sequence := next.Sequence
+		for _, link := range slices.Backward(current.links) {
+			if link.Sequence < firstSequence || link.Sequence+linkFanout < sequence {
+				break
+			}
+			next = getSegmentID(link)
+			if _, isListed := slices.BinarySearch(names, c.getName(next)); !isListed {
+				return fmt.Errorf("segment %s: %w", c.getName(next), objectstore.ErrNotFound)
+			}
+		}
+		if next.Sequence == firstSequence || next.Sequence == sequence {
+			return nil
+		}
+	}
+}
+
 func isNeeded(link *archivepb.Link, log *groupstate.Log) bool {
 	return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.KeyHorizon
 }
@@ -168,7 +207,7 @@ func isNeeded(link *archivepb.Link, log *groupstate.Log) bool {
 // DeleteExpired deletes the segments whose records are trimmed and whose keys have expired, according to the committed
 // progress of the chain. The head can have a later trim, which a restore ignores until its keys have followed.
 func (c Chain) DeleteExpired(chained groupstate.Progress) error {
-	first, err := c.findFirstNeeded(&groupstate.Log{Start: logstore.Boundary{Offset: chained.StartOffset}, KeyHorizon: chained.KeyHorizon})
+	first, err := c.findFirstUnexpired(chained)
 	if err != nil || first.getLink().Sequence == 1 {
 		return err
 	}

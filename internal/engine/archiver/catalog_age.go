@@ -1,6 +1,10 @@
 package archiver
 
-import "time"
+import (
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
 
 // catalogAge bounds the age of the oldest metadata change that the catalog lacks. Every node tracks it, so that a new
 // leader of the metadata group does not count from the start of its term.
@@ -11,6 +15,8 @@ type catalogAge struct {
 	// awaitedVersion was this node's version at awaitedAt.
 	awaitedVersion uint64
 	awaitedAt      time.Duration
+	// writtenTime is the cluster's time at which this node, as the leader, began its last catalog.
+	writtenTime int64
 
 	isPolling  bool
 	nextPollAt time.Duration
@@ -24,6 +30,32 @@ func (c *catalogAge) recordVersions(catalogVersion, version uint64, now time.Dur
 	if c.archivedVersion >= c.awaitedVersion {
 		c.currentAt, c.awaitedVersion, c.awaitedAt = max(c.currentAt, c.awaitedAt), version, now
 	}
+}
+
+// FindCatalogTime returns, at the metadata leader, a time before which the catalog has every change. The metadata
+// keeps it for the nodes that restart or catch up. It is 0 without an archive, and below format version 3.
+func (s *Service) FindCatalogTime() int64 {
+	c, state := &s.catalog, s.config.Metadata
+	switch knownTime := max(state.GetCatalogTime(), c.writtenTime); {
+	case state.GetArchiveID() == "" || !state.HasFormatVersion(metadata.FormatVersion3):
+		return 0
+	case c.archivedVersion >= state.GetVersion():
+		return s.config.Host.GetClusterUnixNano()
+	case knownTime != 0:
+		return knownTime
+	default:
+		return s.config.Host.GetClusterUnixNano() - int64(s.config.Loop.Now()-c.currentAt)
+	}
+}
+
+// measureCatalogLag returns an upper bound of the age of the oldest metadata change that the catalog lacks.
+func (s *Service) measureCatalogLag() time.Duration {
+	c, state := &s.catalog, s.config.Metadata
+	lag := s.config.Loop.Now() - c.currentAt
+	if catalogTime := state.GetCatalogTime(); catalogTime != 0 && c.archivedVersion < state.GetVersion() {
+		return max(lag, time.Duration(s.config.Host.GetClusterUnixNano()-max(catalogTime, c.writtenTime)))
+	}
+	return lag
 }
 
 // trackCatalog lists the catalogs once in each interval while the newest known one is outdated.

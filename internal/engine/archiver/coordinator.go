@@ -34,7 +34,7 @@ func (c *coordinator) measureLag() time.Duration {
 	if c.catalogVersion == c.config.Metadata.GetVersion() {
 		return 0
 	}
-	return c.config.Loop.Now() - min(c.catalog.currentAt, c.config.Loop.Now()-1)
+	return max(c.measureCatalogLag(), 1)
 }
 
 func (c *coordinator) startDueWork(now time.Duration) {
@@ -74,10 +74,12 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 	catalog, nonce := &archivepb.Catalog{Time: c.config.Loop.UnixNano(),
 		HashSecret: c.config.HashSecret[:]}, c.config.Random.Uint64()
 	var earlierNames []string
+	startTime := c.config.Host.GetClusterUnixNano()
 	finish := func(err error) {
 		if c.isWriting = false; err == nil {
 			c.catalogVersion, c.catalogName = catalog.MetadataVersion, archive.GetCatalogName(catalog.MetadataVersion, nonce)
 			c.catalog.currentAt, c.nextWriteAt = max(c.catalog.currentAt, now), now+c.config.Interval/2
+			c.catalog.writtenTime = startTime
 			c.catalog.recordVersions(c.catalogVersion, c.config.Metadata.GetVersion(), c.config.Loop.Now())
 		}
 	}

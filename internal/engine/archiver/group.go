@@ -151,10 +151,10 @@ func (g *Group) scanLogs(isRound bool) {
 		if g.isSegmentDue(t, elapsed) && !t.isUploading[kindSegment] && elapsed >= t.retryAt && g.isArchivable(t) {
 			s.uploads.addRequest(g, kindSegment, t)
 		}
-		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) {
+		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) && !s.lacksLocation(t.log) {
 			packed = append(packed, t)
 		}
-		if mayEvict {
+		if mayEvict && !s.lacksLocation(t.log) {
 			g.evictArchived(t, elapsed)
 		}
 	}
@@ -166,14 +166,27 @@ func (t *tracker) hasPending(kind objectKind) bool {
 	return t.log.Phase == groupstate.Active && !kind.getProgress(t.log).Covers(t.log)
 }
 
-// getPendingAge returns an upper bound of the age of the oldest such change.
-func (t *tracker) getPendingAge(kind objectKind, elapsed int64) time.Duration {
+// getCoveredTime returns a commit time that no such change precedes.
+func (t *tracker) getCoveredTime(kind objectKind) int64 {
 	progress := kind.getProgress(t.log)
 	coveredTime := progress.KeyTime
 	if progress.End.Offset < t.log.EndOffset {
 		coveredTime = min(coveredTime, progress.End.PreviousCommitTime)
 	}
-	return time.Duration(elapsed - max(t.coveredAt[kind], t.log.Timeline.FindElapsed(max(coveredTime, t.log.FirstTime))))
+	return max(coveredTime, t.log.FirstTime)
+}
+
+// getPendingAge returns an upper bound of the age of the oldest such change, on the elapsed clock.
+func (t *tracker) getPendingAge(kind objectKind, elapsed int64) time.Duration {
+	return time.Duration(elapsed - max(t.coveredAt[kind], t.log.Timeline.FindElapsed(t.getCoveredTime(kind))))
+}
+
+// measureAge returns the age of a commit time of log by the cluster's time, or 0 for a commitTime of 0.
+func (s *Service) measureAge(log *groupstate.Log, commitTime int64) time.Duration {
+	if commitTime == 0 {
+		return 0
+	}
+	return time.Duration(log.Timeline.Cuts.FindCommitTime(s.config.Host.GetClusterUnixNano()) - commitTime)
 }
 
 // isUploadDue reports whether the bucket lacks a change that is one interval old.
@@ -199,9 +212,14 @@ func (g *Group) lacksEpoch(log *groupstate.Log) bool {
 		head.LogEpoch < metadata.GetLogEpoch(g.service.config.Metadata.GetTenant(log.TenantID))
 }
 
+// needsNewHead reports whether a log needs a segment even if that is empty.
+func (g *Group) needsNewHead(log *groupstate.Log) bool {
+	return g.lacksEpoch(log) || log.Phase == groupstate.Active && g.service.lacksLocation(log)
+}
+
 func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 	s := g.service
-	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.lacksEpoch(t.log) {
+	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.needsNewHead(t.log) {
 		return true
 	}
 	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt
@@ -264,12 +282,18 @@ func (s *Service) measureLogs(state *groupstate.State, trackers map[uint64]*trac
 		// A sealed log has its tenant's last changes until its move has ended.
 		isCurrent := log.Phase == groupstate.Active ||
 			log.Phase == groupstate.Sealed && s.config.Metadata.GetTenantByLog(logID).GetLogId() == logID
+		if isCurrent && s.lacksLocation(log) { // The bucket can lack any of its objects.
+			lag = max(lag, time.Duration(elapsed-log.Timeline.FindElapsed(log.FirstTime)), s.measureAge(log, log.FirstTime), 1)
+		}
 		if !isCurrent || kindPack.getProgress(log).Covers(log) {
 			continue
 		}
 		t := trackers[logID]
 		if t == nil {
 			t = &tracker{log: log}
+		}
+		if t.coveredAt[kindPack] == 0 { // The elapsed clock omits the time during which all replicas were stopped.
+			lag = max(lag, s.measureAge(log, t.getCoveredTime(kindPack)))
 		}
 		lag, sizeBytes = max(lag, t.getPendingAge(kindPack, elapsed)), sizeBytes+uint64(kindPack.estimatePendingBytes(log))
 	}

@@ -7,6 +7,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
@@ -16,6 +17,40 @@ import (
 // A copy of the bucket has the marker too, so nodes with different URLs could split the chains between the two.
 // A node with a new URL therefore stores an object and names it in the metadata before it uploads a log, and every node
 // uses only a bucket that has this object.
+//
+// The copy can lack what was uploaded after it had been made. So a log from before the change counts as archived only
+// once it has a new segment, which has the content of its packs and follows a verified chain. The nonce of that segment
+// and of the later ones starts as that of the location does.
+
+const locationNonceMask = 0xffffffff << 32
+
+// lacksLocation reports whether the uploads of log may be only in a bucket that the cluster has left.
+func (s *Service) lacksLocation(log *groupstate.Log) bool {
+	location, state := s.config.Metadata.GetArchiveLocation(), log.GetArchive()
+	return log.TenantID < location.GetNextId() && state.Uploaded != groupstate.Progress{} &&
+		(state.Head.Nonce^location.Nonce)&locationNonceMask != 0
+}
+
+func (g *Group) hasLogAtEarlierLocation() bool {
+	for _, log := range g.state.Logs {
+		if g.service.lacksLocation(log) {
+			return true
+		}
+	}
+	return false
+}
+
+// markLocation changes the nonce of the segment with p, if that leaves nothing of its log in an earlier bucket only.
+// It reports whether this depends on a verification of the chain.
+func (u *upload) markLocation(id *groupstate.SegmentID, p *part) (verifiesChain bool) {
+	log := p.tracker.log
+	lacksLocation := u.lacksLocation(log)
+	if u.config.Metadata.GetArchiveLocation().GetNextId() == 0 || lacksLocation && !p.progress.Includes(log.GetArchive().Uploaded) {
+		return false
+	}
+	id.Nonce = id.Nonce&^locationNonceMask | u.locationNonce&locationNonceMask
+	return lacksLocation
+}
 
 // probeArchive sets isAvailable if the bucket has the archive and its current location.
 func (s *Service) probeArchive(probed *archive.Archive) {

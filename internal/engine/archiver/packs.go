@@ -72,7 +72,7 @@ func (g *Group) newCollectionPass(readsAllPacks bool) *collectionPass {
 		maps.Copy(pass.tenantIDs, c.tenantIDs)
 	}
 	for _, log := range g.state.Logs {
-		if log.Phase == groupstate.Active {
+		if log.Phase == groupstate.Active && !s.lacksLocation(log) {
 			pass.local[log.TenantID] = log.GetArchive().Chained
 		}
 	}

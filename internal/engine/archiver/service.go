@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -66,6 +67,8 @@ type Options struct {
 // Host is what a Service needs from its node.
 type Host interface {
 	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
+	// GetClusterUnixNano returns the cluster's time.
+	GetClusterUnixNano() int64
 	// CheckStorageError stops the node if err reports damage, and returns err.
 	CheckStorageError(err error) error
 }
@@ -196,7 +199,7 @@ func (s *Service) ReportLeaderlessGroup(report *fairlogv1.NodeReport, groupID ui
 	now := s.config.Loop.Now()
 	lag, _ := s.measureLogs(state, nil, state.TrackElapsed(now))
 	if groupID == metadata.GroupID && s.catalog.archivedVersion < s.config.Metadata.GetVersion() {
-		lag = now - s.catalog.currentAt
+		lag = s.measureCatalogLag()
 	}
 	report.Archive.LagSeconds = max(report.Archive.LagSeconds, lag.Seconds())
 }
@@ -228,10 +231,13 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport) {
 		report.Archive.Error = fmt.Sprintf("%.1000q", err.Error())
 		addProblem("archive_failing", "warning", "cannot use the archive: %s", report.Archive.Error)
 	}
-	if lag > maxLagIntervals*s.config.Interval {
+	isStarting := err == nil && s.config.Loop.Now() < s.config.Interval // It may not have listed the catalogs yet.
+	if lag > maxLagIntervals*s.config.Interval && !isStarting {
 		remark := "Their records stay on the disks meanwhile"
 		if s.config.Metadata.IsArchiveProvisional() {
 			remark = "Uploads start once a majority of the nodes has found the archive at its --archive-url"
+		} else if slices.ContainsFunc(s.groups, (*Group).hasLogAtEarlierLocation) {
+			remark = "The --archive-url has changed: keep the earlier bucket until this problem has ended"
 		}
 		addProblem("archive_lagging", "critical", "leads groups whose last %v are not archived. %s", lag.Round(time.Second), remark)
 	}

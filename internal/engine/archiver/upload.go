@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"fmt"
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -37,7 +38,8 @@ type upload struct {
 	kind     objectKind
 	trackers []*tracker // A segment has one.
 
-	startedAt     int64 // On the group's elapsed clock.
+	startedAt     int64  // On the group's elapsed clock.
+	locationNonce uint64 // Of the location that the bucket had at startedAt.
 	reservedBytes int
 	contentBytes  int // Before compression.
 	builder       archive.Builder
@@ -91,7 +93,7 @@ func (s *Service) startUploads() {
 
 func (u *upload) start() {
 	g := u.group
-	u.startedAt = g.term.GetElapsed()
+	u.startedAt, u.locationNonce = g.term.GetElapsed(), u.verifiedNonce
 	for _, t := range u.trackers {
 		t.isQueued[u.kind] = false
 		isDue := g.isSegmentDue(t, u.startedAt)
@@ -142,7 +144,7 @@ func (u *upload) startNextPart() {
 // listUsefulParts returns the finished parts that have made progress.
 func (u *upload) listUsefulParts() []*part {
 	return slices.DeleteFunc(slices.Clone(u.parts[:u.startedCount]), func(p *part) bool {
-		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.lacksEpoch(p.tracker.log))
+		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.needsNewHead(p.tracker.log))
 		return isEmpty || !u.group.isArchivable(p.tracker)
 	})
 }
@@ -162,8 +164,15 @@ func (u *upload) storeObject() {
 	id := groupstate.SegmentID{
 		LogEpoch: first.manifest.LogEpoch, Sequence: chain.Head.Sequence + 1, Term: g.termNumber, Nonce: u.config.Random.Uint64(),
 	}
+	state := first.tracker.log.GetArchive()
+	verifiesChain := u.kind == kindSegment && u.markLocation(&id, first)
 	var sizeBytes int
 	u.runJob(func() (err error) {
+		if verifiesChain {
+			if err := chain.CheckComplete(state.Chained); err != nil {
+				return fmt.Errorf("copy the objects of the earlier --archive-url again: %w", err)
+			}
+		}
 		if u.kind == kindSegment {
 			sizeBytes, err = chain.PutSegment(id, &u.builder, first.manifest, first.progress.End)
 			return err

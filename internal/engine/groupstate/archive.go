@@ -35,6 +35,9 @@ func (p Progress) Covers(log *Log) bool {
 		p.StartOffset >= log.Start.Offset && p.KeyHorizon >= log.KeyHorizon
 }
 
+// Includes reports whether p has all that other has.
+func (p Progress) Includes(other Progress) bool { return p.mergeWith(other) == p }
+
 func (p Progress) mergeWith(other Progress) Progress {
 	return Progress{
 		End: SelectLater(p.End, other.End), KeyTime: max(p.KeyTime, other.KeyTime),

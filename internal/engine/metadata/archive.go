@@ -20,13 +20,15 @@ type archiveState struct {
 	skippedIDs           []*metadatapb.IDRange // Copied on write.
 	isArchiveProvisional bool
 	archiveLocation      *metadatapb.ArchiveLocation
+	catalogTime          int64
+	suspendingCatalog    string
 }
 
 func decodeArchiveState(cluster *metadatapb.Cluster) archiveState {
 	return archiveState{
 		archiveID: cluster.ArchiveId, idReservation: cluster.IdReservation, erasures: cluster.Erasures,
 		archiveNodeIDs: cluster.ArchiveNodeIds, skippedIDs: cluster.SkippedIds, isArchiveProvisional: cluster.ArchiveProvisional,
-		archiveLocation: cluster.ArchiveLocation,
+		archiveLocation: cluster.ArchiveLocation, catalogTime: cluster.CatalogTime, suspendingCatalog: cluster.SuspendingCatalog,
 	}
 }
 
@@ -35,6 +37,13 @@ func (s *State) GetArchiveLocation() *metadatapb.ArchiveLocation {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.archiveLocation
+}
+
+// GetCatalogTime returns a time before which every change is in the archive's catalog, or 0 if none is known.
+func (s *State) GetCatalogTime() int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.catalogTime
 }
 
 // IsArchiveProvisional reports whether the cluster's archive can still be replaced. It must then have no part of a log.
@@ -105,7 +114,11 @@ func (s *State) startArchive(request *metadatapb.StartArchive) {
 	}
 	isSuccessor := s.archiveID == request.ArchiveId && s.archiveLocation.GetNonce() == request.ReplacedLocationNonce
 	if request.Location != nil && isSuccessor && s.HasFormatVersion(FormatVersion3) {
-		s.archiveLocation = request.Location
+		location := &metadatapb.ArchiveLocation{UrlHash: request.Location.UrlHash, Nonce: request.Location.Nonce}
+		if s.archiveLocation != nil {
+			location.NextId = s.nextID
+		}
+		s.archiveLocation = location
 	}
 	if s.archiveID == request.ArchiveId && !slices.Contains(s.archiveNodeIDs, request.NodeId) {
 		s.archiveNodeIDs = append(slices.Clip(s.archiveNodeIDs), request.NodeId)

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -212,6 +213,9 @@ func (s *State) finishRestore(request *metadatapb.FinishRestore) *fairlogv1.Fail
 func validateRestoreClusterState(request *metadatapb.RestoreClusterState) *fairlogv1.Failure {
 	failure := cmp.Or(validateRange("length of revoked_token_ids", len(request.GetRevokedTokenIds()), 0, MaxRestoredEntryCount),
 		validateRange("length of deleted_names", len(request.GetDeletedNames()), 0, MaxRestoredEntryCount))
+	if request.GetTokenSuspension() != nil {
+		failure = cmp.Or(failure, validateName("archive_id", request.ArchiveId))
+	}
 	for _, tokenID := range request.GetRevokedTokenIds() {
 		failure = cmp.Or(failure, validateRange("length of token_id", len(tokenID), 1, maxTokenIDBytes))
 	}
@@ -234,5 +238,11 @@ func (s *State) restoreClusterState(request *metadatapb.RestoreClusterState, ver
 		_ = s.revokeToken(tokenID, version) // The limit has been checked.
 	}
 	s.addDeletedNames(request.DeletedNames)
+	// The catalog lacks the revocations within the archive's lag. A repeated restore does not undo their acceptance.
+	catalog := fmt.Sprintf("%s/%d", request.ArchiveId, request.MetadataVersion)
+	if request.TokenSuspension != nil && request.ArchiveId != s.archiveID && catalog != s.suspendingCatalog {
+		s.suspendingCatalog = catalog
+		s.tokenSuspension.Store(request.TokenSuspension)
+	}
 	return nil
 }

@@ -115,6 +115,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
 		DeletedNames: slices.Clip(s.deletedNames), SkippedIds: s.skippedIDs, ArchiveProvisional: s.isArchiveProvisional,
 		ArchiveLocation: s.archiveLocation, TokenSuspension: s.tokenSuspension.Load(),
+		CatalogTime: s.catalogTime, SuspendingCatalog: s.suspendingCatalog,
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
@@ -128,7 +129,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 	return cluster
 }
 
-// Apply executes the command at Raft index version. A refused command changes only the version.
+// Apply executes the command at Raft index version. A refused command changes only the version and the catalog time.
 // Apply may modify command.
 func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Failure {
 	s.clearUnsupportedFields(command)
@@ -136,6 +137,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.version.Store(version)
+	if command.GetCatalogTime() != 0 && s.HasFormatVersion(FormatVersion3) {
+		s.catalogTime = command.CatalogTime
+	}
 	if failure != nil {
 		return failure
 	}

@@ -2,6 +2,7 @@ package metasync
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -9,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
 // busyRetryDelay is the retry hint while another command is in progress.
@@ -28,6 +30,8 @@ type Leader interface {
 	CheckNodeAddition() *fairlogv1.Failure
 	// ReserveTenants refuses tenants that may not fit into a node's memory. Otherwise it counts them until release is called.
 	ReserveTenants(requests []*fairlogv1.CreateTenantRequest) (release func(), failure *fairlogv1.Failure)
+	// FindCatalogTime returns the next command's catalog_time, or 0.
+	FindCatalogTime() int64
 }
 
 // ServeVersion answers GET_METADATA_VERSION.
@@ -60,8 +64,10 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 		respond(nil, failure)
 		return
 	}
+	// Concatenated messages are merged.
+	encoded := slices.Concat(request.Data, codec.MustMarshal(&metadatapb.Command{CatalogTime: l.FindCatalogTime()}))
 	l.ProposeEntry()
-	l.AddCommands(groupstate.Batch{}.ChangeMetadata(request.Data), func(failure *fairlogv1.Failure) {
+	l.AddCommands(groupstate.Batch{}.ChangeMetadata(encoded), func(failure *fairlogv1.Failure) {
 		releaseTenants()
 		if failure == nil {
 			failure = c.lastResult

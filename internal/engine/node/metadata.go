@@ -17,3 +17,9 @@ func (n *Node) SyncMetadata(done func(*fairlogv1.Failure)) { n.metadataCache.Syn
 func (n *Node) SyncMetadataLater(done func(*fairlogv1.Failure)) {
 	n.metadataCache.SyncMetadataLater(done)
 }
+
+// FindCatalogTime implements metasync.Leader.
+func (l *leadership) FindCatalogTime() int64 { return l.node.archiver.FindCatalogTime() }
+
+// GetClusterUnixNano implements archiver.Host.
+func (n *Node) GetClusterUnixNano() int64 { return n.clock.UnixNano() }

@@ -25,7 +25,9 @@ func makeDeletedNameKey(name *metadatapb.DeletedName) deletedNameKey {
 }
 
 // sendCatalog returns nil once the cluster has those of catalog, or of a newer one.
-func (s *clusterStateSender) sendCatalog(ctx context.Context, cluster fairlogv1.ClusterServiceClient, catalog *indexedCatalog) error {
+func (s *clusterStateSender) sendCatalog(
+	ctx context.Context, cluster fairlogv1.ClusterServiceClient, archiveID string, catalog *indexedCatalog,
+) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if catalog.MetadataVersion <= s.sentVersion {
@@ -40,6 +42,12 @@ func (s *clusterStateSender) sendCatalog(ctx context.Context, cluster fairlogv1.
 			_, err = cluster.RestoreTenant(ctx, &fairlogv1.RestoreTenantRequest{ClusterState: encoded})
 		}
 		return err
+	}
+	if s.sentVersion == 0 { // The cluster decides whether it must suspend its tokens.
+		description := &metadatapb.RestoreClusterState{ArchiveId: archiveID, MetadataVersion: catalog.MetadataVersion, HashSecret: catalog.HashSecret}
+		if err := sendBatch(description); err != nil {
+			return err
+		}
 	}
 	tokenIDs := slices.DeleteFunc(slices.Clone(catalog.RevokedTokenIds), func(id string) bool { return s.sentTokenIDs[id] })
 	for batch := range slices.Chunk(tokenIDs, metadata.MaxRestoredEntryCount) {

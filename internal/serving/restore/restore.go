@@ -179,7 +179,7 @@ func (t *tenantRestore) selectState(ctx context.Context) error {
 	}
 	t.result.ArchivedTenantID, t.foundOffset = state.entry.Id, state.history.Log.EndOffset
 	for _, catalog := range []*indexedCatalog{t.firstCatalog, state.catalog} {
-		if err := t.clusterState.sendCatalog(ctx, t.Client.Cluster(), catalog); err != nil {
+		if err := t.clusterState.sendCatalog(ctx, t.Client.Cluster(), t.Source.ID, catalog); err != nil {
 			return err
 		}
 	}

@@ -106,6 +106,9 @@ func (s *Server) describeCommand(command *metadatapb.Command) []auditEntry {
 	}
 	if state := command.GetRestoreClusterState(); state != nil {
 		values := auditValues{"revoked_token_ids": state.RevokedTokenIds, "deleted_name_count": len(state.DeletedNames)}
+		if state.TokenSuspension != nil {
+			values["archive_with_same_key"] = state.ArchiveId
+		}
 		entries = append(entries, auditEntry{operation: "restore_cluster_state", newValues: values})
 	}
 	if entries != nil {

@@ -11,7 +11,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
@@ -78,9 +77,7 @@ func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fair
 		return preview, nil
 	}
 	s.writeAuditStart(ctx, describeRecoveryAudit(s.options.NodeID, preview))
-	plan.Command.TokenSuspension = &metadatapb.TokenSuspension{
-		IssuedBefore: s.options.GetClusterTime().Unix(), ExemptTokenId: getCaller(ctx).getClientTokenID(),
-	}
+	plan.Command.TokenSuspension = s.newTokenSuspension(ctx)
 	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
 	if failure != nil {
 		return nil, failure

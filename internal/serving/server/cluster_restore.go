@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"slices"
 	"strconv"
 	"time"
@@ -76,6 +77,11 @@ func (s *Server) restoreClusterState(ctx context.Context, encoded []byte) *fairl
 	state := new(metadatapb.RestoreClusterState)
 	if len(encoded) > maxClusterStateBytes || state.UnmarshalVT(encoded) != nil {
 		return newInvalidArgument("cluster_state has %d bytes that are not a part of a catalog", len(encoded))
+	}
+	ownSecret := s.options.Key.GetHashSecret()
+	hasSameKey := subtle.ConstantTimeCompare(state.HashSecret, ownSecret[:]) == 1
+	if state.HashSecret, state.TokenSuspension = nil, nil; hasSameKey { // The archived cluster's tokens are valid here.
+		state.TokenSuspension = s.newTokenSuspension(ctx)
 	}
 	return s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RestoreClusterState{RestoreClusterState: state}})
 }

@@ -9,6 +9,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 )
 
@@ -36,18 +37,23 @@ func (s *Server) checkRevocation(tokenID string) *fairlogv1.Failure {
 	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%s", describeRevocation(tokenID))
 }
 
-// checkSuspension refuses a token whose revocation a recovery may have lost. Its client can retry until an operator accepts it.
+// newTokenSuspension covers every existing token but that of the call of ctx.
+func (s *Server) newTokenSuspension(ctx context.Context) *metadatapb.TokenSuspension {
+	return &metadatapb.TokenSuspension{IssuedBefore: s.options.GetClusterTime().Unix(), ExemptTokenId: getCaller(ctx).getClientTokenID()}
+}
+
+// checkSuspension refuses a token whose revocation a recovery or a restore may have lost. Its client can retry until an operator accepts it.
 func (s *Server) checkSuspension(claims *auth.Claims) *fairlogv1.Failure {
 	if claims.NodeID != 0 || !s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
 		return nil
 	}
 	s.lastSuspendedToken.Store(claims)
-	return newUnavailable("token %s is suspended, because a recovery may have lost its revocation: %s", claims.TokenID, suspensionAdvice)
+	return newUnavailable("token %s is suspended, because a recovery or a restore may have lost its revocation: %s", claims.TokenID, suspensionAdvice)
 }
 
 func (s *Server) listSuspensionProblems() (problems problemList) {
 	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
-		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than the recovery of group 0: %s.", suspensionAdvice)
+		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	}
 	return problems
 }

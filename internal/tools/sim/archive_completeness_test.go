@@ -299,3 +299,45 @@ func TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartOfAllNodesKeepsTheArchiveLag(t *testing.T) {
+	for name, change := range map[string]func(s *script){
+		"catalog": func(s *script) { s.addTenant(&fairlogv1.CreateTenantRequest{}) },
+		"records": func(s *script) { s.appendRecords(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.waitForArchive()
+				s.advance(20 * time.Second)
+				if name == "records" { // The lag is at most the age of the last uploaded append.
+					s.appendRecords(1)
+					s.waitForArchive()
+				}
+				s.bucket.isDown = true
+				change(s)
+				changedAt := s.now
+				s.advance(10 * time.Second)
+				for _, m := range s.machines {
+					m.stopNode(false)
+				}
+				s.advance(10 * time.Second)
+				for _, m := range s.machines {
+					m.restartNode()
+				}
+				s.advance(3 * time.Second)
+				var actual time.Duration
+				if name == "records" { // Without the bucket, the metadata leader cannot know that the catalog is current.
+					s.transferLeader(s.findLeader(metadata.GroupID), metadata.GroupID, s.a.id)
+					s.moveLeader(s.b)
+					s.waitFor("the transfer", func() bool { return s.findLeader(metadata.GroupID) == s.a })
+					s.advance(time.Second)
+					actual = time.Duration(s.b.process.engine.GetReport().Archive.LagSeconds * float64(time.Second))
+				} else {
+					actual = s.getArchiveLag()
+				}
+				expected := s.now - changedAt
+				s.assertTrue(actual >= expected && actual < expected+2*time.Second, "lag = %v, expected %v", actual, expected)
+			})
+		})
+	}
+}

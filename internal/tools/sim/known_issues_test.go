@@ -190,19 +190,6 @@ func TestRestoreHasEveryAcknowledgedAppend(t *testing.T) {
 	})
 }
 
-func TestRestartOfAllNodesKeepsTheLagOfTheCatalog(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.waitForArchive()
-		s.bucket.isDown = true
-		s.addTenant(&fairlogv1.CreateTenantRequest{})
-		createdAt := s.now
-		s.advance(time.Minute)
-		s.restartAllNodes()
-		actual, expected := s.getArchiveLag(), s.now-createdAt
-		knownissue.ExpectFailure(t, "move-resets-archive-lag", actual < expected/2, "lag = %v, expected %v", actual, expected)
-	})
-}
-
 func TestTrimmedAppendsLeaveThePacksFromBeforeARecovery(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.waitForArchive()

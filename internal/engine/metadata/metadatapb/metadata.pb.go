@@ -106,8 +106,12 @@ type Cluster struct {
 	// Set until a majority of the nodes has found the archive. No log is uploaded meanwhile, and archive_id can change.
 	ArchiveProvisional bool             `protobuf:"varint,45,opt,name=archive_provisional,json=archiveProvisional,proto3" json:"archive_provisional,omitempty"`
 	ArchiveLocation    *ArchiveLocation `protobuf:"bytes,46,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
-	BalancingPaused    bool             `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
-	// Set from a recovery of the metadata group until an operator accepts the earlier tokens.
+	// The catalog_time of the last command that had one.
+	CatalogTime int64 `protobuf:"varint,47,opt,name=catalog_time,json=catalogTime,proto3" json:"catalog_time,omitempty"`
+	// The last catalog whose restore has set token_suspension, as ARCHIVE_ID/METADATA_VERSION.
+	SuspendingCatalog string `protobuf:"bytes,48,opt,name=suspending_catalog,json=suspendingCatalog,proto3" json:"suspending_catalog,omitempty"`
+	BalancingPaused   bool   `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	// Set from a recovery of the metadata group, or a restore under the same key, until an operator accepts the earlier tokens.
 	TokenSuspension *TokenSuspension `protobuf:"bytes,62,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -283,6 +287,20 @@ func (x *Cluster) GetArchiveLocation() *ArchiveLocation {
 	return nil
 }
 
+func (x *Cluster) GetCatalogTime() int64 {
+	if x != nil {
+		return x.CatalogTime
+	}
+	return 0
+}
+
+func (x *Cluster) GetSuspendingCatalog() string {
+	if x != nil {
+		return x.SuspendingCatalog
+	}
+	return ""
+}
+
 func (x *Cluster) GetBalancingPaused() bool {
 	if x != nil {
 		return x.BalancingPaused
@@ -297,12 +315,12 @@ func (x *Cluster) GetTokenSuspension() *TokenSuspension {
 	return nil
 }
 
-// TokenSuspension covers the tokens whose revocations a recovery may have lost.
+// TokenSuspension covers the tokens whose revocations a recovery or a restore may have lost.
 type TokenSuspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In Unix seconds.
 	IssuedBefore int64 `protobuf:"varint,1,opt,name=issued_before,json=issuedBefore,proto3" json:"issued_before,omitempty"`
-	// The token that ran the recovery.
+	// The token that ran the command.
 	ExemptTokenId string `protobuf:"bytes,2,opt,name=exempt_token_id,json=exemptTokenId,proto3" json:"exempt_token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1236,7 +1254,9 @@ type Command struct {
 	// The proposer's time in Unix nanoseconds, for delete_tenant and confirm_erasure. It is only reported.
 	Time int64 `protobuf:"varint,100,opt,name=time,proto3" json:"time,omitempty"`
 	// A random number from the proposer, which determines how many IDs are skipped. Ignored below format version 3.
-	Entropy       uint64 `protobuf:"fixed64,101,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	Entropy uint64 `protobuf:"fixed64,101,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	// Set by the leader from format version 3: the archive's catalog has every change before this time, in Unix nanoseconds.
+	CatalogTime   int64 `protobuf:"varint,102,opt,name=catalog_time,json=catalogTime,proto3" json:"catalog_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1560,13 @@ func (x *Command) GetTime() int64 {
 func (x *Command) GetEntropy() uint64 {
 	if x != nil {
 		return x.Entropy
+	}
+	return 0
+}
+
+func (x *Command) GetCatalogTime() int64 {
+	if x != nil {
+		return x.CatalogTime
 	}
 	return 0
 }
@@ -2513,8 +2540,10 @@ func (x *StartArchive) GetReplacedLocationNonce() uint64 {
 type ArchiveLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the URL of the node that has stored the object of nonce.
-	UrlHash       uint64 `protobuf:"fixed64,1,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	UrlHash uint64 `protobuf:"fixed64,1,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
+	Nonce   uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The ID counter when this location replaced another, or 0. The bucket can lack objects of the tenants with lower IDs.
+	NextId        uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2559,6 +2588,13 @@ func (x *ArchiveLocation) GetUrlHash() uint64 {
 func (x *ArchiveLocation) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ArchiveLocation) GetNextId() uint64 {
+	if x != nil {
+		return x.NextId
 	}
 	return 0
 }
@@ -2797,6 +2833,12 @@ type RestoreClusterState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RevokedTokenIds []string               `protobuf:"bytes,1,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
 	DeletedNames    []*DeletedName         `protobuf:"bytes,2,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`
+	// These describe the catalog with which a restore starts. If hash_secret shows that its cluster had this cluster's key,
+	// the node that receives them sets token_suspension. It clears hash_secret.
+	ArchiveId       string           `protobuf:"bytes,3,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	MetadataVersion uint64           `protobuf:"varint,4,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
+	HashSecret      []byte           `protobuf:"bytes,5,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
+	TokenSuspension *TokenSuspension `protobuf:"bytes,6,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2841,6 +2883,34 @@ func (x *RestoreClusterState) GetRevokedTokenIds() []string {
 func (x *RestoreClusterState) GetDeletedNames() []*DeletedName {
 	if x != nil {
 		return x.DeletedNames
+	}
+	return nil
+}
+
+func (x *RestoreClusterState) GetArchiveId() string {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return ""
+}
+
+func (x *RestoreClusterState) GetMetadataVersion() uint64 {
+	if x != nil {
+		return x.MetadataVersion
+	}
+	return 0
+}
+
+func (x *RestoreClusterState) GetHashSecret() []byte {
+	if x != nil {
+		return x.HashSecret
+	}
+	return nil
+}
+
+func (x *RestoreClusterState) GetTokenSuspension() *TokenSuspension {
+	if x != nil {
+		return x.TokenSuspension
 	}
 	return nil
 }
@@ -3550,7 +3620,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xb9\b\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x8b\t\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -3575,7 +3645,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vskipped_ids\x18, \x03(\v2\x19.fairlog.metadata.IDRangeR\n" +
 	"skippedIds\x12/\n" +
 	"\x13archive_provisional\x18- \x01(\bR\x12archiveProvisional\x12L\n" +
-	"\x10archive_location\x18. \x01(\v2!.fairlog.metadata.ArchiveLocationR\x0farchiveLocation\x12)\n" +
+	"\x10archive_location\x18. \x01(\v2!.fairlog.metadata.ArchiveLocationR\x0farchiveLocation\x12!\n" +
+	"\fcatalog_time\x18/ \x01(\x03R\vcatalogTime\x12-\n" +
+	"\x12suspending_catalog\x180 \x01(\tR\x11suspendingCatalog\x12)\n" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\x12L\n" +
 	"\x10token_suspension\x18> \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\"^\n" +
 	"\x0fTokenSuspension\x12#\n" +
@@ -3660,7 +3732,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
-	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\"\xff\x0f\n" +
+	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\"\xa2\x10\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -3702,7 +3774,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vupdate_move\x18p \x01(\v2\x1c.fairlog.metadata.UpdateMoveH\x00R\n" +
 	"updateMove\x12\x12\n" +
 	"\x04time\x18d \x01(\x03R\x04time\x12\x18\n" +
-	"\aentropy\x18e \x01(\x06R\aentropyB\v\n" +
+	"\aentropy\x18e \x01(\x06R\aentropy\x12!\n" +
+	"\fcatalog_time\x18f \x01(\x03R\vcatalogTimeB\v\n" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
@@ -3785,10 +3858,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12.\n" +
 	"\x13replaced_archive_id\x18\x03 \x01(\tR\x11replacedArchiveId\x12=\n" +
 	"\blocation\x18\x04 \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocation\x126\n" +
-	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"B\n" +
+	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"[\n" +
 	"\x0fArchiveLocation\x12\x19\n" +
 	"\burl_hash\x18\x01 \x01(\x06R\aurlHash\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc9\x02\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
+	"\anext_id\x18\x03 \x01(\x04R\x06nextId\"\xc9\x02\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
@@ -3809,10 +3883,16 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tlast_time\x18\x03 \x01(\x03R\blastTime\";\n" +
 	"\aIDRange\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12\x15\n" +
-	"\x06end_id\x18\x02 \x01(\x04R\x05endId\"\x85\x01\n" +
+	"\x06end_id\x18\x02 \x01(\x04R\x05endId\"\xbe\x02\n" +
 	"\x13RestoreClusterState\x12*\n" +
 	"\x11revoked_token_ids\x18\x01 \x03(\tR\x0frevokedTokenIds\x12B\n" +
-	"\rdeleted_names\x18\x02 \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\"\x81\x01\n" +
+	"\rdeleted_names\x18\x02 \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x03 \x01(\tR\tarchiveId\x12)\n" +
+	"\x10metadata_version\x18\x04 \x01(\x04R\x0fmetadataVersion\x12\x1f\n" +
+	"\vhash_secret\x18\x05 \x01(\fR\n" +
+	"hashSecret\x12L\n" +
+	"\x10token_suspension\x18\x06 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\"\x81\x01\n" +
 	"\rIDReservation\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x19\n" +
@@ -3972,16 +4052,17 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	7,  // 53: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
 	28, // 54: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
 	11, // 55: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	7,  // 56: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	41, // 57: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	41, // 58: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	35, // 59: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	6,  // 60: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	2,  // 56: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	7,  // 57: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	41, // 58: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	41, // 59: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	35, // 60: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	6,  // 61: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
