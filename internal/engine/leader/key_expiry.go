@@ -60,9 +60,10 @@ func (t *tenant) measureHorizonExcess(log *groupstate.Log) time.Duration {
 
 func (t *tenant) proposeKeyHorizon(horizon int64) {
 	log, date := t.getApplied(), t.estimateDate(horizon)
-	backwardStep := time.Duration(log.Timeline.Cuts.FindDate(horizon) - date)
+	// The commit times can be from clocks that were behind too, so their agreement with date proves nothing.
+	backwardStep := max(time.Duration(log.Timeline.Cuts.FindDate(horizon)-date), t.term.measureTimeLag())
 	if log.KeyHorizon != 0 {
-		backwardStep = min(backwardStep, t.measureHorizonExcess(log))
+		backwardStep = t.measureHorizonExcess(log)
 	}
 	// With too early a date, a forgotten key could be stored again. The elapsed clock omits every outage, so
 	// clocks that are behind can still be ahead of it.

@@ -123,6 +123,7 @@ func TestWrongCommitTimesDoNotSpreadToOtherLogs(t *testing.T) {
 		s.setAllClocks(0)
 		s.moveTenantTo(scriptGroupID)
 		s.appendRecords(1)
+		s.advance(200 * time.Millisecond) // The move can end before the nodes have exchanged their corrected clocks.
 		for _, s.tenant = range neighbors {
 			s.expectRightCommitTime()
 		}
@@ -242,6 +243,31 @@ func TestClocksThatAreBehindAfterAnOutageReviveNoKey(t *testing.T) {
 		s.skipWithWrongClocks(time.Hour)
 		s.submitTo(s.getTenantLeader(), old).expectReason(fairlogv1.Reason_KEY_EXPIRED)
 	})
+}
+
+// The commit time of the key agrees with the clocks of the second fault.
+func TestClocksThatAreBehindTwiceReviveNoKey(t *testing.T) {
+	for _, isExpiredBetween := range []bool{true, false} {
+		t.Run(fmt.Sprint("isExpiredBetween=", isExpiredBetween), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.useTenantWithRetention()
+				s.setAllClocks(-2 * dayDuration)
+				s.skipWithWrongClocks(time.Hour)
+				old := s.newPayment()
+				s.store(old)
+				s.skipIdleTime(24 * time.Hour)
+				expected := fairlogv1.Reason_REASON_UNSPECIFIED // The idempotency check fails a second copy.
+				if isExpiredBetween {
+					s.skipIdleTime(2 * time.Hour)
+					s.expectOnlyOldKeyExpired(old)
+					expected = fairlogv1.Reason_KEY_EXPIRED
+				}
+				s.setAllClocks(-2 * dayDuration)
+				s.skipWithWrongClocks(2 * time.Hour)
+				s.submitTo(s.getTenantLeader(), old).expectReason(expected)
+			})
+		})
+	}
 }
 
 // readLog returns the answer of the tenant's leader to request.
