@@ -12,3 +12,7 @@ waits up to 3 s more for the successor.
 **Tests.** `TestTargetOfATransferWinsOnUniformlySlowDisks`, `TestTransferThatOutlastsTheEngineTimeoutSucceedsIfItsTargetWins`.
 
 **Cost.** A failed transfer is reported up to 3 s later. On slow disks, a split vote is repeated later.
+
+**Found again** by a model that ran the test at other seeds: at 600 ms and seed 5, the transfer was given up. The target needed two flushes, 1.2 s, and the first step had at most 1.15 s.
+The allowance can now reach 1.8 s if the disks of both nodes are that slow, so appends are held that much longer when both stall. The test has a case of 750 ms, which failed without the change,
+and all three cases pass at seeds 1 to 16. At 800 ms, one of those seeds repeats the election, and the target wins it.

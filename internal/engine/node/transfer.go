@@ -19,8 +19,8 @@ const (
 	// campaignTimeout bounds the wait for the target's vote request. The order to campaign cannot be withdrawn, so an
 	// append that is admitted before that request arrives gets an unknown outcome.
 	campaignTimeout = 650 * time.Millisecond
-	// transferTimeout bounds the wait of a transfer's caller, and the allowance. With a tick, it is below the queue
-	// time of a point append.
+	// transferTimeout bounds the wait of a transfer's caller. With a tick, it is below the queue time of a point append.
+	// It also bounds the allowance, which can be twice as long if the disks of both nodes are that slow.
 	transferTimeout = drainTimeout + campaignTimeout
 )
 
@@ -87,7 +87,8 @@ func (l *leadership) startTransfer(nodeID uint32, done func(*fairlogv1.Failure))
 	target := followers[slices.IndexFunc(followers, func(follower *replica.Follower) bool {
 		return metadata.GetNodeID(follower.ID) == successor.NodeID && l.isSuccessor(follower)
 	})]
-	allowance := min(2*max(l.findCommitDelay(now), min(successor.DiskDelay, n.store.WAL.GetDelay())), transferTimeout)
+	commonDiskDelay := min(successor.DiskDelay, n.store.WAL.GetDelay())
+	allowance := max(min(2*l.findCommitDelay(now), transferTimeout), 2*min(commonDiskDelay, transferTimeout))
 	l.Hold()
 	l.transfer = &transfer{
 		targetID: target.ID, startedAt: now, allowance: allowance, deadline: now + drainTimeout + allowance, done: done,

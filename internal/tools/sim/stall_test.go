@@ -107,7 +107,7 @@ func TestFollowerCatchesUpAtOnceIfCommitsWaitForASlowDisk(t *testing.T) {
 }
 
 func TestTargetOfATransferWinsOnUniformlySlowDisks(t *testing.T) {
-	for _, syncDelay := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond} {
+	for _, syncDelay := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond, 750 * time.Millisecond} {
 		t.Run(syncDelay.String(), func(t *testing.T) {
 			runScript(t, func(s *script) {
 				for _, m := range s.machines {
