@@ -153,10 +153,11 @@ func TestReadFromATailHandlerIsNotBlockedByTheNextPage(t *testing.T) {
 func TestCallsContinueWithARotatedToken(t *testing.T) {
 	cluster, ctx := startCluster(t), newContext(t)
 	var rotationCount atomic.Int32
-	c := cluster.newClient(client.Config{Retry: oneAttempt, GetToken: func() string { return fmt.Sprint(mockToken, rotationCount.Load()) }})
+	c := cluster.newClient(client.Config{Retry: oneAttempt, GetToken: func() string { return cluster.issueToken(rotationCount.Load()) }})
 	revoked := refuseWith(fairlogv1.Reason_UNAUTHENTICATED, 0)
-	cluster.setUnaryHook(func(context.Context, uint32, any) error {
-		if rotationCount.CompareAndSwap(0, 1) {
+	cluster.setUnaryHook(func(ctx context.Context, _ uint32, _ any) error {
+		if getToken(ctx) == cluster.issueToken(0) {
+			rotationCount.CompareAndSwap(0, 1)
 			return newStatusError(revoked.failure)
 		}
 		return nil
@@ -217,7 +218,7 @@ func TestAppendStreamIsReopenedForATokenOfAnotherTenant(t *testing.T) {
 	for _, reason := range []fairlogv1.Reason{fairlogv1.Reason_TENANT_NOT_FOUND, fairlogv1.Reason_PERMISSION_DENIED} {
 		cluster := startCluster(t)
 		var rotationCount atomic.Int32
-		c := cluster.newClient(client.Config{GetToken: func() string { return fmt.Sprint(mockToken, rotationCount.Load()) }})
+		c := cluster.newClient(client.Config{GetToken: func() string { return cluster.issueToken(rotationCount.Load()) }})
 		requireAppend(t, c, "a", "before")
 		streamCount := cluster.getEventCount("AppendStream")
 		cluster.setIntercept(func(*fairlogv1.AppendRequest) fault {
@@ -234,7 +235,7 @@ func TestAppendStreamIsReopenedForATokenOfAnotherTenant(t *testing.T) {
 func TestRefusalIsFinalAlthoughEachTokenIsNew(t *testing.T) {
 	cluster := startCluster(t)
 	var rotationCount atomic.Int32
-	c := cluster.newClient(client.Config{GetToken: func() string { return fmt.Sprint(mockToken, rotationCount.Add(1)) }})
+	c := cluster.newClient(client.Config{GetToken: func() string { return cluster.issueToken(rotationCount.Add(1)) }})
 	for _, isBulk := range []bool{false, true} {
 		for _, reason := range []fairlogv1.Reason{fairlogv1.Reason_UNAUTHENTICATED, fairlogv1.Reason_PERMISSION_DENIED} {
 			cluster.setIntercept(func(*fairlogv1.AppendRequest) fault { return refuseWith(reason, 0) })

@@ -41,6 +41,7 @@ type mockCluster struct {
 	eventCounts   map[string]int
 	streamFailure *fairlogv1.Failure // Refuses new append streams.
 	unaryHook     unaryHook
+	issuedTokens  sync.Map // The valid tokens other than mockToken. It needs no mutex.
 }
 
 // unaryHook runs before each unary call, without the mutex, and can fail it.
@@ -195,6 +196,23 @@ func (m *mockCluster) setIntercept(intercept func(*fairlogv1.AppendRequest) faul
 	m.update(func() { m.intercept = intercept })
 }
 
+// issueToken returns a valid token that differs for each index.
+func (m *mockCluster) issueToken(index int32) string {
+	token := fmt.Sprint(mockToken, index)
+	m.issuedTokens.Store(token, true)
+	return token
+}
+
+// getToken returns the only bearer token of a call, or "".
+func getToken(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) == 1 {
+		if token, isBearer := strings.CutPrefix(values[0], "Bearer "); isBearer {
+			return token
+		}
+	}
+	return ""
+}
+
 func (m *mockCluster) setUnaryHook(hook unaryHook) {
 	m.update(func() { m.unaryHook = hook })
 }
@@ -243,7 +261,7 @@ func (n *mockNode) interceptUnary(ctx context.Context, request any, _ *grpc.Unar
 	if err := n.awaitResume(ctx); err != nil {
 		return nil, err
 	}
-	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) != 1 || strings.TrimRight(values[0], "0123456789") != "Bearer "+mockToken {
+	if _, isIssued := n.cluster.issuedTokens.Load(getToken(ctx)); !isIssued && getToken(ctx) != mockToken {
 		return nil, newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "wrong token"))
 	}
 	n.cluster.mutex.Lock()

@@ -6,6 +6,5 @@
 
 **Cause.** By the estimates, its 1,000 reads of 1 MiB take 4 s of a quarter of two cores, and 16 s while no core is idle. After 6 s the node evicts the stalled connection, as it should, and the state for which the test waits never occurs.
 
-**Fix.** The test also accepts that eviction, and checks the limit at every poll instead of once. Its workload and its limit are unchanged.
-
-After an eviction, the test's other reads no longer run beside stalled tails. `TestTailsThatNeverReadLeaveMemoryForOtherReads` repeats it with 80 tails, which still exceed the pool.
+**Fix.** The test defers the eviction until its other reads have run beside the stalled tails, and checks the limit at every poll instead of once. Its workload and its limit are unchanged.
+A first fix accepted the eviction, after which those reads proved nothing.

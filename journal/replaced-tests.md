@@ -93,3 +93,39 @@ The group rightly waited for the operator. The simulator now counts such a repli
 
 Of the next 5,000 seeds, 2310160 failed. A node with a full disk had less free space after each of several starts that an fsync error ended, and then could not start.
 A start took back the restart reserve without a sync of the directory, so a power loss freed it for the program that fills the disk. The start now syncs; that changes the seed's schedule, so a unit test covers it.
+
+## Third review: the changes after 77f9a9b
+
+A model that had written none of these changes read them. The verdicts are model-labelled.
+
+| Changed | Verdict |
+|---|---|
+| An unread page's reservation | **Weaker:** one poll within the bound sufficed. It is now checked once, when the client has received the page's first bytes |
+| 1,000 stalled tails | **Weaker:** it accepted evicted tails. The eviction now waits until the other reads have run. The added case of 80 tails is gone, as this covers it |
+| The SDK's mock node | **Weaker:** any digits after the token passed. Only issued tokens do now, and a retry with a revoked token fails |
+| The simulated operator after a refused confirmation | **Weaker:** it never passed `--accept-data-loss`. It does in half of the cases, and also for a restored disk. No append may be lost by that. 3,000 seeds did so 160 times, and lost none |
+| The recovery model | Stricter. It no longer excuses discarded segments, and expects the longest target of a move. It ignores only uncommitted appends that contradict those, and the final comparison of the replicas fails if one is kept |
+| Redacted segments in the archive check | As strict: a record may be missing only below the restored start, which is checked against the model. Its key must still be there |
+| No audit before the archive has an ID | As strict: the final comparison needs the archive |
+| Reads by time; refused `init` directories | Stricter. The operator no longer empties such a directory |
+| The confirmation of a one-node cluster | Follows a documented change of the product |
+| The restore stream | As strict, with three more cases |
+| Unreadable sectors | As strict. A long unreadable range is now damage by design, and has its own test. The error of a whole disk now covers every file |
+
+### The scripts at other seeds
+
+`-script-seed` runs every script at another seed. Seeds 1 to 8 failed eight scripts.
+
+| Script | Cause | Change |
+|---|---|---|
+| `TestClocksThatAreBehindAfterAnOutageReviveNoKey` | [A key was stored twice](bug-clocks-behind-twice-store-key-again.md) | The product |
+| `TestTargetOfATransferWinsOnUniformlySlowDisks` | [A transfer was given up](bug-transfer-fails-on-slow-disks.md) | The product |
+| `TestRefilledReplicaVotesBesideADeadLearner` | Its one drain request went to the dead node | It repeats the request |
+| `TestOldDiskWaitsForTheReplacementOfARemovedVoter` | The node learned of its removal while it started, and rightly exited | The removal comes later |
+| `TestReadsDoNotWaitForABucketThatHasStoppedAnswering` | The bucket's random delay was short, so it answered | A fixed delay |
+| `TestFollowerGetsASnapshotInsteadOfSmallEntriesFromDisk` | The replay had left 3,746 entries, below the threshold of 4,096 | A longer outage |
+| `TestWrongCommitTimesDoNotSpreadToOtherLogs` | It appended before the nodes had exchanged their corrected clocks | It waits 200 ms |
+| `TestMoveDoesNotDelayAnErasure` | At seed 7 no pack has both tenants, which it asserts as its precondition | None |
+
+`TestImportsThatSaturateALinkCauseNoElection` passes at all of these seeds. `TestThousandLeaderChangesLeaveNoCreditAndFullCapacity` has the default compaction again.
+Its capacity after the changes is within 1.1% of that before at seeds 1 to 8, and with that compaction at seeds 1 to 4. Its window of 20 s stays: one step of the count exceeded the limit of 5% in a window of 3 s.

@@ -30,6 +30,8 @@ var errUnauthenticatedBytes = errors.New("connection sent too many bytes without
 // that waits for its handshake, or else the oldest of all.
 type connectionTable struct {
 	maxCount int
+	// defersEviction keeps watchForEviction from closing connections. Only tests set it.
+	defersEviction atomic.Bool
 
 	mutex            sync.Mutex
 	all              list.List // Of *connection.

@@ -112,9 +112,9 @@ func (n *testNode) stopNow() {
 }
 
 // connect uses the standard codec and the smallest fixed window.
-func (f *fixture) connect(node *testNode) *grpc.ClientConn {
-	connection := must(grpc.NewClient(node.grpcAddress, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20))))
+func (f *fixture) connect(node *testNode, options ...grpc.DialOption) *grpc.ClientConn {
+	connection := must(grpc.NewClient(node.grpcAddress, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)))...))
 	f.Cleanup(func() { _ = connection.Close() })
 	return connection
 }

@@ -315,7 +315,7 @@ func (p *page) watchForEviction(receiver *connection, encodedBytes int) (stop fu
 			case <-stopped:
 				return
 			case <-ticker.C:
-				if p.account.GetHolder(gate.ResponseBytes).IsDelayingOthers() {
+				if p.account.GetHolder(gate.ResponseBytes).IsDelayingOthers() && !receiver.table.defersEviction.Load() {
 					_ = receiver.Close()
 				}
 			}

@@ -93,12 +93,7 @@ func TestTailWithoutForwardingNamesTheLeader(t *testing.T) {
 	}
 }
 
-func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) { checkStalledTails(t, 1000) }
-
-// The reads of so few tails end before the eviction, so the other reads run while the tails are stalled.
-func TestTailsThatNeverReadLeaveMemoryForOtherReads(t *testing.T) { checkStalledTails(t, 80) }
-
-func checkStalledTails(t *testing.T, tailCount int) {
+func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	f := startFixture(t)
 	payload := strings.Repeat("x", 1<<20)
 	for _, tenant := range []string{"alpha", "beta"} {
@@ -107,17 +102,18 @@ func checkStalledTails(t *testing.T, tailCount int) {
 	must(f.leader.log.Append(f.admin, newAppend("alpha", "small", "x")))
 	ctx, cancel := context.WithCancel(f.admin)
 	defer cancel()
+	const tailCount = 1000
 	tenantLimit := f.leader.getCapacity(gate.ResponseBytes)/4 + len(payload)
+	// On two cores the tenant's processor time can make the reads outlast evictionDelay, which would end the tails.
+	f.leader.connections.defersEviction.Store(true)
 	stalled := fairlogv1.NewLogServiceClient(f.connect(f.leader))
 	for range tailCount {
 		openTail(ctx, stalled, "alpha")
 	}
-	// On two cores the tenant's processor time can make the reads outlast evictionDelay, which ends the tails.
 	peakBytes := 0
-	f.waitUntil("every tail holds or waits for a reservation, or is evicted", func() bool {
+	f.waitUntil("every tail holds or waits for a reservation", func() bool {
 		peakBytes = max(peakBytes, f.leader.getUsed(gate.ResponseBytes))
-		positionCount := f.leader.getUsed(gate.TailPositions)
-		return peakBytes > 0 && (positionCount == tailCount || positionCount == 0) && f.leader.getUsed(gate.Reads) == 0
+		return f.leader.getUsed(gate.TailPositions) == tailCount && peakBytes > 0 && f.leader.getUsed(gate.Reads) == 0
 	})
 	if actual := max(peakBytes, f.leader.getUsed(gate.ResponseBytes)); actual > tenantLimit {
 		t.Errorf("reserved bytes = %d, expected at most %d", actual, tenantLimit)
@@ -126,7 +122,11 @@ func checkStalledTails(t *testing.T, tailCount int) {
 		t.Errorf("another tenant's record has %d bytes, expected %d", len(records[0].Data), len(payload))
 	}
 	must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha", Offset: 1}))
+	if actual := f.leader.getUsed(gate.TailPositions); actual < tailCount {
+		t.Errorf("tail_positions after the other reads = %d, expected at least %d", actual, tailCount)
+	}
 	// This read waits until the stalled connection is closed.
+	f.leader.connections.defersEviction.Store(false)
 	must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"}))
 	cancel()
 	f.waitUntilReleased()

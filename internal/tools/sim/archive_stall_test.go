@@ -12,7 +12,7 @@ func TestReadsDoNotWaitForABucketThatHasStoppedAnswering(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.archiveSegments(1)
 		leader, request := s.getTenantLeader(), nodeapi.ReadRequest{MaxBytes: 1}
-		s.bucket.isDown, s.bucket.extraDelay = true, 20*time.Second
+		s.bucket.isDown, s.bucket.fixedDelay = true, 20*time.Second
 		expectPromptRefusal := func(request nodeapi.ReadRequest) {
 			startedAt := s.now
 			s.readFrom(leader, request).expectReason(fairlogv1.Reason_THROTTLED)
@@ -22,7 +22,7 @@ func TestReadsDoNotWaitForABucketThatHasStoppedAnswering(t *testing.T) {
 		s.readFrom(leader, request).expectReason(fairlogv1.Reason_THROTTLED)
 		expectPromptRefusal(request)
 
-		s.bucket.isDown, s.bucket.extraDelay = false, 0
+		s.bucket.isDown, s.bucket.fixedDelay = false, 0
 		s.advance(2 * time.Second)
 		s.readFrom(leader, request).expectSuccess()
 		s.readFrom(leader, request).expectSuccess()

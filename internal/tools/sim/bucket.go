@@ -26,7 +26,8 @@ type bucket struct {
 type bucketFaults struct {
 	isDown      bool
 	faultChance float64
-	extraDelay  time.Duration
+	extraDelay  time.Duration // Each step is delayed by up to this.
+	fixedDelay  time.Duration // And by all of this.
 	// trigger, if set, is called with the machine that takes step number triggerStep.
 	trigger     func(m *machine)
 	triggerStep int
@@ -72,7 +73,7 @@ func (b *bucket) takeStep() bool {
 			}
 		})
 	}
-	return m.disk.sleep(s.drawDuration(time.Millisecond, 5*time.Millisecond+b.extraDelay))
+	return m.disk.sleep(b.fixedDelay + s.drawDuration(time.Millisecond, 5*time.Millisecond+b.extraDelay))
 }
 
 func (b *bucket) drawFault() objectstore.Fault {

@@ -180,7 +180,6 @@ func TestThousandLeaderChangesLeaveNoCreditAndFullCapacity(t *testing.T) {
 	}
 	sizes := makeScriptSettings()
 	sizes.diskBandwidth = 40e6
-	sizes.storage.Logs.CompactionAge = time.Hour // Compacting the payments would take bandwidth from the second measurement only.
 	runScriptWith(t, sizes, func(s *script) {
 		measureCapacity := func() int {
 			imports := s.startImports(4)

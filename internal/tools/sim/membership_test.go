@@ -3,7 +3,9 @@ package sim
 import (
 	"testing"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
 // addDeadSpare adds a node to the zone of m, and stops it once it is registered.
@@ -28,7 +30,8 @@ func TestTwoDeadNodesOfAZoneCanBeRemoved(t *testing.T) {
 func TestRefilledReplicaVotesBesideADeadLearner(t *testing.T) {
 	runScript(t, func(s *script) {
 		spare := s.addDeadSpare(s.b)
-		s.drainNode(s.b)
+		drain := &metadatapb.Command_DrainNode{DrainNode: &fairlogv1.NodeRequest{NodeId: s.b.id}}
+		s.proposeUntil(&metadatapb.Command{Operation: drain}, spare.hasAnyMember, nil) // An attempt can go to the dead spare.
 		s.waitFor("a replica for the dead spare", spare.hasAnyMember)
 		s.c.stopNode(false)
 		s.c.eraseDisk()

@@ -28,7 +28,7 @@ func (s *simulation) listRollbackFaults() []fault {
 		{"tenant move with a restore", 3, s.rollBackDuringMove},
 		{"restore with entries in flight", 3, s.rollBackWithEntriesInFlight},
 		{"repeated restarts", 2, alwaysPossible(s.restartRepeatedly)},
-		{"confirmed disk", 1, s.confirmDisk},
+		{"confirmed disk", 1, s.confirmOrDoubtDisk},
 	}
 }
 
@@ -278,15 +278,36 @@ func (s *simulation) confirmDisk(m *machine) bool {
 				s.fail(checkRecovery, "node %d calls its disk an old copy, although it is current", m.id)
 			}
 			s.recordEvent("refused confirmation of a disputed disk", m.id)
+			if s.drawChance(0.5) { // The replica must heal with and without it.
+				s.acceptDataLoss(m)
+			}
 			return
 		}
 		lacksFounder := func(problem *fairlogv1.Problem) bool { return strings.Contains(problem.Message, "first two zones") }
 		if slices.ContainsFunc(s.machines, (*machine).hasLostDisk) && slices.ContainsFunc(p.engine.GetReport().Problems, lacksFounder) {
 			s.recordEvent("confirmation without a founder", m.id)
-			p.engine.ConfirmDisk(true)
+			s.acceptDataLoss(m)
 		}
 	})
 	return true
+}
+
+// confirmOrDoubtDisk is confirmDisk, but adds --accept-data-loss for a restored disk.
+func (s *simulation) confirmOrDoubtDisk(m *machine) bool {
+	if !m.process.isServing() || !m.isRolledBack || m.hasLostDisk() {
+		return s.confirmDisk(m)
+	}
+	m.process.Post(func() { s.acceptDataLoss(m) })
+	return true
+}
+
+// acceptDataLoss is the first step of 'confirm-disk --accept-data-loss'. Without the recovery that can follow it, no append
+// may be lost. It runs on m's event loop.
+func (s *simulation) acceptDataLoss(m *machine) {
+	s.recordEvent("accepted data loss", m.id)
+	if _, failure := m.process.engine.ConfirmDisk(true); failure != nil {
+		s.fail(checkRecovery, "node %d refuses --accept-data-loss: %v", m.id, failure)
+	}
 }
 
 // confirmWaitingDisks follows the runbook while a disk is lost, or the cluster has one node. An old disk must heal

@@ -14,6 +14,7 @@ import (
 // The removed node b still runs, so a and b promote its replacement without c. Seed 2401893 at be101bd.
 func TestOldDiskWaitsForTheReplacementOfARemovedVoter(t *testing.T) {
 	runScript(t, func(s *script) {
+		s.advance(2 * time.Second) // A node exits if it learns of its removal while it starts.
 		replacement := s.addNode(s.b.zone)
 		s.waitFor("the registration", func() bool { return s.metadata.GetNode(replacement.id).GetDiskId() != 0 })
 		replacement.setIsolated(true)

@@ -19,7 +19,10 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-var isTracing = flag.Bool("trace-simulation", false, "print the events of scripted simulations")
+var (
+	isTracing  = flag.Bool("trace-simulation", false, "print the events of scripted simulations")
+	scriptSeed = flag.Uint64("script-seed", 1, "seed of scripted simulations")
+)
 
 func getTraceWriter() io.Writer {
 	if *isTracing {
@@ -72,7 +75,7 @@ func runScriptWith(t *testing.T, sizes settings, body func(s *script)) {
 func runBareScript(t *testing.T, sizes settings, body func(s *script)) {
 	t.Helper()
 	t.Parallel()
-	s := &script{simulation: newSimulation(newRandom(1), sizes, getTraceWriter()), t: t}
+	s := &script{simulation: newSimulation(newRandom(*scriptSeed), sizes, getTraceWriter()), t: t}
 	if err := s.runScenario(func() {
 		body(s)
 		s.finishRun()
