@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -225,6 +226,25 @@ func checkRestore(t *testing.T, address, interval string, environment ...string)
 	third.checkCommand(commandLine, "", exitFailure, `tenant "empty" already exists`)
 }
 
+// hidePacks moves the packs out of the archive at the file URL address, so that a recovery discards their records.
+func hidePacks(t *testing.T, address string) (restorePacks func()) {
+	paths, _ := filepath.Glob(strings.TrimPrefix(address, "file://") + "/*/packs/*/*")
+	directory := t.TempDir()
+	rename := func(oldPath, newPath string) {
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(newPath), 0o700), os.Rename(oldPath, newPath)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, path := range paths {
+		rename(path, filepath.Join(directory, filepath.Base(path)))
+	}
+	return func() {
+		for _, path := range paths {
+			rename(filepath.Join(directory, filepath.Base(path)), path)
+		}
+	}
+}
+
 func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
 	address := "file://" + t.TempDir()
 	c := startArchivingCluster(t, 3, address, segmentInterval)
@@ -236,7 +256,9 @@ func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
 	c.waitForUploads()
 	c.applyToNodes(c.Kill, 1, 2)
 	c.applyToNodes(c.Restart, 3)
+	restorePacks := hidePacks(t, address)
 	c.waitForOutput("node recover 3 --accept-data-loss", "payments")
+	restorePacks()
 	c.checkCommand("append payments", "later\n", 0, "")
 	c.waitForEviction("payments")
 	c.waitForUploads()

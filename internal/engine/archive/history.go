@@ -29,6 +29,11 @@ type History struct {
 // FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
 // a pack that has been deleted since is then covered by the chain.
 func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*History, error) {
+	return a.findHistory(tenant, packed, 0)
+}
+
+// findHistory needs no part for the appends below knownOffset.
+func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOffset uint64) (*History, error) {
 	heads, err := a.findHeads(tenant)
 	if err != nil {
 		return nil, err
@@ -43,7 +48,7 @@ func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*Histor
 		head, h.chain.Head, lastKeyTime = candidate, getSegmentID(candidate.getLink()), candidate.getLink().LastTime
 		h.includePart(candidate.Part, true) // Segments can have expired by the trim and the key horizon of any of them.
 	}
-	h.head = head
+	h.head, h.Log.EndOffset = head, max(h.Log.EndOffset, knownOffset)
 	h.packed = slices.DeleteFunc(h.packed, func(part Part) bool { return part.IsDiscarded(tenant) || head.Covers(part) })
 	lastEpoch := head.GetLogEpoch()
 	for _, part := range h.packed {

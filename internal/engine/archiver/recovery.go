@@ -54,3 +54,36 @@ func (s *Service) ReadSegmentKeys(
 		return err
 	}, func(err error) { done(keys, err) })
 }
+
+// FindPackedLog implements recovery.Archive.
+func (s *Service) FindPackedLog(tenantID uint64, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error)) {
+	tenant := s.config.Metadata.GetTenant(tenantID)
+	if tenant == nil || len(parts) == 0 {
+		done(nil, nil)
+		return
+	}
+	var packed *archive.PackedLog
+	s.runJob(func() (err error) {
+		packed, err = s.archive.FindPackedLog(tenant, parts, known)
+		return err
+	}, func(err error) {
+		if errors.Is(err, archive.ErrCorrupt) {
+			s.config.Logger.Warn("the recovery omits the packs of a tenant", "tenant", tenant.Name, "error", err)
+			err = nil
+		}
+		done(packed, err)
+	})
+}
+
+// ReadContent implements recovery.Archive.
+func (s *Service) ReadContent(block archive.Block, done func(archive.BlockContent, error)) {
+	if s.config.Store.Keys.NeedsFlush() {
+		s.config.Store.RequestCheckpoint(func() { s.ReadContent(block, done) })
+		return
+	}
+	var content archive.BlockContent
+	s.runJob(func() (err error) {
+		content, err = s.archive.ReadContent(block)
+		return err
+	}, func(err error) { done(content, err) })
+}

@@ -21,6 +21,8 @@ type Indexes struct {
 	ApplyMetadata func(index, term uint64, command []byte)
 	// ObserveAppend, if set, receives the envelope of each applied append.
 	ObserveAppend func(tenantID uint64, envelope record.Append)
+	// Retained, unless it is nil, receives the complete logs that groups drop. The node frees them with DropLog.
+	Retained RetainedLogs
 
 	tenantHints tenantHints
 	scan        Scan // Scratch space of State.Apply.
@@ -30,6 +32,7 @@ type Indexes struct {
 func (x *Indexes) DropLog(logID uint64) {
 	x.Logs.Drop(logID)
 	x.Keys.Drop(logID)
+	delete(x.Retained, logID)
 }
 
 // Apply applies the payload of the committed entry at index. location is that of its WAL record,
@@ -80,15 +83,18 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 		case commandAbort:
 			delete(s.staged, subject)
 		case commandCreateLog:
+			indexes.DropRetainedLog(subject)
 			s.appliedLogs.Delete(subject)
 			s.Logs[subject] = &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())}
 		case commandDropLog:
 			if log := s.Logs[subject]; s.KeepsLogs && log != nil && log.Phase != Importing {
 				break
 			}
+			if !indexes.RetainLog(s, subject) {
+				indexes.DropLog(subject)
+			}
 			s.appliedLogs.Delete(subject)
 			delete(s.Logs, subject)
-			indexes.DropLog(subject)
 		case commandSetElapsed:
 			s.setElapsed(int64(subject))
 		case commandRequireMetadata:
@@ -175,7 +181,11 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 	case commandFence:
 		commitTime := int64(reader.ReadUvarint())
 		s.AdvanceTime(log, commitTime)
-		indexes.Keys.Put(logID, log.MakeKey(indexes.Hasher, reader.ReadBytes()), keyindex.Value{CommitTime: commitTime})
+		if key := reader.ReadBytes(); s.KeepsLogs {
+			s.deferFence(logID, commitTime, key)
+		} else {
+			indexes.Keys.Put(logID, log.MakeKey(indexes.Hasher, key), keyindex.Value{CommitTime: commitTime})
+		}
 		log.RecordFence(commitTime)
 	case commandAddSegment, commandAddPack, commandEvict, commandAdoptArchive:
 		log.applyArchiveCommand(indexes, kind, logID, reader)

@@ -95,8 +95,10 @@ type State struct {
 	// runs faster than real time, and stands still while all replicas are down. It is 0 in format version 1.
 	Elapsed int64
 
-	// KeepsLogs makes Apply skip the drop of a complete log, which a recovery may need. It is not encoded.
-	KeepsLogs bool
+	// KeepsLogs makes Apply skip the drop of a complete log, which a recovery may need, and add each fence to
+	// DeferredFences, by log ID. Neither is encoded.
+	KeepsLogs      bool
+	DeferredFences map[uint64][]DeferredFence
 
 	// Not encoded. See TrackElapsed.
 	trackedElapsed int64

@@ -176,6 +176,9 @@ func (term *Term) PrepareExport(record *metadatapb.Tenant, seal bool, done func(
 		return
 	}
 	if record.SurvivingVersion != 0 {
+		if term.awaitsTarget(record) {
+			term.unfinishedTargetIDs = append(term.unfinishedTargetIDs, record.TargetLogId)
+		}
 		done(nil, refuseAsUnverified(record.Id))
 		return
 	}

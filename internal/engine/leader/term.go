@@ -58,6 +58,8 @@ type Term struct {
 	isHeld     bool
 	spaceLevel storage.SpaceLevel
 	pointRate  admission.Rate
+
+	unfinishedTargetIDs []uint64 // Log IDs; see awaitsTarget.
 }
 
 // StartTerm begins to serve a group. Its leader must have applied every entry of earlier terms to state.

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -19,13 +21,24 @@ func (term *Term) mayHaveEnded(record *metadatapb.Tenant) bool {
 	return term.state.MetadataVersion > record.SurvivingVersion // Every drop requires its metadata.
 }
 
-// VerifyLogs compares the group's logs with recovered metadata. It returns nil if no tenant needs that.
-func (term *Term) VerifyLogs(groupID uint32) *metadatapb.VerifyLogs {
-	state, isNeeded := term.set.metadata, false
-	request := &metadatapb.VerifyLogs{GroupId: groupID, MetadataVersion: state.GetVersion()}
+// awaitsTarget reports whether the ended log of record may have been dropped after a move that the metadata still lists.
+// The target's leader then completes that move again, or shows by PrepareExport that it lacks the tenant.
+func (term *Term) awaitsTarget(record *metadatapb.Tenant) bool {
+	isCommitted := record.Move != nil && !record.Move.Cancelable
+	return isCommitted && term.state.Logs[record.LogId] == nil && !slices.Contains(term.unfinishedTargetIDs, record.TargetLogId)
+}
+
+// VerifyLogs compares the group's logs with recovered metadata. isNeeded is false if no tenant needs that, and request is
+// also nil while the result depends on another group.
+func (term *Term) VerifyLogs(groupID uint32) (request *metadatapb.VerifyLogs, isNeeded bool) {
+	state := term.set.metadata
+	request = &metadatapb.VerifyLogs{GroupId: groupID, MetadataVersion: state.GetVersion()}
 	for _, record := range state.ListGroupTenants(groupID) {
 		if isNeeded = isNeeded || record.SurvivingVersion != 0; !term.mayHaveEnded(record) {
 			continue
+		}
+		if term.awaitsTarget(record) {
+			return nil, true
 		}
 		ended := &metadatapb.VerifyLogs_EndedLog{Id: record.LogId}
 		if log := term.state.Logs[record.LogId]; log != nil {
@@ -34,9 +47,9 @@ func (term *Term) VerifyLogs(groupID uint32) *metadatapb.VerifyLogs {
 		request.EndedLogs = append(request.EndedLogs, ended)
 	}
 	if !isNeeded {
-		return nil
+		return nil, false
 	}
-	return request
+	return request, true
 }
 
 func refuseAsUnverified(tenantID uint64) *fairlogv1.Failure {

@@ -41,6 +41,8 @@ type Copy struct {
 	Offset    uint64          // The sink's end offset.
 	SinceTime int64           // The sink has the keys up to this commit time.
 	KeyCursor []byte          // The keys below it are not copied.
+
+	IsRecovery, RenewsSnapshot bool // As in peerpb.Request.
 	// OnKeyCursor, if set, receives a value for KeyCursor whenever the sink has stored a page that is not the last.
 	OnKeyCursor func(cursor []byte)
 }
@@ -66,7 +68,7 @@ type logCopy struct {
 
 func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.Log, response *peerpb.Response)) {
 	request.GroupId, request.ReplicaId, request.LogId = c.GroupID, c.ReplicaID, c.LogID
-	request.BootId = c.Copy.BootID
+	request.BootId, request.IsRecovery, request.RenewsSnapshot = c.Copy.BootID, c.IsRecovery, c.RenewsSnapshot
 	handleResponse := func(response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
 		switch source := groupstate.DecodePeerLog(&reader); {

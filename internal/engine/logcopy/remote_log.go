@@ -4,12 +4,37 @@ import (
 	"errors"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 var errCopyFailed = errors.New("the source has not answered, or the disk is full")
+
+// DescribeTarget passes done the longest target that replicaID has of the moves of tenant, as in a DESCRIBE_TARGET.
+// The Target of the result is nil if there is none.
+func (g *Group) DescribeTarget(tenant *metadatapb.Tenant, replicaID, minLogID uint64, done func(Copy, error)) {
+	request := &peerpb.Request{
+		Method: peerpb.Request_DESCRIBE_TARGET, GroupId: tenant.TargetGroupId, ReplicaId: replicaID,
+		TenantId: tenant.Id, LogId: tenant.TargetLogId, MinLogId: minLogID,
+	}
+	g.Caller.Call(metadata.GetNodeID(replicaID), request, fetchTimeout, func(response *peerpb.Response) {
+		reader := codec.NewReader(response.Log)
+		switch log := groupstate.DecodePeerLog(&reader); {
+		case response.Failure == nil && len(response.Log) == 0:
+			done(Copy{}, nil)
+		case response.Failure != nil || reader.Err() != nil:
+			done(Copy{}, errCopyFailed)
+		default:
+			done(Copy{
+				GroupID: tenant.TargetGroupId, ReplicaID: replicaID, BootID: response.BootId, LogID: response.LogId, Target: log, IsRecovery: true,
+			}, nil)
+		}
+	})
+}
 
 // FetchAppend passes done the state of the log that source names, and its append with the record at offset. The log is
 // nil if the replica lacks it, and the append if the log does not store offset.
@@ -34,6 +59,10 @@ func (g *Group) FetchAppend(source Copy, offset uint64, done func(*groupstate.Lo
 // ExtendLog copies the keys and the missing records of source into the log logID, as an uninstalled snapshot would.
 // The replica must be dissolved, and the records of logID must be a prefix of those of source.
 func (g *Group) ExtendLog(logID uint64, source Copy, done func(error)) {
+	g.extendLog(g.Config, logID, source, done)
+}
+
+func (g *Group) extendLog(config *Config, logID uint64, source Copy, done func(error)) {
 	source.Offset, source.SinceTime = g.Store.Logs.GetEndOffset(logID), -1
 	s := &incomingSnapshot{
 		group: g, snapshot: &replica.Snapshot{}, sourceID: source.ReplicaID, isStarted: true, hasFreedDropped: true,
@@ -42,7 +71,7 @@ func (g *Group) ExtendLog(logID uint64, source Copy, done func(error)) {
 	g.incoming = s
 	g.listCopiedLog(logID)
 	sink := &snapshotSink{pageWriter{snapshot: s}, logID}
-	g.service.CopyLog(source, sink, func(isCopied, _ bool) {
+	c := &logCopy{Copy: source, Config: config, sink: sink, done: func(isCopied, _ bool) {
 		sink.commitPages(func(isStored bool) {
 			if s.abandon(); isCopied && isStored {
 				done(nil)
@@ -50,5 +79,6 @@ func (g *Group) ExtendLog(logID uint64, source Copy, done func(error)) {
 				done(errCopyFailed)
 			}
 		})
-	})
+	}}
+	c.copyKeys(nil)
 }

@@ -44,6 +44,10 @@ type Member interface {
 	GetState() *groupstate.State
 	// IsStartedAs reports whether the replica has replicaID and may serve its data.
 	IsStartedAs(replicaID uint64) bool
+	// IsRecoveredAs reports whether this boot has begun to rebuild the group as replicaID.
+	IsRecoveredAs(replicaID uint64) bool
+	// FindStoredLog returns a log of the applied state or a retained one, or nil.
+	FindStoredLog(logID uint64) *groupstate.Log
 	// RequestSnapshotCheckpoint calls done once a checkpoint holds all that has been copied for a snapshot.
 	RequestSnapshotCheckpoint(done func())
 	// StepCopiedSnapshot passes Raft a snapshot whose records, keys and chunks are durable here.
@@ -107,7 +111,7 @@ type Group struct {
 	copiedLogs map[uint64]int64
 	// offeredIndex is the highest index of a snapshot that this boot has accepted.
 	offeredIndex uint64
-	// freedLogIDs are logs of the applied state whose records were freed, untrimmed, because a snapshot lacked them.
+	// freedLogIDs are logs whose records were freed or skipped, untrimmed, because a snapshot or its source lacked them.
 	freedLogIDs []uint64
 }
 
@@ -156,9 +160,18 @@ func (g *Group) HandleCaughtUp(appliedIndex uint64) {
 	}
 }
 
-// ListFreedLogs returns the logs of the applied state that have lost records which were not trimmed.
+// ListFreedLogs returns the applied or copied logs that have lost records which were not trimmed.
 func (g *Group) ListFreedLogs() []uint64 {
-	return slices.DeleteFunc(slices.Clone(g.freedLogIDs), func(logID uint64) bool { return g.member.GetState().Logs[logID] == nil })
+	return slices.DeleteFunc(slices.Clone(g.freedLogIDs), func(logID uint64) bool {
+		_, isCopied := g.copiedLogs[logID]
+		return !isCopied && g.member.GetState().Logs[logID] == nil
+	})
+}
+
+func (g *Group) listFreedLog(logID uint64) {
+	if !slices.Contains(g.freedLogIDs, logID) {
+		g.freedLogIDs = append(g.freedLogIDs, logID)
+	}
 }
 
 // SetFreedLogs replaces the result of ListFreedLogs.

@@ -2,7 +2,6 @@ package logcopy
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -98,9 +97,7 @@ func (s *incomingSnapshot) freeDropped() {
 			continue
 		}
 		g.Store.Logs.Trim(logID, g.Store.Logs.GetEndOffset(logID))
-		if !slices.Contains(g.freedLogIDs, logID) {
-			g.freedLogIDs = append(g.freedLogIDs, logID)
-		}
+		g.listFreedLog(logID)
 	}
 }
 
@@ -219,8 +216,10 @@ func (s *incomingSnapshot) copyNextLog() {
 				s.abandon()
 			case isDropped && g.Metadata.GetTenantByLog(part.LogID) != nil: // A recovery would keep it without its keys.
 				s.abandon()
+			case isDropped && part.RenewsSnapshot:
+				s.abandon()
 			case isDropped: // An entry after the snapshot drops the log here too.
-				if s.hasKeys {
+				if g.listFreedLog(part.LogID); s.hasKeys {
 					g.Store.Logs.Trim(part.LogID, part.Target.EndOffset)
 				}
 			case !s.hasKeys && part.Target.Phase != groupstate.Importing:
@@ -245,13 +244,17 @@ func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
 	part := Copy{
 		GroupID: g.id, ReplicaID: s.sourceID, BootID: s.bootID, LogID: logID, Target: s.state.Logs[logID],
 	}
+	// Skipping a log would free what this replica has of it, which a recovery can need. The next snapshot lacks the log.
+	applied := g.member.GetState().Logs[logID]
+	part.RenewsSnapshot = applied != nil && applied.Phase != groupstate.Importing && g.Metadata.GetTenant(applied.TenantID) != nil &&
+		g.Metadata.HasFormatVersion(metadata.FormatVersion3)
 	if s.hasKeys {
 		part.Offset, part.SinceTime = g.Store.Logs.GetEndOffset(logID), part.Target.LastTime
 		return part
 	}
 	part.Offset, part.SinceTime = part.Target.EndOffset, g.copiedLogs[logID]
 	// A move fills a log out of time order, so the times of an importing log say nothing about its keys.
-	if applied := g.member.GetState().Logs[logID]; applied != nil && applied.Phase != groupstate.Importing {
+	if applied != nil && applied.Phase != groupstate.Importing {
 		part.SinceTime = max(part.SinceTime, applied.LastTime)
 	}
 	if part.Target.Phase == groupstate.Importing {

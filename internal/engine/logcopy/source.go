@@ -22,7 +22,7 @@ func (s *Service) ServeFetch(callerID uint32, request *peerpb.Request, respond R
 	case request.LogId == 0:
 		g.serveInterleaved(request, respond)
 	default:
-		g.serveLog(request, respond)
+		g.serveLog(callerID, request, respond)
 	}
 }
 
@@ -32,8 +32,10 @@ func (s *Service) findSource(request *peerpb.Request) (*Group, *fairlogv1.Failur
 	if request.BootId != 0 && request.BootId != s.config.BootID {
 		return nil, s.config.refuseAsUnavailable("has restarted since it offered the copy")
 	}
-	if index, found := s.findGroup(request.GroupId); found && s.groups[index].member.IsStartedAs(request.ReplicaId) {
-		return s.groups[index], nil
+	if index, found := s.findGroup(request.GroupId); found {
+		if g := s.groups[index]; g.member.IsStartedAs(request.ReplicaId) || request.IsRecovery && g.member.IsRecoveredAs(request.ReplicaId) {
+			return g, nil
+		}
 	}
 	return nil, s.config.refuseAsUnavailable("no longer has replica %d", request.ReplicaId)
 }
@@ -43,37 +45,61 @@ func (c *Config) refuseAsUnavailable(format string, arguments ...any) *fairlogv1
 }
 
 // serveLog answers a logCopy. The response describes the log as it is when the read has ended.
-func (g *Group) serveLog(request *peerpb.Request, respond Responder) {
-	finish := func(response *peerpb.Response, err error) {
+func (g *Group) serveLog(callerID uint32, request *peerpb.Request, respond Responder) {
+	g.readLog(request, g.findLog(request), func(response *peerpb.Response, err error) {
 		_, failure := g.service.findSource(request)
-		log := g.member.GetState().Logs[request.LogId]
-		switch err = g.Host.CheckStorageError(err); {
-		case failure != nil || log == nil:
+		switch log, readFailure := g.findLog(request), g.convertReadError(request.LogId, err); {
+		case failure != nil:
 			respond(nil, failure)
-		case errors.Is(err, logstore.ErrBusy):
-			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "the read queue is full").WithRetryAfter(busyRetryDelay))
-		case err != nil && !errors.Is(err, logstore.ErrTrimmed):
-			respond(nil, g.refuseAsUnavailable("could not read log %d: %v", request.LogId, err))
+		case log == nil:
+			if request.RenewsSnapshot {
+				g.replaceOfferedSnapshot(callerID)
+			}
+			respond(nil, nil)
+		case readFailure != nil:
+			respond(nil, readFailure)
 		default:
 			response.Log = log.EncodeForPeer()
 			respond(response, nil)
 		}
+	})
+}
+
+func (g *Group) findLog(request *peerpb.Request) *groupstate.Log {
+	if request.IsRecovery {
+		return g.member.FindStoredLog(request.LogId)
 	}
+	return g.member.GetState().Logs[request.LogId]
+}
+
+// convertReadError returns nil for a trimmed offset too, which the log in the response explains.
+func (c *Config) convertReadError(logID uint64, err error) *fairlogv1.Failure {
+	switch err = c.Host.CheckStorageError(err); {
+	case errors.Is(err, logstore.ErrBusy):
+		return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "the read queue is full").WithRetryAfter(busyRetryDelay)
+	case err != nil && !errors.Is(err, logstore.ErrTrimmed):
+		return c.refuseAsUnavailable("could not read log %d: %v", logID, err)
+	}
+	return nil
+}
+
+// readLog reads the keys or records that request names. log is their log's state, or nil.
+func (c *Config) readLog(request *peerpb.Request, log *groupstate.Log, finish func(*peerpb.Response, error)) {
 	switch {
 	case request.Method == peerpb.Request_FETCH_KEYS:
-		export := g.Store.Keys.Export
-		if log := g.member.GetState().Logs[request.LogId]; log != nil && log.Phase == groupstate.Importing {
-			export = g.Store.Keys.ExportPresent // The caller gets the later keys from the entries after its snapshot.
+		export := c.Store.Keys.Export
+		if log != nil && log.Phase == groupstate.Importing {
+			export = c.Store.Keys.ExportPresent // The caller gets the later keys from the entries after its snapshot.
 		}
 		export(request.LogId, request.SinceTime, request.Data, fetchKeyBytes, func(page, nextCursor []byte, err error) {
 			finish(&peerpb.Response{Data: page, Cursor: nextCursor}, err)
 		})
-	case request.Offset >= min(request.EndOffset, g.Store.Logs.GetEndOffset(request.LogId)):
+	case request.Offset >= min(request.EndOffset, c.Store.Logs.GetEndOffset(request.LogId)):
 		finish(&peerpb.Response{}, nil)
 	case string(request.Data) == unverifiedRequest:
-		g.Store.Logs.ReadUnverified(request.LogId, request.Offset, func(data []byte, err error) { finish(&peerpb.Response{Data: data}, err) })
+		c.Store.Logs.ReadUnverified(request.LogId, request.Offset, func(data []byte, err error) { finish(&peerpb.Response{Data: data}, err) })
 	default:
-		g.Store.Logs.ReadForCopy(request.LogId, request.Offset, request.EndOffset, fetchRecordBytes, func(data []byte, err error) {
+		c.Store.Logs.ReadForCopy(request.LogId, request.Offset, request.EndOffset, fetchRecordBytes, func(data []byte, err error) {
 			finish(&peerpb.Response{Data: data}, err)
 		})
 	}

@@ -29,6 +29,7 @@ type Audit struct {
 	WatcherCount           int
 	HeldMessageCount       int
 	CopyCount              int // Snapshots, moves and staged uploads.
+	RetainedLogCount       int
 }
 
 // Audit walks the node's state. Its cost grows with the number of tenants.
@@ -42,6 +43,7 @@ func (n *Node) Audit() Audit {
 		UnappliedBytes: requests.BatchBytes,
 	}
 	audit.StaleCreditGroupCount, audit.UncommittedCreditBytes = n.scheduler.Audit()
+	audit.RetainedLogCount = len(n.indexes.Retained)
 	audit.StaleCreditGroupCount -= requests.TermCount
 	for _, g := range n.groups {
 		g.addToAudit(&audit)
@@ -71,3 +73,6 @@ func (n *Node) GetGroupState(groupID uint32) *groupstate.State {
 	}
 	return nil
 }
+
+// GetRetainedLogs returns the dropped logs that this node still stores. The caller must not modify them.
+func (n *Node) GetRetainedLogs() groupstate.RetainedLogs { return n.indexes.Retained }

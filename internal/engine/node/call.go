@@ -17,6 +17,8 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
 	case peerpb.Request_GET_METADATA:
 		n.metadataCache.ServeFetch(request, respond)
+	case peerpb.Request_DESCRIBE_TARGET:
+		n.serveDescribeTarget(request, respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
 		n.copies.ServeFetch(callerID, request, respond)
 	default:

@@ -8,18 +8,25 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
+// peerClockTimeout is how long a node that commits alone waits for the cluster's time after its start.
+const peerClockTimeout = 5 * time.Second
+
 func (n *Node) tickClock() {
 	hasOtherNode := slices.ContainsFunc(n.metadata.GetNodes(), func(record *metadatapb.Node) bool {
 		return record.Id != n.id && metadata.IsRegistered(record)
 	})
+	hasSoleVoter := false
 	for _, g := range n.groups {
 		n.clock.ObserveCommitTime(g.state.LastTime)
+		hasSoleVoter = hasSoleVoter || g.replica.IsLeader() && len(g.replica.GetConfiguration().Voters) == 1
 	}
+	n.acceptsOwnClock.Store(hasSoleVoter && n.loop.Now() > n.startedAt+peerClockTimeout)
 	n.clock.Update(n.metadata.GetNode(n.id) != nil && !hasOtherNode)
 }
 
 // GetClusterTime returns the cluster's time. It is safe for concurrent use if the loop's Now is.
 func (n *Node) GetClusterTime() time.Time { return time.Unix(0, n.clock.UnixNano()) }
 
-// HasClusterTime is false while GetClusterTime has only this node's wall clock. It is safe for concurrent use.
-func (n *Node) HasClusterTime() bool { return n.clock.IsCompared() }
+// HasClusterTime is false while GetClusterTime has only this node's wall clock, unless the node is a group's only voter
+// and no peer has answered. It is safe for concurrent use.
+func (n *Node) HasClusterTime() bool { return n.clock.IsCompared() || n.acceptsOwnClock.Load() }

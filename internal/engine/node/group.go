@@ -224,7 +224,9 @@ func (g *group) ApplyEntry(index uint64, entry replica.Entry, location wal.Locat
 		observer.ObserveEntry(g.id, index, entry.Term, entry.Data)
 	}
 	scan, _ := entry.Decoded.(*groupstate.Scan)
+	freedLogIDs := g.copies.ListFreedLogs()
 	g.state.Apply(&g.node.indexes, index, entry.Term, entry.Data, scan, location)
+	g.dropFreedLogs(freedLogIDs)
 	if g.leadership != nil && g.leadership.term == entry.Term {
 		g.leadership.HandleApplied(index)
 	}
@@ -236,15 +238,20 @@ func (g *group) InstallSnapshot(encoded []byte) {
 	if err != nil {
 		panic(fmt.Sprintf("group %d: install a snapshot that was decoded before: %v", g.id, err))
 	}
+	for _, logID := range g.state.ListLogIDs() {
+		if state.Logs[logID] == nil && !slices.Contains(g.copies.ListFreedLogs(), logID) {
+			g.node.indexes.RetainLog(g.state, logID)
+		}
+	}
 	g.replaceState(state)
 }
 
-// replaceState frees the records and keys that state does not name.
+// replaceState frees the records and keys that state does not name, unless they are retained.
 func (g *group) replaceState(state *groupstate.State) {
 	for _, logID := range append(g.copies.ListCopiedLogs(), g.state.ListLogIDs()...) {
 		if log := state.Logs[logID]; log != nil {
 			g.node.store.Logs.Trim(logID, log.GetLocalStart().Offset)
-		} else {
+		} else if g.node.indexes.Retained[logID] == nil {
 			g.node.indexes.DropLog(logID)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
@@ -97,6 +98,8 @@ type Node struct {
 	scheduler *admission.Scheduler
 	clock     *clock.Clock
 
+	acceptsOwnClock atomic.Bool // See HasClusterTime.
+
 	peers *peers.Set
 	self  *peers.Peer
 
@@ -138,6 +141,7 @@ func New(config Config) (*Node, error) {
 	n.metadataCache = metasync.NewCache(n.id, n.loop, n.metadata, n.peers)
 	n.indexes = groupstate.Indexes{
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), ApplyMetadata: n.metadataCache.ApplyCommand,
+		Retained: groupstate.RetainedLogs{},
 	}
 	n.clock = clock.New(n.loop)
 	n.archiver = archiver.NewService(archiver.Config{
@@ -238,6 +242,7 @@ func (n *Node) runTick() {
 	n.TickUploads(now)
 	n.copies.Tick()
 	n.archiver.Tick(now)
+	n.tickRetainedLogs()
 	n.tickErasure()
 	n.scheduler.SetLatencyTarget(n.metadata.GetLatencyTarget())
 	n.store.WAL.SetLatencyTarget(n.metadata.GetLatencyTarget())

@@ -73,6 +73,10 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups { // Earlier releases neither write nor read these lists.
 		state = codec.AppendList(state, g.copies.ListFreedLogs())
 	}
+	state = n.indexes.Retained.Encode(state)
+	for _, g := range n.groups {
+		state = g.state.EncodeDeferredFences(state)
+	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -181,6 +185,12 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 	if reader.Len() > 0 {
 		for _, g := range n.groups {
 			g.copies.SetFreedLogs(reader.ReadList())
+		}
+	}
+	if reader.Len() > 0 {
+		n.indexes.Retained.Decode(&reader)
+		for _, g := range n.groups {
+			g.state.DecodeDeferredFences(&reader)
 		}
 	}
 	if err := reader.Err(); err != nil {

@@ -33,9 +33,11 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 				"node %d does not answer at its grpc_address, but is running on its disk", lost.Id).WithRetryAfter(recoveryRetryDelay)
 		}
 	}
+	isRebuilt := (&recovery.Plan{Command: request}).RebuildsGroup
 	for _, lost := range request.Groups {
 		if g := n.groupsByID[lost.Id]; g != nil {
 			lost.CommittedEnds = recovery.ListCommittedEnds(n.store.Logs, append(g.state.ListLogIDs(), g.copies.ListCopiedLogs()...))
+			lost.CommittedEnds = append(lost.CommittedEnds, g.newSourceCopy(state.ListGroupTenants(g.id), isRebuilt).ListCommittedEnds()...)
 		}
 	}
 	switch command := (&metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}}); {
@@ -120,7 +122,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 			n.indexes.DropLog(logID)
 		}
 		g.copies.SetFreedLogs(nil)
-		g.copyMoveTargets(func() {
+		g.copyMovedLogs(func() {
 			n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
 		})
 	}

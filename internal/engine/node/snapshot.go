@@ -17,6 +17,9 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 	if err == nil {
 		state, err = groupstate.Decode(snapshot.State)
 	}
+	if err == nil && message.Term == g.replica.GetTerm() && !g.replica.IsLeader() {
+		g.replica.CommitSnapshotPrefix(message.From, snapshot) // A recovery cannot apply them once the copy has begun.
+	}
 	switch {
 	case err != nil:
 		g.node.logger.Warn("discarded a malformed snapshot", "group", g.id, "error", err)
@@ -25,6 +28,9 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 		g.observeRole()
 	case message.Term > g.replica.GetTerm(): // A recovery judges copied data by the replica's term. The leader repeats its offer.
 	case !g.replica.IsLeader():
+		for _, logID := range state.ListLogIDs() {
+			g.node.indexes.DropRetainedLog(logID)
+		}
 		bootID := g.node.marks.GetAdmittedBootID(metadata.GetNodeID(message.From))
 		if g.copies.OfferSnapshot(snapshot, state, message.From, bootID) {
 			g.leaderCommit = max(g.leaderCommit, snapshot.Index)

@@ -11,14 +11,14 @@ func (l *leadership) verifyLogs() {
 	if l.verifiedTopologyVersion == n.metadata.GetTopologyVersion() || n.loop.Now() < l.nextVerificationAt {
 		return
 	}
-	if l.VerifyLogs(l.group.id) == nil {
+	if _, isNeeded := l.VerifyLogs(l.group.id); !isNeeded {
 		l.verifiedTopologyVersion = n.metadata.GetTopologyVersion()
 		return
 	}
 	// An attempt can go to the lost metadata leader, so the next one does not wait for its timeout.
 	l.nextVerificationAt = n.loop.Now() + recoveryRetryDelay
 	l.ConfirmReads(func(failure *fairlogv1.Failure) {
-		request := l.VerifyLogs(l.group.id)
+		request, _ := l.VerifyLogs(l.group.id)
 		if failure != nil || request == nil {
 			return
 		}

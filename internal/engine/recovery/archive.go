@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -19,6 +20,12 @@ type Archive interface {
 	InspectChain(log groupstate.Log, done func(archive.ChainCondition, error))
 	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
 	ReadSegmentKeys(chained *groupstate.Log, offset, afterSequence uint64, done func(archive.SegmentKeys, error))
+	// ListPackedParts passes done the parts of tenants in the undamaged packs of all groups, by tenant ID.
+	ListPackedParts(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error))
+	// FindPackedLog does the same for archive.Archive.FindPackedLog. Damage gives nil, and no error.
+	FindPackedLog(tenantID uint64, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error))
+	// ReadContent does the same for archive.Archive.ReadContent, once the key index has room for more keys.
+	ReadContent(block archive.Block, done func(archive.BlockContent, error))
 }
 
 // adoptChain verifies the segments that the applied state names. The lost members can have deleted them.
@@ -54,19 +61,41 @@ func (l *logSalvage) adoptLaterSegments() {
 		knownHead = l.log.GetArchive().Head
 	}
 	l.Archive.FindChainedLog(l.log.TenantID, knownHead, func(chained *groupstate.Log, err error) {
-		committedOffset := min(max(l.CommittedOffsets[l.id], l.localStart.Offset), l.log.EndOffset)
+		committedOffset := l.getCommittedOffset()
 		switch {
 		case err != nil:
 			l.done(err)
 		case chained == nil || chained.EndOffset < l.log.GetArchive().Chained.End.Offset,
 			!l.lacksChain && chained.EndOffset <= committedOffset:
-			l.adoptTrim()
+			l.adoptPacks()
 		case min(chained.EndOffset, l.log.EndOffset) > committedOffset:
 			l.verifyAgainstChain(chained)
 		default:
 			l.importMissingKeys(chained)
 		}
 	})
+}
+
+// getCommittedOffset returns the offset below which the log's records are known to be committed.
+func (l *logSalvage) getCommittedOffset() uint64 {
+	return min(max(l.CommittedOffsets[l.id], l.localStart.Offset), l.log.EndOffset)
+}
+
+// findAppendBelow returns the append with the last record below offset, or nil.
+func findAppendBelow(appends []record.Append, offset uint64) *record.Append {
+	if index := slices.IndexFunc(appends, func(a record.Append) bool { return a.FirstOffset < offset && offset <= a.GetEndOffset() }); index >= 0 {
+		return &appends[index]
+	}
+	return nil
+}
+
+// replaceLog starts the log's salvage again without its stored records and keys.
+func (l *logSalvage) replaceLog() {
+	log := l.State.Logs[l.id]
+	clearLog(l.Indexes, l.id, log)
+	log.Phase = groupstate.Importing // So that a repeated Salvage reads all keys too.
+	l.log = *log
+	l.adoptStart()
 }
 
 // verifyAgainstChain replaces the log by the chain, unless one of them continues the other.
@@ -77,21 +106,15 @@ func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 			l.done(err)
 			return
 		}
-		var committed *record.Append
-		if index := slices.IndexFunc(keys.Appends, func(a record.Append) bool { return a.FirstOffset < offset && offset <= a.GetEndOffset() }); index >= 0 {
-			committed = &keys.Appends[index]
-		}
+		committed := findAppendBelow(keys.Appends, offset)
 		verifyPrefix(l.Indexes.Logs, l.id, committed, func(isPrefix bool, err error) {
-			switch log := l.State.Logs[l.id]; {
+			switch {
 			case err != nil:
 				l.done(err)
 			case isPrefix || committed == nil && chained.EndOffset < l.log.EndOffset:
 				l.importMissingKeys(chained)
 			default:
-				clearLog(l.Indexes, l.id, log)
-				log.Phase = groupstate.Importing // So that a repeated Salvage reads all keys too.
-				l.log = *log
-				l.adoptStart()
+				l.replaceLog()
 			}
 		})
 	})
@@ -111,7 +134,7 @@ func (l *logSalvage) importMissingKeys(chained *groupstate.Log) {
 func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 	if afterSequence >= chained.Archive.Head.Sequence {
 		l.mergeChained(chained)
-		l.adoptTrim()
+		l.adoptPacks()
 		return
 	}
 	l.Archive.ReadSegmentKeys(chained, 0, afterSequence, func(keys archive.SegmentKeys, err error) {
@@ -122,12 +145,16 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 			l.done(err)
 			return
 		}
-		for index := range keys.Appends {
-			stored := &keys.Appends[index]
-			l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
-		}
+		l.putKeys(keys.Appends)
 		l.importKeys(chained, keys.Sequence)
 	})
+}
+
+func (l *logSalvage) putKeys(appends []record.Append) {
+	for index := range appends {
+		stored := &appends[index]
+		l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
+	}
 }
 
 func (l *logSalvage) mergeChained(chained *groupstate.Log) {
@@ -139,10 +166,16 @@ func (l *logSalvage) mergeChained(chained *groupstate.Log) {
 	if end := chained.GetLocalStart(); end.Offset >= log.EndOffset {
 		log.EndOffset, log.EndByte = end.Offset, end.Byte
 	}
-	if chained.KeyHorizon > log.KeyHorizon {
-		log.KeyHorizon, log.KeyHorizonDate = chained.KeyHorizon, 0
+	l.mergeTimes(chained)
+}
+
+// mergeTimes follows the import of the keys of archived.
+func (l *logSalvage) mergeTimes(archived *groupstate.Log) {
+	log := &l.log
+	if archived.KeyHorizon > log.KeyHorizon {
+		log.KeyHorizon, log.KeyHorizonDate = archived.KeyHorizon, 0
 	}
-	l.lacksKeys = l.lacksKeys && chained.EndOffset < l.localStart.Offset
-	log.FirstTime = cmp.Or(chained.FirstTime, log.FirstTime)
-	l.State.AdvanceTime(log, chained.LastTime)
+	l.lacksKeys = l.lacksKeys && archived.EndOffset < l.localStart.Offset
+	log.FirstTime = cmp.Or(archived.FirstTime, log.FirstTime)
+	l.State.AdvanceTime(log, archived.LastTime)
 }

@@ -18,7 +18,7 @@ func ListCommittedEnds(logs *logstore.Store, logIDs []uint64) (ends []*metadatap
 func MapCommittedOffsets(recovery *metadatapb.Recovery) map[uint64]uint64 {
 	committedOffsets := map[uint64]uint64{}
 	for _, end := range recovery.GetCommittedEnds() {
-		committedOffsets[end.LogId] = end.Offset
+		committedOffsets[end.LogId] = max(committedOffsets[end.LogId], end.Offset)
 	}
 	return committedOffsets
 }

@@ -3,14 +3,31 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
+
+// getMinTargetLogID returns the lowest ID of the moves' targets that are copies of the tenant's log in its current epoch.
+func getMinTargetLogID(tenant *metadatapb.Tenant) uint64 {
+	return max(tenant.LogId, metadata.GetLogEpoch(tenant)) + 1
+}
+
+// MayNeedTarget reports whether a recovery of the group of tenant can need logID, the target of a move that has
+// started again.
+func MayNeedTarget(tenant *metadatapb.Tenant, logs *logstore.Store, logID uint64) bool {
+	return tenant.TargetLogId > logID && logID >= getMinTargetLogID(tenant) && logs.GetEndOffset(logID) > logs.GetEndOffset(tenant.TargetLogId)
+}
+
+// StoresWholeLog reports whether logs has every record that log names.
+func StoresWholeLog(logs *logstore.Store, logID uint64, log *groupstate.Log) bool {
+	return logs.GetStartOffset(logID) <= log.GetLocalStart().Offset && logs.GetEndOffset(logID) >= log.EndOffset
+}
 
 // TargetCopy extends the logs of a dissolved replica by the records that their unfinished moves have committed in
 // other groups. It can be repeated after an error or a crash, and precedes the Salvage.
@@ -34,7 +51,7 @@ func (c *TargetCopy) Run(done func(error)) {
 }
 
 func (c *TargetCopy) extendLogs(tenants []*metadatapb.Tenant, done func(error)) {
-	for len(tenants) > 0 && (tenants[0].GroupId != c.GroupID || c.Metadata.GetGroup(tenants[0].TargetGroupId).Recovery != nil) {
+	for len(tenants) > 0 && tenants[0].GroupId != c.GroupID {
 		tenants = tenants[1:]
 	}
 	if len(tenants) == 0 {
@@ -62,15 +79,24 @@ func (c *TargetCopy) lacksCommittedRecords(logID uint64) bool {
 	return c.Indexes.Logs.GetEndOffset(logID) < c.CommittedOffsets[logID]
 }
 
-// findLongestTarget asks every member of the target group, which needs no leader. It fails if none answers.
+// findLongestTarget asks the members of the target group, which needs no leader. It fails unless one has a target, or
+// knows that there is none.
 func (c *TargetCopy) findLongestTarget(tenant *metadatapb.Tenant, done func(logcopy.Copy, error)) {
-	members := c.Metadata.GetGroup(tenant.TargetGroupId).MemberReplicas
+	group := c.Metadata.GetGroup(tenant.TargetGroupId)
+	members := slices.DeleteFunc(slices.Clone(group.MemberReplicas), func(replicaID uint64) bool {
+		return metadata.IsReplicaLost(c.Metadata.GetNode(metadata.GetNodeID(replicaID)), replicaID)
+	})
+	if group.Recovery != nil {
+		members = []uint64{group.Recovery.ReplicaId}
+	}
 	longest, pendingCount := logcopy.Copy{Target: &groupstate.Log{}}, len(members)
-	failure := errors.New("no replica answers: start one, or recover that group")
+	failure := errors.New("no replica that has the log or is current answers: start one, or recover that group")
+	if len(members) == 0 {
+		done(longest, failure)
+	}
 	for _, replicaID := range members {
-		source := logcopy.Copy{GroupID: tenant.TargetGroupId, ReplicaID: replicaID, LogID: tenant.TargetLogId}
-		c.Copies.FetchAppend(source, math.MaxInt64, func(log *groupstate.Log, _ *record.Append, err error) {
-			if source.Target = log; log != nil && log.EndOffset > longest.Target.EndOffset {
+		c.Copies.DescribeTarget(tenant, replicaID, getMinTargetLogID(tenant), func(source logcopy.Copy, err error) {
+			if source.Target != nil && source.Target.EndOffset > longest.Target.EndOffset {
 				longest = source
 			}
 			if err == nil {

@@ -4,10 +4,12 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -42,12 +44,15 @@ type Salvage struct {
 	CopiedLogIDs []uint64
 	Archive      Archive // Nil if the cluster has none.
 	// CommittedOffsets has, by log ID, the offset below which the log's records are known to be committed.
+	// Run raises its values.
 	CommittedOffsets map[uint64]uint64
 	// GetKeyExpiryTime returns the latest commit time below which a leader can have forgotten keys of a tenant.
 	GetKeyExpiryTime func(tenantID uint64) int64
 
 	// results replaces State.Logs only at the end, so that a repeated Salvage starts from the same state.
 	results map[uint64]*groupstate.Log
+
+	packedParts map[uint64][]archive.Part // By tenant ID.
 }
 
 // Run needs a checkpoint of all keys. It calls done on the event loop.
@@ -65,17 +70,31 @@ func (s *Salvage) Run(done func(error)) {
 		logs[tenant.LogId] = log
 	}
 	for _, logID := range append(s.State.ListLogIDs(), s.CopiedLogIDs...) {
-		if logs[logID] == nil {
+		switch log := s.State.Logs[logID]; {
+		case logs[logID] != nil || s.Indexes.Retained[logID] != nil:
+		case log != nil && log.Phase == groupstate.Importing && StoresWholeLog(s.Indexes.Logs, logID, log):
+			s.Indexes.Retained[logID] = s.State.DetachLog(logID) // The move's source can be lost too.
+		default:
 			s.Indexes.DropLog(logID)
 		}
 	}
 	s.State.Logs, s.results = logs, map[uint64]*groupstate.Log{}
-	s.salvageLogs(s.State.ListLogIDs(), done)
+	if s.Archive == nil || len(logs) == 0 {
+		s.salvageLogs(s.State.ListLogIDs(), done)
+		return
+	}
+	s.Archive.ListPackedParts(s.Tenants, func(parts map[uint64][]archive.Part, err error) {
+		if s.packedParts = parts; err != nil {
+			done(err)
+		} else {
+			s.salvageLogs(s.State.ListLogIDs(), done)
+		}
+	})
 }
 
 func (s *Salvage) salvageLogs(logIDs []uint64, done func(error)) {
 	if len(logIDs) == 0 {
-		s.State.Logs = s.results
+		s.State.Logs, s.State.DeferredFences = s.results, nil
 		for _, logID := range s.State.ListLogIDs() {
 			s.Indexes.Logs.Trim(logID, s.results[logID].GetLocalStart().Offset)
 		}
@@ -192,10 +211,29 @@ func (l *logSalvage) discardLaterKeys(cursor []byte) {
 		case len(nextCursor) > 0:
 			l.discardLaterKeys(nextCursor)
 		default:
-			l.log.Phase = groupstate.Active
-			l.log.RecordFence(l.log.LastTime)
-			l.results[l.id] = &l.log
-			l.done(nil)
+			l.putFences(l.State.DeferredFences[l.id])
 		}
+	})
+}
+
+// putFences omits the fences whose keys have an append, and ends the log's salvage.
+func (l *logSalvage) putFences(fences []groupstate.DeferredFence) {
+	if len(fences) == 0 {
+		l.log.Phase = groupstate.Active
+		l.log.RecordFence(l.log.LastTime)
+		l.results[l.id] = &l.log
+		l.done(nil)
+		return
+	}
+	key := l.log.MakeKey(l.Indexes.Hasher, fences[0].Key)
+	l.Indexes.Keys.Load(l.id, key, func(value keyindex.Value, isFound bool, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		if !isFound || value.RecordCount == 0 || value.CommitTime < l.log.KeyHorizon {
+			l.Indexes.Keys.Put(l.id, key, keyindex.Value{CommitTime: fences[0].CommitTime})
+		}
+		l.putFences(fences[1:])
 	})
 }

@@ -117,6 +117,17 @@ func (r *Replica) sendSnapshot(follower *Follower) {
 	})
 }
 
+// CommitSnapshotPrefix applies the entries that the snapshot of the current leader leaderID shows to be committed.
+// Those that remain below its index were never committed, unless the leader has forgotten their terms.
+func (r *Replica) CommitSnapshotPrefix(leaderID uint64, snapshot *Snapshot) {
+	for index := min(snapshot.Index, r.log.getLastIndex()); index > r.log.appliedIndex; index-- {
+		if snapshot.terms.findTerm(index) == r.log.getInfo(index).term {
+			r.deliverMessage(&Message{Type: raftpb.MsgHeartbeat, GroupID: r.groupID, From: leaderID, To: r.id, Term: r.log.term, Commit: index})
+			return
+		}
+	}
+}
+
 // StepSnapshot handles the snapshot that leaderID sent in term. The records and keys that it names
 // must be durable here, unless its index is already applied.
 func (r *Replica) StepSnapshot(leaderID, term uint64, snapshot *Snapshot) {

@@ -11,23 +11,28 @@ type deferredAppend struct {
 	tenantID uint64
 	groupID  uint32
 	envelope record.Append
+	// skippingMachine, if set, has not applied the append. Its log keeps the offsets only if it skips them as trimmed.
+	skippingMachine *machine
 }
 
 func (s *simulation) deferAppend(t *tenant, envelope record.Append) {
 	if groupID := s.model.applyingGroupID; s.metadata.GetGroup(groupID).GetRecovery() != nil {
 		envelope.Key, envelope.Headers, envelope.Body = slices.Clone(envelope.Key), slices.Clone(envelope.Headers), nil
-		s.model.deferredAppends = append(s.model.deferredAppends, deferredAppend{t.id, groupID, envelope})
+		s.model.deferredAppends = append(s.model.deferredAppends, deferredAppend{tenantID: t.id, groupID: groupID, envelope: envelope})
 	}
 }
 
 // observeAdoptedAppends adds the deferred appends of adopted logs to the model, and forgets those of dropped logs.
 func (s *simulation) observeAdoptedAppends() {
 	deferred := s.model.deferredAppends
+	if slices.ContainsFunc(deferred, func(a deferredAppend) bool { return a.skippingMachine != nil && !a.skippingMachine.process.isServing() }) {
+		return
+	}
 	s.model.deferredAppends = nil
 	for _, a := range deferred {
 		switch {
 		case s.metadata.GetTenant(a.tenantID).GetGroupId() == a.groupID:
-			if s.model.tenantsByID[a.tenantID].isReplacedByCopy(&s.model, a.groupID, &a.envelope) {
+			if s.isLostInAdoption(&a) || s.model.tenantsByID[a.tenantID].isReplacedByCopy(&s.model, a.groupID, &a.envelope) {
 				continue
 			}
 			s.model.applyingGroupID = a.groupID
@@ -36,4 +41,10 @@ func (s *simulation) observeAdoptedAppends() {
 			s.model.deferredAppends = append(s.model.deferredAppends, a)
 		}
 	}
+}
+
+// isLostInAdoption reports whether the adopted log has neither applied nor skipped a.
+func (s *simulation) isLostInAdoption(a *deferredAppend) bool {
+	m := a.skippingMachine
+	return m != nil && a.envelope.GetEndOffset() > m.process.store.Logs.GetStartOffset(s.metadata.GetTenant(a.tenantID).LogId)
 }

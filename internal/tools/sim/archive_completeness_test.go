@@ -108,7 +108,7 @@ func TestRestoreOmitsATrimThatARecoveryHasUndone(t *testing.T) {
 				s.advance(time.Second)
 				restored, _ := s.openBucketView().restoreTenant(s.tenant)
 				s.assertTrue(restored.Start.Offset == 2, "a restore before the recovery gives %+v, expected the trim", restored)
-				s.loseAllButC()
+				s.loseAllButCWithoutPacks()
 				s.appendRecords(appendCount)
 				s.waitForArchive()
 				restored, _ = s.openBucketView().restoreTenant(s.tenant)

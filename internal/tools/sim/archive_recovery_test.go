@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
@@ -16,12 +14,18 @@ import (
 // findRecoveredEnd returns the end offset that a recovery from p gives the log of record.
 func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uint64 {
 	endOffset := p.store.Logs.GetEndOffset(record.LogId)
+	for logID, retained := range p.engine.GetRetainedLogs() {
+		if retained.TenantID == record.Id {
+			endOffset = max(endOffset, p.store.Logs.GetEndOffset(logID))
+		}
+	}
 	if s.metadata.GetArchiveID() == "" {
 		return endOffset
 	}
-	chained, err := s.openBucketView().archive.FindChainedLog(record)
+	v := s.openBucketView()
+	history, err := v.archive.FindHistory(record, v.packed[record.Id])
 	mustSucceed(err)
-	return max(endOffset, cmp.Or(chained, &groupstate.Log{}).EndOffset)
+	return max(endOffset, history.Log.EndOffset)
 }
 
 // recoverFromC loses the disks of the other nodes, and then appends a record.

@@ -166,20 +166,6 @@ func TestRecoveredGroupCommitsOnTwoDisks(t *testing.T) {
 	})
 }
 
-func TestRecoveryKeepsAppendsThatOnlyPacksHave(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.waitForArchive()
-		s.c.setIsolated(true)
-		s.appendRecords(2)
-		s.advance(time.Second)
-		archived, _ := s.openBucketView().restoreTenant(s.tenant)
-		s.assertTrue(archived.EndOffset == s.tenant.endOffset, "the archive ends at offset %d, expected %d", archived.EndOffset, s.tenant.endOffset)
-		s.loseAllButC()
-		actual := s.readLog(nodeapi.ReadRequest{}).EndOffset
-		knownissue.ExpectFailure(t, "recovery-discards-archived-records", actual < archived.EndOffset, "end offset = %d, expected %d", actual, archived.EndOffset)
-	})
-}
-
 func TestRestoreHasEveryAcknowledgedAppend(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.waitForArchive()
@@ -319,23 +305,14 @@ func TestAppendWithTheSameDamageOnEveryReplicaIsRepaired(t *testing.T) {
 	})
 }
 
-// The target is on three other nodes, of which one survives.
-func TestRecoveryOfBothGroupsOfAMoveKeepsTheLongerTarget(t *testing.T) {
-	sizes := makeScriptSettings()
-	sizes.nodeCount, sizes.groupCount = 6, 2
-	runScriptWith(t, sizes, func(s *script) {
-		survivor, targets := s.listMemberMachines(scriptGroupID)[0], s.listMemberMachines(scriptGroupID+1)
-		s.isolateWithUncommittedAppends(survivor, 0)
-		laggingOffset := s.tenant.endOffset
-		s.loseSourceDuringMove(survivor, scriptGroupID+1)
-		targets[1].stopForGood()
-		targets[2].stopForGood()
-		s.advance(3 * time.Second)
-		expected := targets[0].process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).TargetLogId)
-		s.assertTrue(expected > laggingOffset, "the target ends at offset %d, expected more than %d", expected, laggingOffset)
-		s.recoverLostGroups()
-		s.advance(15 * time.Second)
-		actual := s.getAppliedLog().EndOffset
-		knownissue.ExpectFailure(t, "recovery-discards-move-target", actual < expected, "end offset = %d, expected the target's %d", actual, expected)
+// c is in the target group alone, and has received nothing of the move.
+func TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		expected := s.tenant.endOffset
+		s.startMoveToScriptGroup()
+		s.advance(2 * time.Second)
+		s.loseAllButC()
+		actual := s.readLog(nodeapi.ReadRequest{}).EndOffset
+		knownissue.ExpectFailure(t, "recovery-after-move-loses-whole-log", actual < expected, "end offset = %d, expected %d", actual, expected)
 	})
 }

@@ -79,6 +79,11 @@ func (s *simulation) findSurvivingTargetEnd(record *metadatapb.Tenant, command *
 			if log := cmp.Or(m.process.engine.GetGroupState(record.TargetGroupId), &groupstate.State{}).Logs[record.TargetLogId]; log != nil {
 				endOffset = max(endOffset, log.EndOffset)
 			}
+			for _, retained := range m.process.engine.GetRetainedLogs() {
+				if retained.TenantID == record.Id && retained.Phase == groupstate.Importing {
+					endOffset = max(endOffset, retained.EndOffset)
+				}
+			}
 		}
 	}
 	return endOffset
@@ -91,10 +96,14 @@ func (s *simulation) deferImportedAppends(p *process, t *tenant, kept *metadatap
 	if record.TargetLogId == 0 || record.TargetLogId == kept.LogId || !slices.ContainsFunc(command.Groups, isTarget) {
 		return
 	}
-	for _, stored := range t.appends[:t.findAppendIndex(p.store.Logs.GetEndOffset(record.TargetLogId))] {
+	for _, stored := range t.appends {
 		envelope := stored.Append
 		envelope.Key, envelope.Headers = stored.attempt.write.key.name, stored.attempt.encodeHeaders()
-		s.model.deferredAppends = append(s.model.deferredAppends, deferredAppend{t.id, record.TargetGroupId, envelope})
+		deferred := deferredAppend{tenantID: t.id, groupID: record.TargetGroupId, envelope: envelope}
+		if stored.FirstOffset >= p.store.Logs.GetEndOffset(record.TargetLogId) {
+			deferred.skippingMachine = p.machine
+		}
+		s.model.deferredAppends = append(s.model.deferredAppends, deferred)
 	}
 }
 

@@ -47,6 +47,9 @@ const (
 	Request_GET_LOAD Request_Method = 111
 	// Asks the leader of group_id for an entry after which no leader acts on metadata older than version. Earlier releases refuse it.
 	Request_COMMIT_METADATA Request_Method = 8
+	// Asks replica_id for the longest target of a move of tenant_id: log_id, or an unfinished one from min_log_id on.
+	// Earlier releases refuse it.
+	Request_DESCRIBE_TARGET Request_Method = 20
 )
 
 // Enum value maps for Request_Method.
@@ -63,6 +66,7 @@ var (
 		110: "PING",
 		111: "GET_LOAD",
 		8:   "COMMIT_METADATA",
+		20:  "DESCRIBE_TARGET",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -76,6 +80,7 @@ var (
 		"PING":                 110,
 		"GET_LOAD":             111,
 		"COMMIT_METADATA":      8,
+		"DESCRIBE_TARGET":      20,
 	}
 )
 
@@ -705,8 +710,13 @@ type Request struct {
 	Seal      bool                   `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
 	TenantId  uint64                 `protobuf:"varint,12,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// Unless it is 0, only this boot of the node may answer a fetch.
-	BootId       uint64 `protobuf:"varint,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	ListsTenants bool   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
+	BootId   uint64 `protobuf:"varint,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	MinLogId uint64 `protobuf:"varint,20,opt,name=min_log_id,json=minLogId,proto3" json:"min_log_id,omitempty"`
+	// A fetch follows a DESCRIBE_TARGET. The log may have left its group, and replica_id may be in its recovery.
+	IsRecovery bool `protobuf:"varint,21,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// If log_id has been dropped, the caller needs a newer snapshot than the one that it has been offered.
+	RenewsSnapshot bool `protobuf:"varint,22,opt,name=renews_snapshot,json=renewsSnapshot,proto3" json:"renews_snapshot,omitempty"`
+	ListsTenants   bool `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
 	// The response's data may be split over several messages.
 	AcceptsParts  bool `protobuf:"varint,111,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -834,6 +844,27 @@ func (x *Request) GetBootId() uint64 {
 	return 0
 }
 
+func (x *Request) GetMinLogId() uint64 {
+	if x != nil {
+		return x.MinLogId
+	}
+	return 0
+}
+
+func (x *Request) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
+func (x *Request) GetRenewsSnapshot() bool {
+	if x != nil {
+		return x.RenewsSnapshot
+	}
+	return false
+}
+
 func (x *Request) GetListsTenants() bool {
 	if x != nil {
 		return x.ListsTenants
@@ -861,8 +892,10 @@ type Response struct {
 	ReplicaId uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// Empty after the last page of keys.
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// PREPARE_MOVE: the boot_id of the fetches.
+	// PREPARE_MOVE and DESCRIBE_TARGET: the boot_id of the fetches.
 	BootId uint64 `protobuf:"varint,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// DESCRIBE_TARGET: the ID of log.
+	LogId uint64 `protobuf:"varint,21,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// PREPARE_MOVE: the groupstate.Timeline of log, relative to the time of the response.
 	Timeline []byte    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	Load     *NodeLoad `protobuf:"bytes,110,opt,name=load,proto3" json:"load,omitempty"`
@@ -964,6 +997,13 @@ func (x *Response) GetCursor() []byte {
 func (x *Response) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
+	}
+	return 0
+}
+
+func (x *Response) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -1351,7 +1391,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x90\x05\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x8d\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1369,9 +1409,14 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x03R\tsinceTime\x12\x12\n" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12\x1b\n" +
 	"\ttenant_id\x18\f \x01(\x04R\btenantId\x12\x17\n" +
-	"\aboot_id\x18\r \x01(\x04R\x06bootId\x12#\n" +
+	"\aboot_id\x18\r \x01(\x04R\x06bootId\x12\x1c\n" +
+	"\n" +
+	"min_log_id\x18\x14 \x01(\x04R\bminLogId\x12\x1f\n" +
+	"\vis_recovery\x18\x15 \x01(\bR\n" +
+	"isRecovery\x12'\n" +
+	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xd5\x01\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xea\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1384,7 +1429,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\fFETCH_CHUNKS\x10\a\x12\b\n" +
 	"\x04PING\x10n\x12\f\n" +
 	"\bGET_LOAD\x10o\x12\x13\n" +
-	"\x0fCOMMIT_METADATA\x10\b\"\xbc\x03\n" +
+	"\x0fCOMMIT_METADATA\x10\b\x12\x13\n" +
+	"\x0fDESCRIBE_TARGET\x10\x14\"\xd3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
@@ -1395,7 +1441,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x17\n" +
-	"\aboot_id\x18\t \x01(\x04R\x06bootId\x12\x1a\n" +
+	"\aboot_id\x18\t \x01(\x04R\x06bootId\x12\x15\n" +
+	"\x06log_id\x18\x15 \x01(\x04R\x05logId\x12\x1a\n" +
 	"\btimeline\x18\x14 \x01(\fR\btimeline\x12*\n" +
 	"\x04load\x18n \x01(\v2\x16.fairlog.peer.NodeLoadR\x04load\x12\x1f\n" +
 	"\vdata_offset\x18o \x01(\x04R\n" +

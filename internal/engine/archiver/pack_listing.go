@@ -1,0 +1,89 @@
+package archiver
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// maxManifestReadCount bounds the concurrent requests of a packListing.
+const maxManifestReadCount = 8
+
+// packListing collects the parts of some tenants from the packs of all groups. The recovered metadata need not show
+// in which groups a tenant has been.
+type packListing struct {
+	service   *Service
+	parts     map[uint64][]archive.Part // Has an element for each of the tenants.
+	readNames map[string]bool
+	done      func(map[uint64][]archive.Part, error)
+
+	// Of the last listing:
+	unreadNames    []string
+	readerCount    int
+	hasDeletedPack bool
+	err            error
+}
+
+// ListPackedParts implements recovery.Archive.
+func (s *Service) ListPackedParts(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error)) {
+	if s.getArchive() == nil {
+		done(nil, errNoBucket)
+		return
+	}
+	l := &packListing{service: s, parts: map[uint64][]archive.Part{}, readNames: map[string]bool{}, done: done}
+	for _, tenant := range tenants {
+		l.parts[tenant.Id] = nil
+	}
+	l.listPacks()
+}
+
+func (l *packListing) listPacks() {
+	var names []string
+	l.service.runJob(func() (err error) {
+		names, err = l.service.archive.ListAllPacks()
+		return err
+	}, func(err error) {
+		l.unreadNames = slices.DeleteFunc(names, func(name string) bool { return l.readNames[name] })
+		l.readerCount, l.hasDeletedPack, l.err = maxManifestReadCount, false, err
+		for range maxManifestReadCount {
+			l.readNextPack()
+		}
+	})
+}
+
+func (l *packListing) readNextPack() {
+	if len(l.unreadNames) == 0 || l.err != nil {
+		l.endReader()
+		return
+	}
+	name := l.unreadNames[0]
+	l.unreadNames, l.readNames[name] = l.unreadNames[1:], true
+	var parts []archive.Part
+	l.service.runJob(func() (err error) {
+		parts, err = l.service.archive.ReadParts(name)
+		return err
+	}, func(err error) {
+		if !errors.Is(err, archive.ErrCorrupt) {
+			l.err, l.hasDeletedPack = cmp.Or(l.err, err), l.hasDeletedPack || len(parts) == 0
+		}
+		for _, part := range parts {
+			if earlier, isSelected := l.parts[part.TenantId]; isSelected {
+				l.parts[part.TenantId] = append(earlier, part)
+			}
+		}
+		l.readNextPack()
+	})
+}
+
+func (l *packListing) endReader() {
+	switch l.readerCount--; {
+	case l.readerCount > 0:
+	case l.err == nil && l.hasDeletedPack: // Its group may have copied it.
+		l.listPacks()
+	default:
+		l.done(l.parts, l.err)
+	}
+}

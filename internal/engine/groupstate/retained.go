@@ -1,0 +1,73 @@
+package groupstate
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+// DetachedLog is the state of a log, independent of any group's clock.
+type DetachedLog struct {
+	Log
+	ages []byte
+}
+
+// DetachLog returns a copy of a log's state.
+func (s *State) DetachLog(logID uint64) *DetachedLog {
+	log := s.Logs[logID]
+	return &DetachedLog{Log: *log, ages: log.EncodeAges(nil, s.Elapsed)}
+}
+
+// AttachLog makes detached the state of the log logID. No entry of the present term may be applied afterwards.
+func (s *State) AttachLog(logID uint64, detached *DetachedLog) {
+	log := detached.Log
+	if log.Timeline = (Timeline{}); s.Elapsed != 0 {
+		log.decodeAges(new(codec.NewReader(detached.ages)), s.Elapsed)
+	}
+	s.Logs[logID], s.LastTime = &log, max(s.LastTime, log.LastTime)
+}
+
+// RetainedLogs has, by ID, the logs that have left their groups' states, and whose records and keys a node still stores.
+// It is not replicated.
+type RetainedLogs map[uint64]*DetachedLog
+
+// ListIDs returns the sorted IDs of the logs.
+func (r RetainedLogs) ListIDs() []uint64 { return slices.Sorted(maps.Keys(r)) }
+
+// Encode appends the logs to buffer.
+func (r RetainedLogs) Encode(buffer []byte) []byte {
+	buffer = codec.AppendUvarints(buffer, uint64(len(r)))
+	for _, logID := range r.ListIDs() {
+		log := r[logID]
+		buffer = codec.AppendBytes(log.encodeExtension(log.Encode(codec.AppendUvarints(buffer, logID))), log.ages)
+	}
+	return buffer
+}
+
+// Decode adds the logs of a result of Encode. The caller checks reader.Err.
+func (r RetainedLogs) Decode(reader *codec.Reader) {
+	for range reader.ReadCount() {
+		logID, log := reader.ReadUvarint(), DecodeLog(reader)
+		log.decodeExtension(reader)
+		r[logID] = &DetachedLog{Log: *log, ages: slices.Clone(reader.ReadBytes())}
+	}
+}
+
+// RetainLog precedes the removal of a log from state, and reports whether it has retained it. Only a complete log can be
+// the source of a move whose target this node lacks.
+func (x *Indexes) RetainLog(state *State, logID uint64) bool {
+	log := state.Logs[logID]
+	if x.Retained == nil || log == nil || log.Phase == Importing {
+		return false
+	}
+	x.Retained[logID] = state.DetachLog(logID)
+	return true
+}
+
+// DropRetainedLog frees logID if it is retained. It must precede any new data for that ID.
+func (x *Indexes) DropRetainedLog(logID uint64) {
+	if x.Retained[logID] != nil {
+		x.DropLog(logID)
+	}
+}

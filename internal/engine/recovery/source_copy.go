@@ -1,0 +1,103 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/logcopy"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// MayNeedSource reports whether a recovery of the group of tenant can need its earlier log logID. state is the node's
+// applied state of that group.
+func MayNeedSource(tenant *metadatapb.Tenant, state *groupstate.State, logID uint64) bool {
+	if logID == tenant.LogId { // The metadata has lost the command that ended the log.
+		return tenant.SurvivingVersion != 0
+	}
+	current := state.Logs[tenant.LogId]
+	return logID < tenant.LogId && isInCurrentEpoch(tenant, logID) && (current == nil || current.Phase == groupstate.Importing)
+}
+
+// SourceCopy fills the logs of a dissolved replica from the sources of finished moves that its node still stores. It
+// can be repeated after an error or a crash, and precedes the TargetCopy.
+type SourceCopy struct {
+	Indexes *groupstate.Indexes
+	State   *groupstate.State
+	Copies  *logcopy.Group
+	// Tenants are those whose current log is in the group.
+	Tenants []*metadatapb.Tenant
+	// ListSources returns the node's logs that are in no group which it rebuilds. All their records are committed.
+	ListSources func() groupstate.RetainedLogs
+	// CommittedOffsets is the result of MapCommittedOffsets. Run raises its values.
+	CommittedOffsets map[uint64]uint64
+}
+
+type sourceChoice struct {
+	tenant *metadatapb.Tenant
+	logID  uint64
+	log    *groupstate.DetachedLog
+}
+
+// chooseSources returns the longest source of each tenant, unless the current log is longer.
+func (c *SourceCopy) chooseSources() (choices []sourceChoice) {
+	sources, logs, logIDsByTenant := c.ListSources(), c.Indexes.Logs, map[uint64][]uint64{}
+	for _, logID := range sources.ListIDs() {
+		logIDsByTenant[sources[logID].TenantID] = append(logIDsByTenant[sources[logID].TenantID], logID)
+	}
+	for _, tenant := range c.Tenants {
+		choice, endOffset := sourceChoice{tenant: tenant}, logs.GetEndOffset(tenant.LogId)
+		for _, logID := range logIDsByTenant[tenant.Id] {
+			if sources[logID].Phase != groupstate.Importing && MayNeedSource(tenant, c.State, logID) && logs.GetEndOffset(logID) >= endOffset {
+				choice.logID, choice.log, endOffset = logID, sources[logID], logs.GetEndOffset(logID)
+			}
+		}
+		if choice.log != nil {
+			choices = append(choices, choice)
+		}
+	}
+	return choices
+}
+
+// ListCommittedEnds returns the offsets up to which Run would fill the tenants' current logs.
+func (c *SourceCopy) ListCommittedEnds() (ends []*metadatapb.LogEnd) {
+	for _, choice := range c.chooseSources() {
+		ends = append(ends, &metadatapb.LogEnd{LogId: choice.tenant.LogId, Offset: c.Indexes.Logs.GetEndOffset(choice.logID)})
+	}
+	return ends
+}
+
+// Run calls done on the event loop.
+func (c *SourceCopy) Run(done func(error)) { c.copySources(c.chooseSources(), done) }
+
+func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
+	if len(choices) == 0 {
+		done(nil)
+		return
+	}
+	source, logID := choices[0], choices[0].tenant.LogId
+	finish := func() {
+		current, endOffset := c.State.Logs[logID], c.Indexes.Logs.GetEndOffset(logID)
+		if source.log.EndOffset <= endOffset && (current == nil || current.EndOffset <= source.log.EndOffset) {
+			c.State.AttachLog(logID, source.log)
+		}
+		c.CommittedOffsets[logID] = max(c.CommittedOffsets[logID], endOffset)
+		c.copySources(choices[1:], done)
+	}
+	if source.logID == logID {
+		delete(c.Indexes.Retained, logID)
+		finish()
+		return
+	}
+	c.Copies.ExtendLogLocally(logID, source.logID, func(err error) {
+		switch {
+		case c.ListSources()[source.logID] == nil:
+			done(fmt.Errorf("log %d of tenant %q was freed during its copy", source.logID, source.tenant.Name))
+		case err != nil && !errors.Is(err, logstore.ErrDamaged): // No replica is left to repair the source.
+			done(fmt.Errorf("copy tenant %q from log %d, the source of its move: %w", source.tenant.Name, source.logID, err))
+		default:
+			finish()
+		}
+	})
+}
