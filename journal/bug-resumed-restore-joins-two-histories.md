@@ -8,7 +8,7 @@
 
 **Fix.** `StartRestore` refuses other epochs than the first run's.
 
-**Tests.** `TestResumedRestoreTakesNewSettingsButNoOtherHistory`.
+**Tests.** `TestResumedRestoreTakesNewSettingsButNoOtherHistory`, and with processes `TestInterruptedRestoreIsNotContinuedWithAnotherHistory`. A recovery now keeps what the bucket has, so that test delivers the discarded uploads after it.
 
 **Cost.** To select the other history, the operator deletes the unfinished tenant, which gives up its ID.
 

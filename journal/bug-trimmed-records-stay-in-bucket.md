@@ -14,4 +14,12 @@
 
 **Rejected.** A replacement under a new name, which later heads would point to. A failed upload with the head's sequence number still links to the original, and a restore can choose it, so the original could be deleted only after two more segments.
 
-**Left.** Packs from before a recovery are kept, and are not redacted.
+## Packs from before a recovery
+
+They can have the only copy of discarded records, so they were kept whole.
+
+**Fix.** Once an hour, such a pack with expired appends is replaced by a copy with redacted blocks. A discarded append expires once the log starts above its offset and the key horizon has passed it.
+
+**Test.** `TestExpiredAppendsLeaveThePacksFromBeforeARecovery`. It replaces an expected failure that also required the removal of a discarded append beyond the log's end, which nobody had trimmed.
+
+**Rejected.** Deleting the pack: `--before-recovery` would then restore a shorter log without an error.

@@ -218,8 +218,12 @@ func (c Chain) DeleteExpired(chained groupstate.Progress) error {
 // findHeads returns the segments of tenant with the highest sequence number, from the least to the most complete.
 // It skips those with an unfinished trim. An entry names at most one of them,
 // but each has only committed data, and all continue the same chain.
-func (a *Archive) findHeads(tenant *metadatapb.Tenant) (heads []segment, err error) {
-	directory, headPrefix := getTenantDirectory(tenant.Id), ""
+func (a *Archive) findHeads(tenant *metadatapb.Tenant) ([]segment, error) {
+	return a.findNewestSegments(tenant.Id, func(s segment) bool { return !s.IsDiscarded(tenant) && !s.hasUnfinishedTrim() })
+}
+
+func (a *Archive) findNewestSegments(tenantID uint64, isSelected func(segment) bool) (heads []segment, err error) {
+	directory, headPrefix := getTenantDirectory(tenantID), ""
 	for names, err := range objectstore.IteratePages(a.bucket, a.root+directory, "") {
 		if err != nil {
 			return nil, err
@@ -236,7 +240,7 @@ func (a *Archive) findHeads(tenant *metadatapb.Tenant) (heads []segment, err err
 			if err != nil {
 				return nil, err
 			}
-			if !candidate.IsDiscarded(tenant) && !candidate.hasUnfinishedTrim() {
+			if isSelected(candidate) {
 				heads, headPrefix = append(heads, candidate), prefix
 				slices.SortStableFunc(heads, func(a, b segment) int { return compareParts(a.Part, b.Part) })
 			}

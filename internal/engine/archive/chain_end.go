@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -47,12 +48,16 @@ const (
 // InspectChain looks for the last segment of log's chain, and the first one that log needs.
 func (a *Archive) InspectChain(log *groupstate.Log) (ChainCondition, error) {
 	chain, hasStart := Chain{Archive: a.withoutCachedManifests(), TenantID: log.TenantID, Head: log.Archive.Head}, true
-	first, err := chain.findFirstNeeded(log)
+	var first segment
+	firstNeeded, err := chain.findFirstNeeded(log)
 	if err == nil {
 		first, err = chain.findSegment(func(link *archivepb.Link) bool { return link.End.GetOffset() > log.Start.Offset })
 	}
 	if err == nil {
 		hasStart, err = a.hasOffset(first, log.Start.Offset)
+	}
+	if err == nil && hasStart {
+		err = chain.checkNoDeletionBegan(firstNeeded, log)
 	}
 	if err == nil && !hasStart {
 		return ChainExpired, nil
@@ -66,6 +71,16 @@ func (a *Archive) InspectChain(log *groupstate.Log) (ChainCondition, error) {
 		return ChainErased, nil
 	}
 	return ChainExpired, err
+}
+
+// checkNoDeletionBegan returns objectstore.ErrNotFound if a segment after first is missing. An interrupted deletion can
+// leave any of the expired segments, so the existence of first proves nothing if a later segment lets it expire.
+func (c Chain) checkNoDeletionBegan(first segment, log *groupstate.Log) error {
+	newest, err := c.Archive.findNewestSegments(c.TenantID, func(segment) bool { return true })
+	if err != nil || !slices.ContainsFunc(newest, func(s segment) bool { return !isNeeded(first.getLink(), s.DecodeLog()) }) {
+		return err
+	}
+	return c.CheckComplete(groupstate.Progress{StartOffset: log.Start.Offset, KeyHorizon: log.KeyHorizon})
 }
 
 // SegmentKeys has the keys of one segment.

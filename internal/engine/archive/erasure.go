@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
@@ -95,22 +96,35 @@ func (a *Archive) CheckPacksErased(tenantIDs map[uint64]bool, checkedNames map[s
 	return isListingCurrent, err
 }
 
-// CopyParts stores parts, with their blocks, in a new pack.
-func (a *Archive) CopyParts(name string, parts []Part) error {
+// CopyParts stores parts, with their blocks, in a new pack. It omits the appends that have expired according to chained,
+// which has the progress of some tenants' chains by their IDs.
+func (a *Archive) CopyParts(name string, parts []Part, chained map[uint64]groupstate.Progress) error {
 	var b Builder
 	manifest := &archivepb.Manifest{Name: name}
 	for _, part := range parts {
 		copied := part.CloneVT()
 		for _, block := range slices.Concat(copied.KeyBlocks, copied.AppendBlocks) {
-			content, err := a.ReadBlock(Block{Block: block, ObjectName: part.ObjectName})
+			added, err := a.copyBlock(&b, Block{Block: block, ObjectName: part.ObjectName}, chained[part.TenantId])
 			if err != nil {
 				return err
 			}
-			added := b.addBlock(content)
 			block.Position, block.SizeBytes = added.Position, added.SizeBytes
 		}
 		manifest.Parts = append(manifest.Parts, copied)
 	}
 	_, err := a.PutObject(&b, manifest)
 	return err
+}
+
+func (a *Archive) copyBlock(b *Builder, block Block, chained groupstate.Progress) (*archivepb.Block, error) {
+	if block.Start == nil {
+		page, err := a.ReadBlock(block)
+		return b.addBlock(page), err
+	}
+	data, appends, redaction, err := a.ReadAppendsAndRedaction(block)
+	if err != nil {
+		return nil, err
+	}
+	expiredBytes, lastTime := countExpiredBytes(appends, chained)
+	return b.addRedactedBlock(data[expiredBytes:], max(lastTime, redaction.LastTime)), nil
 }

@@ -90,8 +90,7 @@ func (a *Archive) redactSegment(name string, chained, previous groupstate.Progre
 		return err
 	}
 	blocks := slices.DeleteFunc(s.ListAppendBlocks(), func(b Block) bool {
-		return !isExpired(b.Start.GetOffset()+1, b.Start.GetPreviousCommitTime(), chained) ||
-			isExpired(b.End.GetOffset(), b.End.GetPreviousCommitTime(), previous)
+		return !mayHaveExpiredAppends(b, chained) || isExpired(b.End.GetOffset(), b.End.GetPreviousCommitTime(), previous)
 	})
 	var object []byte
 	var isChanged bool
@@ -161,12 +160,48 @@ func redactBlock(frame, remaining []byte, lastTime int64) error {
 	if len(encoded)+redactionHeaderBytes > len(frame) {
 		return fmt.Errorf("%w: the others need %d bytes, and the block has %d", errBlockOverflow, len(encoded)+redactionHeaderBytes, len(frame))
 	}
-	clear(frame)
-	binary.LittleEndian.PutUint32(frame, skippableFrameMagic)
-	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-len(encoded)-skippableFrameHeaderBytes))
-	binary.LittleEndian.PutUint64(frame[skippableFrameHeaderBytes:], uint64(lastTime))
+	writeSkippableFrame(frame[:len(frame)-len(encoded)], lastTime)
 	copy(frame[len(frame)-len(encoded):], encoded)
 	return nil
+}
+
+// writeSkippableFrame fills frame, which has at least redactionHeaderBytes.
+func writeSkippableFrame(frame []byte, lastTime int64) {
+	clear(frame)
+	binary.LittleEndian.PutUint32(frame, skippableFrameMagic)
+	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-skippableFrameHeaderBytes))
+	binary.LittleEndian.PutUint64(frame[skippableFrameHeaderBytes:], uint64(lastTime))
+}
+
+// addRedactedBlock adds a block with the appends in remaining. lastTime is Redaction.LastTime, or 0 if it lacks none.
+func (b *Builder) addRedactedBlock(remaining []byte, lastTime int64) *archivepb.Block {
+	position := len(b.data)
+	if lastTime != 0 {
+		b.data = append(b.data, make([]byte, redactionHeaderBytes)...)
+		writeSkippableFrame(b.data[position:], lastTime)
+	}
+	if len(remaining) > 0 {
+		b.addBlock(remaining)
+	}
+	return &archivepb.Block{Position: uint64(position), SizeBytes: uint32(len(b.data) - position)}
+}
+
+// HasExpiredAppends reports whether part still has an append that has expired at chained.
+func (a *Archive) HasExpiredAppends(part Part, chained groupstate.Progress) (bool, error) {
+	for _, block := range part.ListAppendBlocks() {
+		if !mayHaveExpiredAppends(block, chained) {
+			break
+		}
+		_, appends, err := a.ReadAppends(block)
+		if expiredBytes, _ := countExpiredBytes(appends, chained); expiredBytes > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func mayHaveExpiredAppends(block Block, chained groupstate.Progress) bool {
+	return isExpired(block.Start.GetOffset()+1, block.Start.GetPreviousCommitTime(), chained)
 }
 
 // hasOffset reports whether no redaction has removed the append at offset, if s has ever had it.

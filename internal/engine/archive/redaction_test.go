@@ -214,3 +214,18 @@ func TestBlockOverflowIsNoDamage(t *testing.T) {
 		t.Errorf("error = %v, expected errBlockOverflow and an unchanged frame", err)
 	}
 }
+
+func TestInspectionFindsTheGapOfAnInterruptedDeletion(t *testing.T) {
+	chain, end := putChain(t, new(objectstore.Memory), 4)
+	trimmed := groupstate.Log{Start: end, KeyHorizon: end.PreviousCommitTime + 1}
+	part := &archivepb.Part{TenantId: chain.TenantID, LogEpoch: 1, Log: trimmed.Encode(nil), PreviousOffset: end.Offset, EndOffset: end.Offset}
+	_, err := chain.PutSegment(groupstate.SegmentID{LogEpoch: 1, Sequence: 5}, new(Builder), part, end)
+	requireNoError(t, err)
+	for _, expected := range []ChainCondition{ChainIntact, ChainExpired} {
+		actual, err := chain.Archive.InspectChain(&groupstate.Log{TenantID: chain.TenantID, Archive: &groupstate.Archive{Head: chain.Head}})
+		if actual != expected || err != nil {
+			t.Errorf("condition for a log without the trim = %v, error = %v, expected %v", actual, err, expected)
+		}
+		requireNoError(t, chain.Archive.DeleteObjects([]string{chain.getName(groupstate.SegmentID{LogEpoch: 1, Sequence: 3})}))
+	}
+}

@@ -18,6 +18,8 @@ type packCollector struct {
 	isRunning bool
 	mayExist  bool
 	listedAt  time.Duration
+	// nextRedactionAt is when a pass next looks for expired appends in the packs from before a recovery.
+	nextRedactionAt time.Duration
 	// keepers has one part that keeps each known pack, so that its manifest is not read in every round.
 	keepers map[string]archive.Part
 	// tenantIDs has the tenants of the known packs.
@@ -51,7 +53,11 @@ func (g *Group) collectPacks(now time.Duration) {
 	}
 	c.isRunning, c.mayExist, c.listedAt = true, false, now
 	pass := g.newCollectionPass(isErasurePending)
+	pass.isRedacting = now >= c.nextRedactionAt && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
 	s.runJob(pass.deletePacks, func(err error) {
+		if pass.isRedacting && pass.isComplete {
+			c.nextRedactionAt = now + maxSegmentDelayIntervals*s.config.Interval
+		}
 		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.keepers) > 0 || pass.hasCopied
 		if pass.isComplete {
 			c.keepers, c.tenantIDs = pass.keepers, pass.tenantIDs
@@ -123,7 +129,7 @@ type collectionPass struct {
 	knownKeepers, keepers              map[string]archive.Part // Before and after the pass.
 	tenantIDs                          map[uint64]bool
 	obsoleteDamagedNames, damagedNames []string
-	hasCopied, isComplete              bool
+	isRedacting, hasCopied, isComplete bool
 
 	// The name of the next copy of a pack:
 	groupID           uint32
@@ -155,10 +161,10 @@ func (p *collectionPass) deletePacks() error {
 }
 
 // findKeeper returns a part for which a pack must stay, or the zero value. A pack from before a recovery can have the
-// only copy of discarded records, so it stays. If a pack has a deleted tenant, and no segment of this group is about to
-// replace it, findKeeper copies the parts that must stay to a new pack.
+// only copy of discarded records, so it stays. If it has a deleted tenant or expired appends, and no segment of this
+// group is about to replace it, findKeeper copies what must stay to a new pack.
 func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
-	if known, isKnown := p.knownKeepers[name]; isKnown {
+	if known, isKnown := p.knownKeepers[name]; isKnown && (!p.isRedacting || !p.precedesRecovery(known)) {
 		if isNeeded, err := p.checkNeeded(known); isNeeded || p.precedesRecovery(known) {
 			return known, err
 		}
@@ -183,11 +189,34 @@ func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 	if len(kept) == 0 {
 		return archive.Part{}, nil
 	}
-	if !slices.ContainsFunc(parts, func(part archive.Part) bool { return p.isDeleted[part.TenantId] }) {
-		return kept[0], nil
+	expired, err := p.findExpired(kept)
+	if err != nil || len(expired) == 0 && !slices.ContainsFunc(parts, func(part archive.Part) bool { return p.isDeleted[part.TenantId] }) {
+		return kept[0], err
 	}
 	p.nonce, p.hasCopied = p.nonce+1, true
-	return archive.Part{}, p.archive.CopyParts(archive.GetPackName(p.groupID, p.termNumber, p.nonce), kept)
+	return archive.Part{}, p.archive.CopyParts(archive.GetPackName(p.groupID, p.termNumber, p.nonce), kept, expired)
+}
+
+// findExpired returns the progress of the chain of each tenant that has expired appends in parts from before a recovery.
+// A discarded append expires as a retained one would: once the log starts above it, and the key horizon has passed it.
+func (p *collectionPass) findExpired(parts []archive.Part) (map[uint64]groupstate.Progress, error) {
+	expired := map[uint64]groupstate.Progress{}
+	for _, part := range parts {
+		tenant := p.metadata.GetTenant(part.TenantId)
+		if !p.isRedacting || tenant == nil || !p.precedesRecovery(part) {
+			continue
+		}
+		chained, err := p.findChained(tenant)
+		if err != nil {
+			return nil, err
+		}
+		if hasExpired, err := p.archive.HasExpiredAppends(part, chained); err != nil {
+			return nil, err
+		} else if hasExpired {
+			expired[part.TenantId] = chained
+		}
+	}
+	return expired, nil
 }
 
 func (p *collectionPass) precedesRecovery(part archive.Part) bool {

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// listPackedOffsets returns the first offsets of the tenant's appends in the packs of logEpoch.
+func (s *script) listPackedOffsets(logEpoch uint64) (offsets []uint64) {
+	v := s.openBucketView()
+	for _, part := range v.packed[s.tenant.id] {
+		for _, block := range part.ListAppendBlocks() {
+			_, appends, err := v.archive.ReadAppends(block)
+			v.requireReadable(err)
+			for _, stored := range appends {
+				if part.LogEpoch == logEpoch {
+					offsets = append(offsets, stored.FirstOffset)
+				}
+			}
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
+func TestExpiredAppendsLeaveThePacksFromBeforeARecovery(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.bucket.isDown = true // So that one block has appends of two ages.
+		s.appendRecords(1)
+		olderEndOffset := s.tenant.endOffset
+		s.advance(time.Second)
+		s.appendRecords(3)
+		s.bucket.isDown = false
+		s.waitForArchive()
+		s.waitForRest()
+		logEpoch := s.openBucketView().packed[s.tenant.id][0].LogEpoch
+		s.c.setIsolated(true)
+		s.recoverFromC()
+		offsets := s.listPackedOffsets(logEpoch)
+		s.assertTrue(len(offsets) > 3 && offsets[len(offsets)-3] == olderEndOffset, "the packs have the offsets %v, expected all", offsets)
+
+		// Without max_key_age, the key horizon stops at the last trimmed append.
+		for index, expected := range [][]uint64{offsets[len(offsets)-3:], nil} {
+			s.trimAt(s.getTenantLeader(), []uint64{olderEndOffset + 1, s.tenant.endOffset}[index]).expectSuccess()
+			s.skipIdleTime(30 * dayDuration)
+			s.advance(750 * archiveInterval)
+			actual := s.listPackedOffsets(logEpoch)
+			s.assertTrue(slices.Equal(actual, expected), "the packs have the offsets %v, expected %v", actual, expected)
+		}
+	})
+}
