@@ -8,6 +8,9 @@
 
 **Fix.** The start confirms the disks that wait for that reason alone. A disk that is known to be old still refuses.
 
+A model that tested the core found the same failure after a node's directory had been deleted while the cluster was stopped. An empty directory cannot be registered without a quorum, so it does not yet count as lost.
+The start now confirms the others beside an unregistered member too. That failed at first, because such a node reported no problem until a registration had been refused. It now reports `node_unregistered` while it waits.
+
 **Cost.** In a `dev` cluster, a disk that was restored unnoticed beside a lost one votes, as it did before that rule.
 
-**Test.** `TestLocalClusterRestartsDuringARefill`.
+**Tests.** `TestLocalClusterRestartsDuringARefill`, `TestLocalClusterRestartsAfterADataDirectoryWasDeleted`.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -117,6 +118,25 @@ func TestLocalClusterRestartsDuringARefill(t *testing.T) {
 	runner.requireNoError(cluster.Kill(addedID))
 	runner.checkCommand("node remove 3"+clusterFlag, "", 0, "")
 	runner.requireNoError(cluster.Stop())
+
+	restarted, err := localcluster.Start(ctx, options)
+	runner.requireNoError(err)
+	defer func() { _ = restarted.Stop() }()
+	runner.checkCommand("read payments"+clusterFlag, "", 0, "first record")
+}
+
+func TestLocalClusterRestartsAfterADataDirectoryWasDeleted(t *testing.T) {
+	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	runner := newCommandRunner(t)
+	ctx, options := runner.newContext(), localcluster.Options{Directory: t.TempDir(), GroupCount: 1}
+	clusterFlag := " --cluster-file " + options.Directory
+	cluster, err := localcluster.Start(ctx, options)
+	runner.requireNoError(err)
+	defer func() { _ = cluster.Stop() }()
+	runner.checkCommand("tenant create payments"+clusterFlag, "", 0, "")
+	runner.checkCommand("append payments"+clusterFlag, "first record\n", 0, "")
+	runner.requireNoError(cluster.Stop())
+	runner.requireNoError(os.RemoveAll(filepath.Join(options.Directory, "node-1")))
 
 	restarted, err := localcluster.Start(ctx, options)
 	runner.requireNoError(err)

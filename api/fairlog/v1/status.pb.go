@@ -801,7 +801,7 @@ func (x *ExpiringToken) GetExpireTime() *timestamppb.Timestamp {
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slow  bool                   `protobuf:"varint,1,opt,name=slow,proto3" json:"slow,omitempty"`
-	// Write and fsync time of WAL flushes, over the last 10 to 20 s.
+	// Write and fsync time of the last 512 WAL flushes.
 	FsyncP50Ms       float64 `protobuf:"fixed64,2,opt,name=fsync_p50_ms,json=fsyncP50Ms,proto3" json:"fsync_p50_ms,omitempty"`
 	FsyncP99Ms       float64 `protobuf:"fixed64,3,opt,name=fsync_p99_ms,json=fsyncP99Ms,proto3" json:"fsync_p99_ms,omitempty"`
 	OldestFsyncAgeMs float64 `protobuf:"fixed64,4,opt,name=oldest_fsync_age_ms,json=oldestFsyncAgeMs,proto3" json:"oldest_fsync_age_ms,omitempty"`
@@ -2007,7 +2007,7 @@ func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
 type BalancePlan_NodeLoad struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Point cost per second. A throttled tenant counts up to its guaranteed rate.
+	// Point cost per second. A throttled tenant counts up to its guaranteed rate or its group's median rate.
 	Rate uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
 	// The part of the disk that retained records take.
 	DiskFraction float64 `protobuf:"fixed64,3,opt,name=disk_fraction,json=diskFraction,proto3" json:"disk_fraction,omitempty"`

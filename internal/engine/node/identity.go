@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,9 +124,9 @@ func (n *Node) listIdentityProblems() (problems []*fairlogv1.Problem) {
 		addProblem("node_unregistered", "Node %d is not a node of this cluster: check --node-id, or run 'fairlog node add'.", n.id)
 	case n.isRemoved():
 		addProblem("node_unregistered", "Node %d was removed from the cluster: stop it.", n.id)
-	case own.DiskId != n.store.GetDiskID() && n.membership.registrationFailure != nil:
+	case own.DiskId != n.store.GetDiskID():
 		addProblem("node_unregistered", "The empty data directory of node %d is not registered yet: %s.",
-			n.id, n.membership.registrationFailure.Message)
+			n.id, cmp.Or(n.membership.registrationFailure.GetMessage(), "it waits for a leader of the metadata group"))
 	}
 	if n.retainsQuarantine() {
 		addProblem("quarantine_retained", "The directory quarantined/ of node %d may have appends that a recovery has lost: "+

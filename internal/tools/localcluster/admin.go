@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/clearance"
 )
 
 // lostVoterText is in the problem of a replica that has all answers, and waits only because another voter's disk is lost.
@@ -146,10 +147,15 @@ func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
 	return nil
 }
 
-// confirmDisksBesideLostVoters resumes the groups that were replacing a lost disk when Stop deleted the continuity marks.
+// confirmDisksBesideLostVoters resumes the groups that have lost a disk, before or after Stop deleted the continuity marks.
 // No answer can clear their voters, and no operator can reach them before the start ends. The caller repeats the call.
 func (c *Cluster) confirmDisksBesideLostVoters(ctx context.Context, members []*fairlogv1.NodeStatus) {
-	isBesideLostVoter := func(problem *fairlogv1.Problem) bool { return strings.Contains(problem.Message, lostVoterText) }
+	hasEmptyMember := slices.ContainsFunc(members, func(member *fairlogv1.NodeStatus) bool {
+		return slices.ContainsFunc(member.GetReport().GetProblems(), func(problem *fairlogv1.Problem) bool { return problem.Kind == "node_unregistered" })
+	})
+	isBesideLostVoter := func(problem *fairlogv1.Problem) bool {
+		return hasEmptyMember && problem.Kind == clearance.KindUnconfirmed || strings.Contains(problem.Message, lostVoterText)
+	}
 	for _, member := range members {
 		if service, err := c.GetClusterService(member.Id); err == nil && slices.ContainsFunc(member.GetReport().GetProblems(), isBesideLostVoter) {
 			_, _ = service.ConfirmDisk(ctx, &fairlogv1.ConfirmDiskRequest{NodeId: member.Id})
