@@ -82,6 +82,11 @@ func (a *Account) GetTotalWork() time.Duration { return time.Duration(a.meter.to
 // GetDelay returns the time until the tenant has no debt. It implements nodeapi.Payer.
 func (a *Account) GetDelay() time.Duration { return max(a.meter.getDelay(), 0) }
 
+// GetRefillTime returns the time until the work that is charged now leaves most of the tenant's burst free.
+func (a *Account) GetRefillTime() time.Duration {
+	return max(a.meter.getDelay()+workBurstTime-maxStartedWorkDelay, 0)
+}
+
 // AwaitWork waits until the tenant has no debt and then charges work, unless canceled is closed first.
 // Work that is charged meanwhile delays the callers that are already waiting too.
 func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {

@@ -81,6 +81,10 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	if failure := validatePositions(request.Positions); failure != nil {
 		return newStatusError(failure)
 	}
+	// Watches of many tenants would each get the pool's reserve for first calls. The forwarding node can poll instead.
+	if calls := c.account.GetHolder(gate.Calls).Pool; c.watchOnly && calls.GetUsed() > calls.GetCapacity()/2 {
+		return newStatusError(newThrottled("half of the node's calls are in use"))
+	}
 	// A Tail of several tenants stays in the shared account, so that none of them can delay the others.
 	if tenant, _ := s.lookUpTenant(c, request.Positions[0].Tenant, 0); tenant != nil && positionCount == 1 {
 		if failure := s.chargeTenant(ctx, tenant.Id); failure != nil {
@@ -299,7 +303,8 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	if isBehind {
 		position.readBytes = min(2*position.readBytes, maxReadBytes)
-		t.markReady(position)
+		// A tail that catches up would otherwise keep its tenant in debt, which delays the tenant's appends.
+		time.AfterFunc(payer.GetRefillTime(), func() { t.markReady(position) })
 	} else {
 		t.watchPosition(position)
 	}
