@@ -23,16 +23,16 @@ type Archive interface {
 // GetElapsed returns the group's elapsed clock.
 func (term *Term) GetElapsed() int64 { return term.getElapsed() }
 
-// IsArchivable reports whether a log is the current one of its tenant, and nothing that ends it has been proposed.
+// IsArchivable reports whether a log is the one that serves its tenant, and nothing that ends it has been proposed.
 func (term *Term) IsArchivable(logID uint64) bool {
 	record := term.set.metadata.GetTenantByLog(logID)
-	if record.GetLogId() != logID || term.state.Logs[logID] == nil {
+	if metadata.GetServingLogID(record) != logID || term.state.Logs[logID] == nil {
 		return false
 	}
 	if metadata.IsRestoring(record) { // Once it is active, its next epoch is about to start.
 		return term.getTenant(record, logID).phase == groupstate.Importing
 	}
-	return term.getTenant(record, logID).phase == groupstate.Active
+	return term.getTenant(record, logID).isServing()
 }
 
 // endsInArchive reports whether the first retained append that limit does not select may be only in the archive.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 // FillReport sets the fields of report that describe requests and tenants.
@@ -43,9 +44,10 @@ func (s *Set) GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv
 	if record == nil {
 		return nil, refuseAsUnknownTenant(tenantID)
 	}
-	term := s.findTerm(record.GroupId)
+	groupID := metadata.GetServingGroupID(record)
+	term := s.findTerm(groupID)
 	if term == nil {
-		return nil, s.RefuseAsNotLeader(record.GroupId)
+		return nil, s.RefuseAsNotLeader(groupID)
 	}
-	return term.getTenant(record, record.LogId).describeUsage(s.loop.Now()), nil
+	return term.getTenant(record, metadata.GetServingLogID(record)).describeUsage(s.loop.Now()), nil
 }

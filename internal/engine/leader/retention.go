@@ -40,9 +40,9 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 			t.retention.settings, t.retention.start, t.retention.blockEnd = settings, start, blockEnd
 		}
 		proposeTrim := func(failure *fairlogv1.Failure) {
-			term := t.term
+			term, record := t.term, t.set.metadata.GetTenant(t.record.Id)
 			// A hold is confirmed only after CommitMetadata, so every trim either precedes that entry or sees the hold here.
-			failure = cmp.Or(failure, term.CheckCommitting(), metadata.CheckHold(t.set.metadata.GetTenant(t.record.Id)))
+			failure = cmp.Or(failure, term.CheckCommitting(), metadata.CheckHold(record), metadata.CheckNotRedirected(record))
 			if failure != nil || start.Offset <= t.getApplied().Start.Offset {
 				done(failure)
 				return
@@ -124,7 +124,7 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 	if t := term.tenantsByLog[logID]; t != nil {
 		failure := refuseAsUnknownTenant(tenantID)
 		if record := s.metadata.GetTenant(tenantID); record != nil {
-			failure = s.RefuseAsNotLeader(record.GroupId)
+			failure = s.RefuseAsNotLeader(metadata.GetServingGroupID(record))
 		}
 		term.removeTenant(t, failure)
 	}

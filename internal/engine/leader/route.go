@@ -4,7 +4,6 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
 )
@@ -52,19 +51,20 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 		serve(nil, refuseAsUnknownTenant(tenantID))
 		return
 	}
-	term, deferred := s.findTerm(record.GroupId), s.routes.deferred[record.GroupId]
+	groupID := metadata.GetServingGroupID(record)
+	term, deferred := s.findTerm(groupID), s.routes.deferred[groupID]
 	switch {
-	case s.host.IsBecomingLeader(record.GroupId) && len(deferred) < maxDeferredRequests:
-		s.routes.deferred[record.GroupId] = append(deferred, deferredRequest{deadline: s.loop.Now() + deferTimeout, tenantID: tenantID, serve: serve})
+	case s.host.IsBecomingLeader(groupID) && len(deferred) < maxDeferredRequests:
+		s.routes.deferred[groupID] = append(deferred, deferredRequest{deadline: s.loop.Now() + deferTimeout, tenantID: tenantID, serve: serve})
 	case term == nil:
-		serve(nil, s.RefuseAsNotLeader(record.GroupId))
+		serve(nil, s.RefuseAsNotLeader(groupID))
 	case metadata.IsRestoring(record):
 		serve(nil, refuseAsRestoring(record))
 	case term.mayHaveEnded(record):
 		serve(nil, refuseAsUnverified(record.Id))
 	default:
-		t := term.getTenant(record, record.LogId)
-		if t.phase != groupstate.Active {
+		t := term.getTenant(record, metadata.GetServingLogID(record))
+		if !t.isServing() {
 			serve(nil, t.refuseAsMoving())
 			return
 		}

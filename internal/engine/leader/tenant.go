@@ -63,6 +63,8 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 		if log := term.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
 			t.resumeClock(log)
+		} else if logID == record.TargetLogId {
+			t.phase = groupstate.Importing
 		}
 		term.tenants, term.tenantsByLog[logID] = append(term.tenants, t), t
 	} else {
@@ -71,6 +73,15 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 	t.record, t.storageQuota = record, record.StorageQuota
 	t.usage.meter.GuaranteedRate = share.GuaranteedRate
 	return t
+}
+
+// isServing reports whether the log of metadata.GetServingLogID can take requests.
+func (t *tenant) isServing() bool {
+	if metadata.IsRedirected(t.record) { // Reads need the applied activation.
+		log := t.term.state.Logs[t.logID]
+		return t.phase == groupstate.Active && log != nil && log.Phase == groupstate.Active
+	}
+	return t.phase == groupstate.Active
 }
 
 // getApplied returns the log's applied state, which the caller must not modify.

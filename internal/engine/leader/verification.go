@@ -15,6 +15,9 @@ func (term *Term) mayHaveEnded(record *metadatapb.Tenant) bool {
 	if record.SurvivingVersion == 0 || metadata.IsRestoring(record) {
 		return false
 	}
+	if term.groupID != record.GroupId { // The target of a move waits for the verification of its source.
+		return true
+	}
 	if log := term.state.Logs[record.LogId]; log != nil {
 		return log.Phase == groupstate.Sealed
 	}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,47 @@ func GetLimitRate(tenant *metadatapb.Tenant) uint64 {
 	}
 	moveLimit := max(tenant.Move.LimitRate, tenant.ReservedRate)
 	return min(cmp.Or(tenant.LimitRate, moveLimit), moveLimit)
+}
+
+// IsRedirected reports whether the requests of tenant, which may be nil, go to the target of its move.
+func IsRedirected(tenant *metadatapb.Tenant) bool { return tenant.GetMove().GetRedirected() }
+
+// GetServingGroupID returns the group that receives the requests of tenant, or 0 if tenant is nil.
+func GetServingGroupID(tenant *metadatapb.Tenant) uint32 {
+	if IsRedirected(tenant) {
+		return tenant.TargetGroupId
+	}
+	return tenant.GetGroupId()
+}
+
+// GetServingLogID returns the log of tenant in the group of GetServingGroupID.
+func GetServingLogID(tenant *metadatapb.Tenant) uint64 {
+	if IsRedirected(tenant) {
+		return tenant.TargetLogId
+	}
+	return tenant.GetLogId()
+}
+
+// CheckNotRedirected refuses a deletion of tenant or of its records while two groups can have served it.
+// Only the group of its current log confirms a deletion or a hold.
+func CheckNotRedirected(tenant *metadatapb.Tenant) *fairlogv1.Failure {
+	if !IsRedirected(tenant) {
+		return nil
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_MOVING, "tenant %q is in the last round of its move to group %d",
+		tenant.Name, tenant.TargetGroupId).WithRetryAfter(50 * time.Millisecond)
+}
+
+// NewMoveCompletion returns the command that makes the target of tenant's move its current log.
+func NewMoveCompletion(tenant *metadatapb.Tenant) *metadatapb.Command {
+	request := &metadatapb.CompleteMove{TenantId: tenant.Id, TargetLogId: tenant.TargetLogId}
+	return &metadatapb.Command{Operation: &metadatapb.Command_CompleteMove{CompleteMove: request}}
+}
+
+// NewRedirectionEnd returns the command that returns tenant to the source of its move.
+func NewRedirectionEnd(tenant *metadatapb.Tenant) *metadatapb.Command {
+	request := &metadatapb.UpdateMove{TargetLogId: tenant.TargetLogId, Change: &metadatapb.UpdateMove_EndRedirection{EndRedirection: true}}
+	return &metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: request}}
 }
 
 // moveTenant accepts a repeated request, during the move and after it, without any change.
@@ -73,14 +115,41 @@ func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
 	if request.GetCancel() {
 		return s.cancelMove(tenant.Name)
 	}
+	if request.GetEndRedirection() {
+		s.endRedirection(tenant)
+		return nil
+	}
 	updated := proto.CloneOf(tenant)
-	updated.Move.Cancelable = tenant.Move.Cancelable && !request.GetCommit()
+	if request.GetCommit() {
+		// A recovery relies on no redirection starting after it.
+		isRecovering := s.groups[tenant.GroupId].Recovery != nil || s.groups[tenant.TargetGroupId].Recovery != nil
+		updated.Move.Cancelable = false
+		updated.Move.Redirected = tenant.Move.Redirected || !isRecovering && s.HasFormatVersion(FormatVersion3)
+	}
 	updated.Move.LimitRate = cmp.Or(request.GetLimitRate(), tenant.Move.LimitRate)
 	if progress := request.GetKeyProgress(); progress != nil && s.HasFormatVersion(FormatVersion3) {
 		updated.Move.KeyProgress = progress
 	}
 	s.replaceTenant(tenant, updated)
 	return nil
+}
+
+// endRedirection returns the tenant to its source during the recovery of either group of its move.
+func (s *State) endRedirection(tenant *metadatapb.Tenant) {
+	if !IsRedirected(tenant) {
+		return
+	}
+	updated := proto.CloneOf(tenant)
+	updated.Move.Redirected = false
+	if s.groups[tenant.TargetGroupId].Recovery == nil {
+		s.replaceTenant(tenant, updated)
+		return
+	}
+	// The lost disks can have had later records, so a sealed source must get a new epoch from its leader.
+	updated.SurvivingVersion = cmp.Or(tenant.SurvivingVersion, s.version.Load())
+	s.topologyVersion.Add(1)
+	s.replaceTenant(tenant, updated)
+	s.restartMove(updated)
 }
 
 // cancelMove forgets the target log, which its leader then drops.

@@ -100,8 +100,10 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		}
 	}
 	// From format version 3, a surviving target stays until finishRecovery, because the source is extended from it.
+	// A redirected one can have acknowledged appends, so it stays until its survivor completes the move or ends the redirection.
 	for _, tenant := range s.movingTenants {
-		if groups[tenant.TargetGroupId].Recovery != nil || groups[tenant.GroupId].Recovery != nil && !s.HasFormatVersion(FormatVersion3) {
+		if groups[tenant.TargetGroupId].Recovery != nil && !IsRedirected(tenant) ||
+			groups[tenant.GroupId].Recovery != nil && !s.HasFormatVersion(FormatVersion3) {
 			s.restartMove(tenant)
 		}
 	}
@@ -111,7 +113,9 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 // restartMove drops the target of a move, which can have copied records or keys that its source has lost.
 func (s *State) restartMove(tenant *metadatapb.Tenant) {
 	updated := proto.CloneOf(tenant)
-	updated.TargetLogId = s.allocateID()
+	if updated.TargetLogId = s.allocateID(); updated.Move != nil {
+		updated.Move.Redirected = false
+	}
 	s.replaceTenant(tenant, updated)
 }
 

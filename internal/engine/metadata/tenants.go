@@ -203,7 +203,7 @@ func (s *State) deleteTenant(request *fairlogv1.DeleteTenantRequest, version uin
 	if failure == nil && s.HasFormatVersion(FormatVersion2) {
 		failure = checkTenantID(tenant, request.TenantId)
 	}
-	if failure = cmp.Or(failure, CheckHold(tenant)); failure == nil {
+	if failure = cmp.Or(failure, CheckHold(tenant), CheckNotRedirected(tenant)); failure == nil {
 		s.removeTenant(tenant)
 		s.addTombstone(tenant)
 		s.addDeletion(tenant, version, unixNano)

@@ -54,6 +54,11 @@ func (s *State) moveSealedTenant(tenant *metadatapb.Tenant) {
 	}
 }
 
+// commitMove makes a move final without redirecting its tenant, because the copy can be far from its end.
 func (s *State) commitMove(tenant *metadatapb.Tenant) {
-	_ = s.updateMove(&metadatapb.UpdateMove{TargetLogId: tenant.TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}})
+	if tenant.Move != nil {
+		updated := proto.CloneOf(tenant)
+		updated.Move.Cancelable = false
+		s.replaceTenant(tenant, updated)
+	}
 }

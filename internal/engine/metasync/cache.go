@@ -221,10 +221,16 @@ func (c *Cache) callMetadataLeader(request *peerpb.Request, timeout time.Duratio
 
 // ProposeMetadata implements nodeapi.Engine.
 func (c *Cache) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
+	c.proposeUntil(command, c.loop.Now()+metadataChangeTimeout, done)
+}
+
+// proposeUntil repeats a command that the last round of a move refuses, while half of metadataChangeTimeout is left.
+func (c *Cache) proposeUntil(command *metadatapb.Command, deadline time.Duration, done func(*fairlogv1.Failure)) {
 	request := &peerpb.Request{Method: peerpb.Request_CHANGE_METADATA, Data: codec.MustMarshal(command)}
-	deadline := c.loop.Now() + metadataChangeTimeout
-	c.callMetadataLeader(request, metadataChangeTimeout, func(failure *fairlogv1.Failure) {
+	c.callMetadataLeader(request, deadline-c.loop.Now(), func(failure *fairlogv1.Failure) {
 		switch {
+		case failure.GetReason() == fairlogv1.Reason_TENANT_MOVING && deadline-c.loop.Now() > metadataChangeTimeout/2:
+			c.loop.After(failure.RetryAfter.AsDuration(), func() { c.proposeUntil(command, deadline, done) })
 		case failure != nil:
 			done(failure)
 		case command.GetDeleteTenant() != nil:

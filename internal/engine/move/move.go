@@ -65,7 +65,8 @@ func NewSet(groupID uint32, term *leader.Term, loop eventloop.Loop, state *metad
 func (s *Set) Count() int { return len(s.moves) }
 
 // move copies a tenant into this group, as bulk work of that tenant. The source keeps serving until
-// the last round, which seals it. The metadata then switches the tenant to the new log.
+// the last round, which seals it. From format version 3, the metadata redirects the tenant before that round, and the
+// target serves from its activation, so the tenant never waits for the metadata group. CompleteMove then frees the source.
 type move struct {
 	set           *Set
 	target        leader.Import
@@ -119,6 +120,13 @@ func (m *move) runRound() {
 		m.proposeCompletion()
 		return
 	}
+	if metadata.IsRedirected(m.set.metadata.GetTenant(m.source.Id)) {
+		if m.set.metadata.GetGroup(m.source.GroupId).Recovery != nil {
+			m.endRedirection()
+			return
+		}
+		m.seal = true
+	}
 	request := &peerpb.Request{Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal}
 	host.CallLeader(request, loop.Now()+prepareTimeout, func(_ uint32, response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
@@ -151,9 +159,20 @@ func (m *move) runRound() {
 
 func (m *move) proposeCompletion() {
 	retryOnce := sync.OnceFunc(m.retryRound)
-	completion := &metadatapb.Command_CompleteMove{CompleteMove: &metadatapb.CompleteMove{TenantId: m.source.Id, TargetLogId: m.source.TargetLogId}}
-	m.set.host.ProposeMetadata(&metadatapb.Command{Operation: completion}, func(*fairlogv1.Failure) { retryOnce() })
+	m.set.host.ProposeMetadata(metadata.NewMoveCompletion(m.source), func(*fairlogv1.Failure) { retryOnce() })
 	m.set.loop.After(completionTimeout, retryOnce)
+}
+
+// endRedirection lets the recovery of the source continue. The target is not active. Once its group has committed the
+// metadata with that recovery, no leader has activated the target or will.
+func (m *move) endRedirection() {
+	m.set.term.CommitMetadata(func(failure *fairlogv1.Failure) {
+		if failure != nil || m.target.IsActivated() {
+			m.retryRound()
+			return
+		}
+		m.set.host.ProposeMetadata(metadata.NewRedirectionEnd(m.source), func(*fairlogv1.Failure) { m.retryRound() })
+	})
 }
 
 func (m *move) finishRound(source *groupstate.Log, ages []byte, elapsed time.Duration) {

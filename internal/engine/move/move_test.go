@@ -22,8 +22,8 @@ type mockSource struct {
 
 func (m *mockSource) CallLeader(request *peerpb.Request, _ time.Duration, done func(uint32, *peerpb.Response)) {
 	if request.Seal {
-		cancellation := &metadatapb.Command_CancelMove{CancelMove: &fairlogv1.CancelMoveRequest{Name: "a"}}
 		state := m.fixture.Metadata
+		cancellation := &metadatapb.Command_CancelMove{CancelMove: &fairlogv1.CancelMoveRequest{Name: state.GetTenant(request.TenantId).Name}}
 		if state.Apply(state.GetVersion()+1, &metadatapb.Command{Operation: cancellation}) == nil {
 			panic("the move was canceled while its source was being sealed")
 		}

@@ -58,7 +58,7 @@ func (n *Node) listMoveProblems() (problems []*fairlogv1.Problem) {
 	for _, record := range n.metadata.GetMovingTenants() {
 		if l := n.findLeadership(record.GroupId); l != nil && l.sealedAt[record.LogId] > 0 && n.loop.Now()-l.sealedAt[record.LogId] > maxSealedTime {
 			problems = append(problems, &fairlogv1.Problem{Kind: "move_stalled", Severity: "critical", Message: fmt.Sprintf(
-				"A tenant is unavailable in the last round of its move from group %d, which waits for commits in group %d and then in the metadata group.",
+				"The last round of a move from group %d waits for commits in group %d and then in the metadata group. Its tenant may be unavailable.",
 				record.GroupId, record.TargetGroupId)})
 		}
 	}

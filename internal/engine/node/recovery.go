@@ -122,8 +122,10 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 			n.indexes.DropLog(logID)
 		}
 		g.copies.SetFreedLogs(nil)
-		g.copyMovedLogs(func() {
-			n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
+		g.awaitRedirections(func() {
+			g.copyMovedLogs(func() {
+				n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
+			})
 		})
 	}
 	g.recoveredReplicaID = replicaID
@@ -164,6 +166,30 @@ func (g *group) awaitAdoptions(done func()) {
 		done()
 	} else {
 		g.node.adoptLogs(done)
+	}
+}
+
+// awaitRedirections calls done once no tenant is redirected from or to the group. Such a target can have acknowledged
+// appends, so its group decides: it completes the move if the target is active, and otherwise ends the redirection.
+func (g *group) awaitRedirections(done func()) {
+	n := g.node
+	var err error
+	for _, record := range n.metadata.GetMovingTenants() {
+		if !metadata.IsRedirected(record) || record.GroupId != g.id && record.TargetGroupId != g.id {
+			continue
+		}
+		err = fmt.Errorf("group %d has not ended the last round of a move from group %d: start its nodes, or recover it",
+			record.TargetGroupId, record.GroupId)
+		if record.TargetGroupId == g.id {
+			command := metadata.NewRedirectionEnd(record)
+			if log := g.state.Logs[record.TargetLogId]; log != nil && log.Phase != groupstate.Importing {
+				command = metadata.NewMoveCompletion(record)
+			}
+			n.ProposeMetadata(command, func(*fairlogv1.Failure) {})
+		}
+	}
+	if !g.retryRecoveryStep(err, func() { g.awaitRedirections(done) }) {
+		done()
 	}
 }
 

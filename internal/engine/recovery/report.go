@@ -35,7 +35,7 @@ func (p *Plan) ListAffectedTenants(state *metadata.State, firstEpochID uint64) (
 				}
 			}
 			mayHaveMoved := p.RebuildsGroup(metadata.GroupID) && (tenant.TargetGroupId != 0 || tenant.SurvivingVersion != 0)
-			if described.EndOffset != nil || mayHaveMoved || p.RebuildsGroup(group.Id) {
+			if described.EndOffset != nil || mayHaveMoved || p.RebuildsGroup(group.Id) || p.RebuildsGroup(metadata.GetServingGroupID(tenant)) {
 				tenants = append(tenants, described)
 			}
 		}

@@ -97,9 +97,10 @@ func (s clusterService) GetRoutes(ctx context.Context, request *fairlogv1.GetRou
 		if failure != nil {
 			continue
 		}
-		response.Routes = append(response.Routes, &fairlogv1.GetRoutesResponse_Route{Tenant: tenant.Name, TenantId: tenant.Id, GroupId: tenant.GroupId})
-		if replicasByGroup[tenant.GroupId] == nil {
-			replicasByGroup[tenant.GroupId] = getNodeIDs(s.metadata.GetGroup(tenant.GroupId).GetMemberReplicas())
+		groupID := metadata.GetServingGroupID(tenant)
+		response.Routes = append(response.Routes, &fairlogv1.GetRoutesResponse_Route{Tenant: tenant.Name, TenantId: tenant.Id, GroupId: groupID})
+		if replicasByGroup[groupID] == nil {
+			replicasByGroup[groupID] = getNodeIDs(s.metadata.GetGroup(groupID).GetMemberReplicas())
 		}
 	}
 	groupIDs := slices.Sorted(maps.Keys(replicasByGroup))
@@ -180,7 +181,7 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 		defer cancelHalf()
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
-		_ = s.callLeader(ctx, tenant.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
+		_ = s.callLeader(ctx, metadata.GetServingGroupID(tenant), failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
 			remote, err := fairlogv1.NewClusterServiceClient(connection).GetTenant(ctx, request)
 			if remote.GetTenantId() == tenant.Id {
 				described.Usage = remote.Usage
@@ -264,7 +265,7 @@ func (s clusterService) CheckDeletion(
 		s.engine.CheckDeletion(tenant.Id, request, done)
 	})
 	if shouldForward(ctx, failure) {
-		failure = s.callLeader(ctx, tenant.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) (err error) {
+		failure = s.callLeader(ctx, metadata.GetServingGroupID(tenant), failure.LeaderNodeId, func(connection grpc.ClientConnInterface) (err error) {
 			response, err = fairlogv1.NewClusterServiceClient(connection).CheckDeletion(ctx, request)
 			return err
 		})

@@ -223,8 +223,9 @@ func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.Tail
 		if tenant == nil {
 			return
 		}
-		leaders, _ := s.getLeaders(ctx, []uint32{tenant.GroupId})
-		failure := s.callLeader(ctx, tenant.GroupId, leaders[tenant.GroupId], watchNode)
+		groupID := metadata.GetServingGroupID(tenant)
+		leaders, _ := s.getLeaders(ctx, []uint32{groupID})
+		failure := s.callLeader(ctx, groupID, leaders[groupID], watchNode)
 		if failure == nil {
 			return
 		}

@@ -15,7 +15,7 @@ const maxRetryDelay = 400 * time.Millisecond
 func (s *simulation) drawRoute(t *tenant) route {
 	nodeID := t.leaderHint
 	if nodeID == 0 || s.workload.isErratic && s.drawChance(0.1) {
-		members := s.metadata.GetGroup(s.metadata.GetTenant(t.id).GetGroupId()).MemberReplicas
+		members := s.metadata.GetGroup(metadata.GetServingGroupID(s.metadata.GetTenant(t.id))).MemberReplicas
 		nodeID = metadata.GetNodeID(drawElement(s.random, members...))
 	}
 	r := route{machine: s.getMachine(nodeID), timeout: 2 * time.Second}

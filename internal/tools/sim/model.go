@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -118,7 +119,7 @@ func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
 // ObserveAppend implements node.Observer.
 func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	t := s.model.tenantsByID[tenantID]
-	if s.model.hasSoleVoters && s.metadata.GetTenant(t.id).GetGroupId() != s.model.applyingGroupID {
+	if s.model.hasSoleVoters && !s.isTenantGroup(t, s.model.applyingGroupID) {
 		s.deferAppend(t, envelope)
 		return
 	}
@@ -136,6 +137,26 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	t.endOffset, t.endByte = envelope.GetEndOffset(), envelope.FirstByte+uint64(envelope.GetStoredSize())
 	stored.Key, stored.Headers = nil, nil
 	t.appends, stored.attempt.write.key.stored = append(t.appends, stored), stored
+}
+
+// isTenantGroup reports whether groupID has t's current log, or an active target that t is redirected to.
+func (s *simulation) isTenantGroup(t *tenant, groupID uint32) bool {
+	current := s.metadata.GetTenant(t.id)
+	if current.GetGroupId() == groupID || metadata.GetServingGroupID(current) != groupID {
+		return current.GetGroupId() == groupID
+	}
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		log := m.findLog(groupID, current.TargetLogId)
+		return log != nil && log.Phase == groupstate.Active
+	})
+}
+
+// findLog returns m's applied state of a log, or nil.
+func (m *machine) findLog(groupID uint32, logID uint64) *groupstate.Log {
+	if !m.process.isServing() || m.process.engine == nil || m.process.engine.GetGroupState(groupID) == nil {
+		return nil
+	}
+	return m.process.engine.GetGroupState(groupID).Logs[logID]
 }
 
 // checkNewAppend checks an append at the moment of its commit.

@@ -67,6 +67,23 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(s.metadata.GetTenant(t.id).LogId)
 		}
 	}
+	isRebuilt := (&recovery.Plan{Command: command}).RebuildsGroup
+	for _, record := range s.metadata.GetMovingTenants() {
+		if metadata.IsRedirected(record) && isRebuilt(record.TargetGroupId) && !isRebuilt(record.GroupId) {
+			s.discardRedirectedAppends(m, record)
+		}
+	}
+}
+
+// discardRedirectedAppends keeps the source of record's move, and what the survivor m has indexed of its target.
+func (s *simulation) discardRedirectedAppends(m *machine, record *metadatapb.Tenant) {
+	endOffset := m.process.store.Logs.GetEndOffset(record.TargetLogId)
+	for _, member := range s.machines {
+		if log := member.findLog(record.GroupId, record.LogId); log != nil {
+			endOffset = max(endOffset, log.EndOffset)
+		}
+	}
+	s.discardAppendsFrom(s.model.tenantsByID[record.Id], endOffset)
 }
 
 // findSurvivingTargetEnd returns how far the move of record has filled its target, unless command rebuilds that too.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 const targetSyncDelay = 50 * time.Millisecond
@@ -83,7 +83,8 @@ func TestNewLeaderCopiesNoKeysAgainInTheLastRound(t *testing.T) {
 					follower.disk.syncDelay = targetSyncDelay
 				}
 				s.waitFor("a successor", func() bool { return slices.Contains(followers, s.findLeader(2)) })
-				s.submitTo(s.waitForLeader(), s.newPayment()).expectReason(fairlogv1.Reason_TENANT_MOVING)
+				source := s.waitForLeader().findLog(scriptGroupID, s.getRecord(s.tenant).LogId)
+				s.assertTrue(source != nil && source.Phase == groupstate.Sealed, "source = %+v, expected a sealed log", source)
 				electedAt := s.now
 				s.waitFor("the end of the move", func() bool { return s.getRecord(s.tenant).GroupId == 2 })
 				// Each of about ten pages of keys takes one fsync.
@@ -108,24 +109,5 @@ func TestFollowerReplaysInsteadOfCopyingTheKeysOfARunningMove(t *testing.T) {
 		link.dropsFrame = nil
 		s.waitFor("the catch-up", func() bool { return s.c.getReplicaReport().AppliedIndex+10 > s.a.getReplicaReport().AppliedIndex })
 		s.assertTrue(s.counts[scatteredReplayLog] == 0, "abandoned replay count = %d, expected 0", s.counts[scatteredReplayLog])
-	})
-}
-
-func TestTenantWritesWithoutAMetadataQuorumInItsLastRound(t *testing.T) {
-	sizes := makeScriptSettings()
-	sizes.nodeCount, sizes.groupCount = 9, 3
-	runScriptWith(t, sizes, func(s *script) {
-		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 3})
-		s.appendRecords(1)
-		s.startLastRound()
-		for _, m := range s.listMemberMachines(metadata.GroupID) {
-			m.disk.isSyncStalled = true
-		}
-		s.advance(5 * time.Second)
-		target, source := s.submitTo(s.findLeader(2), s.newPayment()), s.submitTo(s.findLeader(3), s.newPayment())
-		s.waitFor("the target's answer", func() bool { return target.isDone })
-		source.expectReason(fairlogv1.Reason_TENANT_MOVING, fairlogv1.Reason_REASON_UNSPECIFIED)
-		knownissue.ExpectFailure(t, "metadata-outage-strands-sealed-tenant", source.failure != nil && target.failure != nil,
-			"failures of the source and the target = %v and %v, expected one of them to store the append", source.failure, target.failure)
 	})
 }

@@ -899,8 +899,10 @@ type MoveState struct {
 	// The source has not been sealed, and cannot be until this is cleared.
 	Cancelable bool `protobuf:"varint,2,opt,name=cancelable,proto3" json:"cancelable,omitempty"`
 	// Applies beside the tenant's limit_rate; 0 for none.
-	LimitRate     uint64       `protobuf:"varint,3,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
-	KeyProgress   *KeyProgress `protobuf:"bytes,4,opt,name=key_progress,json=keyProgress,proto3" json:"key_progress,omitempty"`
+	LimitRate   uint64       `protobuf:"varint,3,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
+	KeyProgress *KeyProgress `protobuf:"bytes,4,opt,name=key_progress,json=keyProgress,proto3" json:"key_progress,omitempty"`
+	// The tenant's requests go to the target, which serves them once it is active. Needs format version 3.
+	Redirected    bool `protobuf:"varint,5,opt,name=redirected,proto3" json:"redirected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +963,13 @@ func (x *MoveState) GetKeyProgress() *KeyProgress {
 		return x.KeyProgress
 	}
 	return nil
+}
+
+func (x *MoveState) GetRedirected() bool {
+	if x != nil {
+		return x.Redirected
+	}
+	return false
 }
 
 // KeyProgress states that the log target_log_id has its source's keys below cursor, up to commit_time.
@@ -1851,6 +1860,7 @@ type UpdateMove struct {
 	//	*UpdateMove_Cancel
 	//	*UpdateMove_LimitRate
 	//	*UpdateMove_KeyProgress
+	//	*UpdateMove_EndRedirection
 	Change        isUpdateMove_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1936,12 +1946,21 @@ func (x *UpdateMove) GetKeyProgress() *KeyProgress {
 	return nil
 }
 
+func (x *UpdateMove) GetEndRedirection() bool {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateMove_EndRedirection); ok {
+			return x.EndRedirection
+		}
+	}
+	return false
+}
+
 type isUpdateMove_Change interface {
 	isUpdateMove_Change()
 }
 
 type UpdateMove_Commit struct {
-	// Makes the move final, before its source is sealed.
+	// Makes the move final, before its source is sealed. From format version 3 it also sets redirected.
 	Commit bool `protobuf:"varint,2,opt,name=commit,proto3,oneof"`
 }
 
@@ -1958,6 +1977,11 @@ type UpdateMove_KeyProgress struct {
 	KeyProgress *KeyProgress `protobuf:"bytes,5,opt,name=key_progress,json=keyProgress,proto3,oneof"`
 }
 
+type UpdateMove_EndRedirection struct {
+	// Clears redirected, because the target is not active and either group is being recovered.
+	EndRedirection bool `protobuf:"varint,6,opt,name=end_redirection,json=endRedirection,proto3,oneof"`
+}
+
 func (*UpdateMove_Commit) isUpdateMove_Change() {}
 
 func (*UpdateMove_Cancel) isUpdateMove_Change() {}
@@ -1965,6 +1989,8 @@ func (*UpdateMove_Cancel) isUpdateMove_Change() {}
 func (*UpdateMove_LimitRate) isUpdateMove_Change() {}
 
 func (*UpdateMove_KeyProgress) isUpdateMove_Change() {}
+
+func (*UpdateMove_EndRedirection) isUpdateMove_Change() {}
 
 // CompleteDeletions removes tombstones. Their group has committed a metadata version that lacks the tenants.
 type CompleteDeletions struct {
@@ -3705,7 +3731,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
 	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
-	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xa2\x01\n" +
+	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xc2\x01\n" +
 	"\tMoveState\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
 	"\n" +
@@ -3713,7 +3739,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"cancelable\x12\x1d\n" +
 	"\n" +
 	"limit_rate\x18\x03 \x01(\x04R\tlimitRate\x12@\n" +
-	"\fkey_progress\x18\x04 \x01(\v2\x1d.fairlog.metadata.KeyProgressR\vkeyProgress\"j\n" +
+	"\fkey_progress\x18\x04 \x01(\v2\x1d.fairlog.metadata.KeyProgressR\vkeyProgress\x12\x1e\n" +
+	"\n" +
+	"redirected\x18\x05 \x01(\bR\n" +
+	"redirected\"j\n" +
 	"\vKeyProgress\x12\"\n" +
 	"\rtarget_log_id\x18\x01 \x01(\x04R\vtargetLogId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
@@ -3786,7 +3815,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x04Move\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xd3\x01\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xfe\x01\n" +
 	"\n" +
 	"UpdateMove\x12\"\n" +
 	"\rtarget_log_id\x18\x01 \x01(\x04R\vtargetLogId\x12\x18\n" +
@@ -3794,7 +3823,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06cancel\x18\x03 \x01(\bH\x00R\x06cancel\x12\x1f\n" +
 	"\n" +
 	"limit_rate\x18\x04 \x01(\x04H\x00R\tlimitRate\x12B\n" +
-	"\fkey_progress\x18\x05 \x01(\v2\x1d.fairlog.metadata.KeyProgressH\x00R\vkeyProgressB\b\n" +
+	"\fkey_progress\x18\x05 \x01(\v2\x1d.fairlog.metadata.KeyProgressH\x00R\vkeyProgress\x12)\n" +
+	"\x0fend_redirection\x18\x06 \x01(\bH\x00R\x0eendRedirectionB\b\n" +
 	"\x06change\"S\n" +
 	"\x11CompleteDeletions\x12\x1d\n" +
 	"\n" +
@@ -4105,6 +4135,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*UpdateMove_Cancel)(nil),
 		(*UpdateMove_LimitRate)(nil),
 		(*UpdateMove_KeyProgress)(nil),
+		(*UpdateMove_EndRedirection)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -277,6 +277,7 @@ func (m *MoveState) CloneVT() *MoveState {
 	r.Cancelable = m.Cancelable
 	r.LimitRate = m.LimitRate
 	r.KeyProgress = m.KeyProgress.CloneVT()
+	r.Redirected = m.Redirected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -836,6 +837,15 @@ func (m *UpdateMove_KeyProgress) CloneVT() isUpdateMove_Change {
 	}
 	r := new(UpdateMove_KeyProgress)
 	r.KeyProgress = m.KeyProgress.CloneVT()
+	return r
+}
+
+func (m *UpdateMove_EndRedirection) CloneVT() isUpdateMove_Change {
+	if m == nil {
+		return (*UpdateMove_EndRedirection)(nil)
+	}
+	r := new(UpdateMove_EndRedirection)
+	r.EndRedirection = m.EndRedirection
 	return r
 }
 
@@ -2239,6 +2249,16 @@ func (m *MoveState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Redirected {
+		i--
+		if m.Redirected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.KeyProgress != nil {
 		size, err := m.KeyProgress.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3494,6 +3514,23 @@ func (m *UpdateMove_KeyProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x2a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *UpdateMove_EndRedirection) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UpdateMove_EndRedirection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.EndRedirection {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x30
 	return len(dAtA) - i, nil
 }
 func (m *CompleteDeletions) MarshalVT() (dAtA []byte, err error) {
@@ -5316,6 +5353,9 @@ func (m *MoveState) SizeVT() (n int) {
 		l = m.KeyProgress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Redirected {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5936,6 +5976,15 @@ func (m *UpdateMove_KeyProgress) SizeVT() (n int) {
 		l = m.KeyProgress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *UpdateMove_EndRedirection) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
 	return n
 }
 func (m *CompleteDeletions) SizeVT() (n int) {
@@ -8845,6 +8894,26 @@ func (m *MoveState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redirected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redirected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11222,6 +11291,27 @@ func (m *UpdateMove) UnmarshalVT(dAtA []byte) error {
 				m.Change = &UpdateMove_KeyProgress{KeyProgress: v}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndRedirection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &UpdateMove_EndRedirection{EndRedirection: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17285,6 +17375,26 @@ func (m *MoveState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redirected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redirected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19667,6 +19777,27 @@ func (m *UpdateMove) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &UpdateMove_KeyProgress{KeyProgress: v}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndRedirection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &UpdateMove_EndRedirection{EndRedirection: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

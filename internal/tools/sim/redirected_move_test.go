@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+const moveSourceID, moveTargetID = 3, 2
+
+// runLastRound runs body at the start of the last round of a move. The metadata group, the source and the target have
+// separate nodes, and the tenant has one record.
+func runLastRound(t *testing.T, body func(s *script)) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 9, 3
+	runScriptWith(t, sizes, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: moveSourceID})
+		s.appendRecords(1)
+		s.waitForRest()
+		s.startLastRound()
+		body(s)
+	})
+}
+
+// dropTargetRequests loses the requests with method from the nodes of the target group.
+func (s *script) dropTargetRequests(method peerpb.Request_Method) {
+	for _, m := range s.listMemberMachines(moveTargetID) {
+		for _, other := range s.machines {
+			s.getLink(m.id, other.id).dropsFrame = func(_ transport.Class, frame []byte) bool {
+				envelope := &peerpb.Envelope{}
+				return frame[0] != raftFrameKind && envelope.UnmarshalVT(frame[1:]) == nil && envelope.Request.GetMethod() == method
+			}
+		}
+	}
+}
+
+// stopMembers stops the nodes of groupID for good, except survivor.
+func (s *script) stopMembers(groupID uint32, survivor *machine) {
+	for _, m := range s.listMemberMachines(groupID) {
+		if m != survivor {
+			m.stopForGood()
+		}
+	}
+}
+
+func (s *script) proposeDeletion() *answer {
+	result, p := &answer{script: s}, s.findLeader(metadata.GroupID).process
+	p.Post(func() { p.engine.ProposeMetadata(makeDeletion(s.tenant), result.setResult) })
+	return result
+}
+
+func (s *script) waitForCompletion() {
+	s.waitFor("the end of the move", func() bool { return s.getRecord(s.tenant).GroupId == moveTargetID })
+}
+
+func TestTenantWritesWithoutAMetadataQuorumInItsLastRound(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		for _, m := range s.listMemberMachines(metadata.GroupID) {
+			m.disk.isSyncStalled = true
+		}
+		s.advance(5 * time.Second)
+		s.submitTo(s.findLeader(moveTargetID), s.newPayment()).expectSuccess()
+		s.submitTo(s.findLeader(moveSourceID), s.newPayment()).expectReason(fairlogv1.Reason_NOT_LEADER)
+		s.findLeader(moveTargetID).process.crash(false)
+		s.appendRecords(1)
+		s.assertTrue(s.getRecord(s.tenant).GroupId == moveSourceID, "the move has ended without a metadata quorum")
+		s.healFaults()
+		s.waitForCompletion()
+	})
+}
+
+// Only the source's group would confirm the deletion, or a hold.
+func TestRedirectedTenantIsNeitherDeletedNorTrimmed(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
+		s.appendRecords(1)
+		s.trimAt(s.findLeader(moveTargetID), 1).expectReason(fairlogv1.Reason_TENANT_MOVING)
+		s.proposeDeletion().expectReason(fairlogv1.Reason_TENANT_MOVING)
+		s.healNetwork()
+		s.waitForCompletion()
+		s.trimAt(s.findLeader(moveTargetID), 1).expectSuccess()
+	})
+}
+
+func TestDeletionWaitsForTheEndOfALastRound(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		s.tenant.isDeleted = true
+		s.proposeDeletion().expectSuccess()
+		s.markGone(s.tenant)
+	})
+}
+
+func TestRecoveryOfTheSourceKeepsATargetThatServes(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
+		s.appendRecords(2)
+		s.stopMembers(moveSourceID, s.findLeader(moveSourceID))
+		s.advance(3 * time.Second)
+		s.after(8*time.Second, s.healNetwork)
+		s.recoverLostGroups()
+		s.waitForCompletion()
+		s.appendRecords(1)
+		epochs := s.getRecord(s.tenant).Epochs
+		s.assertTrue(len(epochs) == 0 && s.tenant.endOffset == 4, "epochs = %v, end offset = %d, expected none and 4", epochs, s.tenant.endOffset)
+	})
+}
+
+func TestRecoveryOfTheSourceReplacesAnInactiveTarget(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		targetLogID := s.getRecord(s.tenant).TargetLogId
+		s.stopMembers(moveSourceID, s.findLeader(moveSourceID))
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+		s.waitForCompletion()
+		s.assertTrue(s.getRecord(s.tenant).LogId != targetLogID, "the move has kept its target log %d", targetLogID)
+		s.expectEpochStart(1)
+		s.appendRecords(1)
+	})
+}
+
+func TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends(t *testing.T) {
+	for _, isActive := range []bool{false, true} {
+		t.Run(fmt.Sprint("active at the survivor ", isActive), func(t *testing.T) {
+			runLastRound(t, func(s *script) {
+				record, leader := s.getRecord(s.tenant), s.findLeader(moveTargetID)
+				survivor := slices.DeleteFunc(s.listMemberMachines(moveTargetID), func(m *machine) bool { return m == leader })[0]
+				s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
+				if isActive {
+					s.appendRecords(2)
+					s.advance(time.Second)
+					s.assertTrue(survivor.findLog(moveTargetID, record.TargetLogId).Phase == groupstate.Active, "the survivor's target is not active")
+				}
+				keptOffset, firstEpochID := s.tenant.endOffset, s.metadata.GetNextID()
+				survivor.setIsolated(true)
+				s.appendRecords(2)
+				s.stopMembers(moveTargetID, survivor)
+				s.advance(time.Second)
+				s.healNetwork()
+				s.advance(3 * time.Second)
+				plan, failure := s.surveyCluster().PlanRecovery(survivor.id)
+				s.assertTrue(failure == nil && len(plan.ListAffectedTenants(s.metadata, firstEpochID)) == 1, "the plan lacks the tenant: %v", failure)
+				s.recoverLostGroups()
+				s.appendRecords(1)
+				s.expectEpochStart(keptOffset)
+				s.assertTrue(s.tenant.endOffset == keptOffset+1, "end offset = %d, expected %d", s.tenant.endOffset, keptOffset+1)
+			})
+		})
+	}
+}
+
+func TestTenantWritesWithoutAQuorumOfItsTargetInItsLastRound(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		for _, m := range s.listMemberMachines(moveTargetID) {
+			m.disk.isSyncStalled = true
+		}
+		s.advance(10 * time.Second)
+		result := s.submitTo(s.findLeader(moveSourceID), s.newPayment())
+		s.waitFor("an answer", func() bool { return result.isDone })
+		knownissue.ExpectFailure(t, "metadata-outage-strands-sealed-tenant", result.failure != nil, "failure at the source = %v, expected none", result.failure)
+	})
+}
