@@ -20,6 +20,6 @@ They can have the only copy of discarded records, so they were kept whole.
 
 **Fix.** Once an hour, such a pack with expired appends is replaced by a copy with redacted blocks. A discarded append expires once the log starts above its offset and the key horizon has passed it.
 
-**Test.** `TestExpiredAppendsLeaveThePacksFromBeforeARecovery`. It replaces an expected failure that also required the removal of a discarded append beyond the log's end, which nobody had trimmed.
+**Tests.** `TestExpiredAppendsLeaveThePacksFromBeforeARecovery`, `TestTrimmedAppendsLeaveThePacksFromBeforeARecovery`.
 
 **Rejected.** Deleting the pack: `--before-recovery` would then restore a shorter log without an error.

@@ -176,32 +176,6 @@ func TestRestoreHasEveryAcknowledgedAppend(t *testing.T) {
 	})
 }
 
-func TestTrimmedAppendsLeaveThePacksFromBeforeARecovery(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.waitForArchive()
-		s.c.setIsolated(true)
-		s.appendRecords(2)
-		s.advance(time.Second)
-		beforeRecovery := s.metadata.GetTenant(s.tenant.id)
-		s.recoverFromC()
-		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
-		s.skipIdleTime(30 * dayDuration)
-		s.advance(1000 * archiveInterval)
-		v, appendCount := s.openBucketView(), 0
-		history, err := v.archive.FindHistory(beforeRecovery, v.packed[s.tenant.id])
-		v.requireReadable(err)
-		for block, err := range history.IterateBlocks(0) {
-			if v.requireReadable(err); block.Start != nil {
-				_, appends, err := v.archive.ReadAppends(block)
-				v.requireReadable(err)
-				appendCount += len(appends)
-			}
-		}
-		knownissue.ExpectFailure(t, "trimmed-records-stay-in-bucket", appendCount > 0,
-			"the bucket has %d appends 30 days after a trim of the whole log, expected 0", appendCount)
-	})
-}
-
 // expireKey returns a stored write whose key the tenant has forgotten.
 func (s *script) expireKey() *write {
 	s.useTenantWithRetention()
