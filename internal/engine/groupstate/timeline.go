@@ -176,5 +176,13 @@ func (s *State) TrackElapsed(now time.Duration) int64 {
 	return s.Elapsed + int64(now-s.trackedAt)
 }
 
+// CatchUpElapsed advances Elapsed to the result of TrackElapsed. Records that a dissolved replica adopts afterwards
+// thus do not age by the time for which it had been cut off.
+func (s *State) CatchUpElapsed(now time.Duration) {
+	if s.Elapsed != 0 {
+		s.Elapsed = s.TrackElapsed(now)
+	}
+}
+
 // GetKeyHorizonDate returns the time before which the forgotten keys were written, or 0 if there are none.
 func (l *Log) GetKeyHorizonDate() int64 { return cmp.Or(l.KeyHorizonDate, l.KeyHorizon) }

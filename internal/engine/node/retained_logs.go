@@ -75,6 +75,7 @@ func (g *group) newSourceCopy(tenants []*metadatapb.Tenant, isRebuilt func(group
 // and all that the targets of their unfinished ones have.
 func (g *group) copyMovedLogs(done func()) {
 	n := g.node
+	g.state.CatchUpElapsed(n.loop.Now())
 	isRebuilt := func(groupID uint32) bool {
 		return isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(groupID))
 	}

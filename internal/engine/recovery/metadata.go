@@ -61,6 +61,13 @@ func copyMetadata(state *metadata.State) *metadata.State {
 // salvaged at any version above committedVersion.
 func RecoverMetadata(salvaged *metadata.State, committedVersion uint64, command *metadatapb.Command, start replica.Position) *metadatapb.Cluster {
 	_ = salvaged.Apply(start.Index, command)
+	if !salvaged.HasFormatVersion(metadata.FormatVersion3) { // See checkReleases. No earlier release may join later either.
+		raise := &metadatapb.RaiseFormatVersion{FormatVersion: metadata.FormatVersion3}
+		for _, node := range salvaged.GetNodes() {
+			raise.NodeIds = append(raise.NodeIds, node.Id)
+		}
+		_ = salvaged.Apply(start.Index+1, &metadatapb.Command{Operation: &metadatapb.Command_RaiseFormatVersion{RaiseFormatVersion: raise}})
+	}
 	salvaged.SetTerm(start.Term)
 	cluster := salvaged.Snapshot()
 	for index, tenant := range cluster.Tenants {

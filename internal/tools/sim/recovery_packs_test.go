@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
@@ -75,4 +77,21 @@ func (s *script) loseAllButCWithoutPacks() {
 		mustSucceed(s.bucket.Memory.Put(name, original))
 	}
 	s.advance(time.Second)
+}
+
+// c has been cut off for longer than the retention, and the archived records are new.
+func TestRecoveryDoesNotAgeAdoptedRecordsByTheSurvivorsOutage(t *testing.T) {
+	const retentionAge = 30 * time.Second
+	runArchiveScript(t, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(retentionAge)})
+		s.appendRecords(1)
+		s.isolateWithUncommittedAppends(s.c, 0)
+		s.advance(retentionAge)
+		s.appendRecords(2)
+		s.advance(time.Second)
+		s.loseAllButC()
+		s.expectStartOffset(1)
+		s.advance(retentionAge + 2*time.Second)
+		s.expectStartOffset(3)
+	})
 }
