@@ -11,8 +11,10 @@ With only that, a real follower's replay was abandoned for a second snapshot, wh
 
 **Tests.** `TestExportPresentEndsBesideARunningImport`, `TestFollowerReplaysInsteadOfCopyingTheKeysOfARunningMove`.
 
-**Open.** Each snapshot still copies all keys of an importing log. If one takes longer than the leader keeps its WAL, the follower is current only after the move.
-Pausing the move was rejected: the group's other writes would outrun the snapshots too, and the move would then never end.
+**Repeated snapshots** still copied all keys of an importing log. If one took longer than the leader keeps its WAL, so did the next, and the follower was current only after the move.
+A leader now remembers how many keys its index had stored at each of its last 64 snapshots, and each run knows its newest key by that count. A follower sends its applied index, and gets only the runs with later keys.
+A merge of old and new runs, or a new leader, causes one more whole copy. A bound by commit time or hash was rejected: every run of an import spans all times, and each round of a move starts again at the lowest hash.
+Pausing the move was rejected too: the group's other writes would outrun the snapshots, and the move would then never end.
+`TestRepeatedSnapshotFetchesOnlyTheNewKeysOfAnImportingLog` shows it. The effect was not measured on real processes.
 
-**Cost.** About 25 small reads at the first page, and one for each further run. The cursor is opaque to its receiver, so earlier releases accept it.
-`TestRepeatedSnapshotFetchesNoKeysOfAnUnchangedImportingLog` shows the repeated copy, and is marked as expected to fail.
+**Cost.** About 25 small reads at the first page, and one for each further run. The cursor is opaque to its receiver, and earlier releases ignore the applied index.

@@ -40,7 +40,9 @@ type Copy struct {
 	Target    *groupstate.Log // The copy ends when the sink has all that this names.
 	Offset    uint64          // The sink's end offset.
 	SinceTime int64           // The sink has the keys up to this commit time.
-	KeyCursor []byte          // The keys below it are not copied.
+	// AppliedIndex is set if the sink is a replica of the same group, which has the keys of the entries up to it.
+	AppliedIndex uint64
+	KeyCursor    []byte // The keys below it are not copied.
 
 	IsRecovery, RenewsSnapshot bool // As in peerpb.Request.
 	// OnKeyCursor, if set, receives a value for KeyCursor whenever the sink has stored a page that is not the last.
@@ -152,7 +154,7 @@ func (c *logCopy) copyKeys(cursor []byte) {
 		c.copyRecords()
 		return
 	}
-	request := &peerpb.Request{Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, Data: cursor}
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, AppliedIndex: c.AppliedIndex, Data: cursor}
 	c.fetch(request, func(_ *groupstate.Log, response *peerpb.Response) {
 		next := func() {
 			if c.OnKeyCursor != nil {

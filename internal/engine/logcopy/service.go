@@ -42,6 +42,8 @@ type Host interface {
 // Member is this node's replica of a group.
 type Member interface {
 	GetState() *groupstate.State
+	// GetAppliedIndex returns the index of the last entry that GetState includes.
+	GetAppliedIndex() uint64
 	// IsStartedAs reports whether the replica has replicaID and may serve its data.
 	IsStartedAs(replicaID uint64) bool
 	// IsRecoveredAs reports whether this boot has begun to rebuild the group as replicaID.

@@ -258,7 +258,7 @@ func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
 		part.SinceTime = max(part.SinceTime, applied.LastTime)
 	}
 	if part.Target.Phase == groupstate.Importing {
-		part.SinceTime = -1
+		part.SinceTime, part.AppliedIndex = -1, g.member.GetAppliedIndex()
 	}
 	return part
 }

@@ -29,6 +29,7 @@ type outgoingSnapshot struct {
 	abandonedEntryCounts map[uint64]int
 	// suspendedIDs lists the followers that RefreshFullFollowers has given a snapshot instead of entries.
 	suspendedIDs []uint64
+	keyPositions keyPositions
 }
 
 // AbandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries are
@@ -47,7 +48,7 @@ func (g *Group) AbandonLongReplays() {
 }
 
 // prefersReplay reports whether a snapshot could take far longer than the retained bytes suggest. It needs a checkpoint,
-// and the leader's disk may be the slow one. It also copies all keys of an importing log, whatever the follower has.
+// and the leader's disk may be the slow one. The first one also copies all keys of an importing log, whatever the follower has.
 func (g *Group) prefersReplay() bool {
 	for _, log := range g.member.GetState().Logs {
 		if log.Phase == groupstate.Importing {
@@ -126,7 +127,7 @@ func (g *Group) PrepareSnapshot(now time.Duration) {
 		return
 	}
 	state := g.member.GetState()
-	snapshot := leader.CaptureSnapshot(state.Encode())
+	snapshot := leader.CaptureSnapshot(g.encodeSnapshotState())
 	snapshot.PinnedPosition, out.isFlushing = state.LimitToStaged(g.Store.WAL.GetEndPosition()), true
 	// Only checkpointed keys can be exported.
 	g.Store.RequestCheckpoint(func() {

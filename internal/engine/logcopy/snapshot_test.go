@@ -31,10 +31,11 @@ var testHasher = keyindex.NewHasher([16]byte{})
 type mockNode struct {
 	Member // Nil: no test uses the methods of a leader.
 	*Config
-	group      *Group
-	state      *groupstate.State
-	spaceLevel storage.SpaceLevel
-	installed  *replica.Snapshot
+	group        *Group
+	state        *groupstate.State
+	spaceLevel   storage.SpaceLevel
+	installed    *replica.Snapshot
+	appliedIndex uint64
 
 	source       *mockNode
 	onResponse   func(*peerpb.Response) // If set, it may change each response from source.
@@ -107,6 +108,7 @@ func (n *mockNode) IsNodeInContact(uint32) bool                   { return true 
 func (n *mockNode) AppendCopiedData(data []byte) wal.Location     { return n.Store.WAL.Append(data) }
 func (n *mockNode) CheckStorageError(err error) error             { return err }
 func (n *mockNode) GetState() *groupstate.State                   { return n.state }
+func (n *mockNode) GetAppliedIndex() uint64                       { return n.appliedIndex }
 func (n *mockNode) IsStartedAs(replicaID uint64) bool             { return replicaID == sourceReplicaID }
 func (n *mockNode) StepCopiedSnapshot(snapshot *replica.Snapshot) { n.installed = snapshot }
 func (n *mockNode) RequestSnapshotCheckpoint(done func())         { n.Store.RequestCheckpoint(done) }
@@ -126,7 +128,7 @@ func (n *mockNode) Call(_ uint32, request *peerpb.Request, _ time.Duration, done
 
 // copySnapshot offers the source's state, and reports whether the receiver installs it.
 func (f *fixture) copySnapshot() bool {
-	state := disktest.Must(groupstate.Decode(f.source.state.Encode()))
+	state := disktest.Must(groupstate.Decode(f.source.group.encodeSnapshotState()))
 	f.receiver.group.OfferSnapshot(&replica.Snapshot{Index: 9}, state, sourceReplicaID, 0)
 	f.loop.Advance(20 * time.Second)
 	return f.receiver.installed != nil

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -46,7 +47,8 @@ func (c *Config) refuseAsUnavailable(format string, arguments ...any) *fairlogv1
 
 // serveLog answers a logCopy. The response describes the log as it is when the read has ended.
 func (g *Group) serveLog(callerID uint32, request *peerpb.Request, respond Responder) {
-	g.readLog(request, g.findLog(request), func(response *peerpb.Response, err error) {
+	firstKey := g.outgoing.keyPositions.findFirstMissing(request.AppliedIndex)
+	g.readLog(request, g.findLog(request), firstKey, func(response *peerpb.Response, err error) {
 		_, failure := g.service.findSource(request)
 		switch log, readFailure := g.findLog(request), g.convertReadError(request.LogId, err); {
 		case failure != nil:
@@ -84,16 +86,17 @@ func (c *Config) convertReadError(logID uint64, err error) *fairlogv1.Failure {
 }
 
 // readLog reads the keys or records that request names. log is their log's state, or nil.
-func (c *Config) readLog(request *peerpb.Request, log *groupstate.Log, finish func(*peerpb.Response, error)) {
+func (c *Config) readLog(request *peerpb.Request, log *groupstate.Log, firstKey keyindex.PutPosition, finish func(*peerpb.Response, error)) {
 	switch {
 	case request.Method == peerpb.Request_FETCH_KEYS:
-		export := c.Store.Keys.Export
-		if log != nil && log.Phase == groupstate.Importing {
-			export = c.Store.Keys.ExportPresent // The caller gets the later keys from the entries after its snapshot.
-		}
-		export(request.LogId, request.SinceTime, request.Data, fetchKeyBytes, func(page, nextCursor []byte, err error) {
+		done := func(page, nextCursor []byte, err error) {
 			finish(&peerpb.Response{Data: page, Cursor: nextCursor}, err)
-		})
+		}
+		if log != nil && log.Phase == groupstate.Importing { // The caller gets the later keys from the entries after its snapshot.
+			c.Store.Keys.ExportPresent(request.LogId, request.SinceTime, firstKey, request.Data, fetchKeyBytes, done)
+		} else {
+			c.Store.Keys.Export(request.LogId, request.SinceTime, request.Data, fetchKeyBytes, done)
+		}
 	case request.Offset >= min(request.EndOffset, c.Store.Logs.GetEndOffset(request.LogId)):
 		finish(&peerpb.Response{}, nil)
 	case string(request.Data) == unverifiedRequest:

@@ -62,6 +62,9 @@ func (g *group) IsStartedAs(replicaID uint64) bool {
 // GetState implements logcopy.Member.
 func (g *group) GetState() *groupstate.State { return g.state }
 
+// GetAppliedIndex implements logcopy.Member.
+func (g *group) GetAppliedIndex() uint64 { return g.replica.GetAppliedIndex() }
+
 // GetReplica implements logcopy.Member.
 func (g *group) GetReplica() *replica.Replica { return g.replica }
 

@@ -77,6 +77,9 @@ func (x *Index) submitBuildStep(b *build) {
 func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
 	x.skipReplacedRuns(start, end)
 	for _, r := range x.runs[start:end] {
+		if output != nil {
+			output.lastPutCount = max(output.lastPutCount, r.lastPutCount)
+		}
 		r.filters, r.isReplaced = nil, true
 		x.releaseRun(r)
 		x.hasObsoleteRuns = true

@@ -124,7 +124,7 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 	}
 	hadObsoleteRuns := x.hasObsoleteRuns
 	x.flushing, x.flushingKeyCount, x.hasObsoleteRuns, x.activeMemtable = true, x.getMemtableKeyCount(), false, nil
-	runs, frozenCount := slices.Clone(x.runs), len(x.memtables)
+	runs, frozenCount, putCount := slices.Clone(x.runs), len(x.memtables), x.putCount
 	manifest := startEnvelope(1024)
 	for _, r := range runs {
 		manifest = appendManifestRun(manifest, r)
@@ -139,6 +139,7 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 			return
 		}
 		if output != nil {
+			output.lastPutCount = putCount
 			manifest, runs = appendManifestRun(manifest, output), append(runs, output)
 			x.pinRuns(runs)
 			x.replaceRuns(len(x.runs), len(x.runs), output, b.droppedLogs)

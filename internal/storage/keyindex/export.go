@@ -23,16 +23,27 @@ const (
 // and restarts between pages do no harm. A page may hold no keys. It has at most maxBytes bytes, unless
 // that is too small for one key, and at most 256 KiB. The caller bounds the number of its outstanding calls.
 func (x *Index) Export(logID uint64, sinceTime int64, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error)) {
-	x.exportPage(logID, sinceTime, cursor, maxBytes, false, done)
+	x.exportPage(logID, sinceTime, 0, cursor, maxBytes, false, done)
 }
+
+// PutPosition is a point in the sequence of keys that one Index has stored. The zero value precedes all its keys.
+type PutPosition uint64
+
+// GetPutPosition returns the position of the next key.
+func (x *Index) GetPutPosition() PutPosition { return PutPosition(x.putCount + 1) }
 
 // ExportPresent is Export, but ends at about the highest hash that the log had at the first page. An import adds keys
 // in hash order, so an Export beside it could last as long as the import. Export accepts its cursors too.
-func (x *Index) ExportPresent(logID uint64, sinceTime int64, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error)) {
-	x.exportPage(logID, sinceTime, cursor, maxBytes, len(cursor) == 0, done)
+// It omits the runs that have only keys from before the position first.
+func (x *Index) ExportPresent(
+	logID uint64, sinceTime int64, first PutPosition, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error),
+) {
+	x.exportPage(logID, sinceTime, first, cursor, maxBytes, len(cursor) == 0, done)
 }
 
-func (x *Index) exportPage(logID uint64, sinceTime int64, cursor []byte, maxBytes int, findsLimit bool, done func(page, nextCursor []byte, err error)) {
+func (x *Index) exportPage(
+	logID uint64, sinceTime int64, first PutPosition, cursor []byte, maxBytes int, findsLimit bool, done func(page, nextCursor []byte, err error),
+) {
 	var startHash Hash
 	var limit []byte // Empty, or the highest first word of a hash to export.
 	if len(cursor) == cursorBytes || len(cursor) == cursorBytes+limitBytes {
@@ -46,7 +57,7 @@ func (x *Index) exportPage(logID uint64, sinceTime int64, cursor []byte, maxByte
 	sinceTime, maxBytes = max(sinceTime, log.horizon), max(0, min(maxBytes, stepBytes))
 	var selected []*probe
 	for index, p := range x.getProbes(logID, log) {
-		if p.maxTime >= sinceTime {
+		if p.maxTime >= sinceTime && PutPosition(x.runs[p.runIndex].lastPutCount) >= first {
 			selected = append(selected, &log.probes[index])
 		}
 	}

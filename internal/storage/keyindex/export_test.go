@@ -27,7 +27,7 @@ func TestExportPresentEndsBesideARunningImport(t *testing.T) {
 	}
 	var cursor []byte
 	for pageCount := 1; pageCount == 1 || cursor != nil; pageCount++ {
-		f.ExportPresent(2, -1, cursor, pageBytes, func(page, nextCursor []byte, err error) {
+		f.ExportPresent(2, -1, 0, cursor, pageBytes, func(page, nextCursor []byte, err error) {
 			if cursor = nextCursor; err != nil || pageCount > presentPageCount+2 {
 				t.Fatalf("page %d has error %v, expected about %d pages", pageCount, err, presentPageCount)
 			}

@@ -75,6 +75,7 @@ type run struct {
 	deadSections   []bool // Sections that are expired or whose log was dropped.
 	liveKeyCount   uint64 // Keys in the other sections.
 	referenceCount int    // Index.runs, manifests and readers. At 0 the file is deleted.
+	lastPutCount   uint64 // No key of the run was put after this Index.putCount. 0 for the keys from before Open.
 	merging        bool
 	isReplaced     bool // It has left Index.runs.
 }

@@ -716,7 +716,9 @@ type Request struct {
 	IsRecovery bool `protobuf:"varint,21,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	// If log_id has been dropped, the caller needs a newer snapshot than the one that it has been offered.
 	RenewsSnapshot bool `protobuf:"varint,22,opt,name=renews_snapshot,json=renewsSnapshot,proto3" json:"renews_snapshot,omitempty"`
-	ListsTenants   bool `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
+	// Unless it is 0, the caller of FETCH_KEYS is a replica of group_id that has applied this index.
+	AppliedIndex uint64 `protobuf:"varint,23,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	ListsTenants bool   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
 	// The response's data may be split over several messages.
 	AcceptsParts  bool `protobuf:"varint,111,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -863,6 +865,13 @@ func (x *Request) GetRenewsSnapshot() bool {
 		return x.RenewsSnapshot
 	}
 	return false
+}
+
+func (x *Request) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 func (x *Request) GetListsTenants() bool {
@@ -1391,7 +1400,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x8d\x06\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xb2\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1415,6 +1424,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\vis_recovery\x18\x15 \x01(\bR\n" +
 	"isRecovery\x12'\n" +
 	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
+	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
 	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xea\x01\n" +
 	"\x06Method\x12\x16\n" +

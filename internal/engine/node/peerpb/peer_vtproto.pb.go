@@ -211,6 +211,7 @@ func (m *Request) CloneVT() *Request {
 	r.MinLogId = m.MinLogId
 	r.IsRecovery = m.IsRecovery
 	r.RenewsSnapshot = m.RenewsSnapshot
+	r.AppliedIndex = m.AppliedIndex
 	r.ListsTenants = m.ListsTenants
 	r.AcceptsParts = m.AcceptsParts
 	if rhs := m.Data; rhs != nil {
@@ -1020,6 +1021,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.AppliedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.RenewsSnapshot {
 		i--
 		if m.RenewsSnapshot {
@@ -1806,6 +1814,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.RenewsSnapshot {
 		n += 3
+	}
+	if m.AppliedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
 	if m.ListsTenants {
 		n += 3
@@ -3960,6 +3971,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RenewsSnapshot = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListsTenants", wireType)
@@ -7012,6 +7042,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RenewsSnapshot = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListsTenants", wireType)
