@@ -11,3 +11,5 @@
 **Tests.** `TestTailOfSeveralTenantsDelaysOnlyTheOneInDebt`. `TestDuplicatesOnASharedStreamDelayOnlyTheirTenant` relied on a free stored append; it now asserts the charge.
 
 **Cost.** One tenant gets the same rate through such a token as through its own: about 170,000 appends/s on 8 cores. Frames and invalid requests of such a token remain unpaced.
+
+**Expected to fail.** `TestInvalidAppendsOfATokenForAllTenantsAreCharged`.

@@ -17,3 +17,5 @@ The key's retry, with its original `first_sent_time`, was stored a second time.
 until 10 minutes after the clocks are corrected. Waiting 24 hours for every first date would keep all keys of a node that restarts daily.
 
 **Test.** `TestClocksThatAreBehindTwiceReviveNoKey`. Both cases failed without the fix.
+
+**Expected to fail.** `TestClocksThatAreBehindTwiceAfterAnOutageReviveNoKey`.

@@ -11,3 +11,5 @@
 **Test.** `TestCopyWithASnapshotButWithoutItsRecordsIsQuarantined`.
 
 **Cost and limit.** A new kind of WAL record. Earlier programs would take it for damage, so it is written only from format version 3, and a copy from before that is not covered.
+
+**Expected to fail.** `TestCopyOfFormatVersion2WithASnapshotButWithoutItsRecordsIsQuarantined`.

@@ -14,4 +14,4 @@
 
 **Fix.** None was tried on these workloads. [Credit](bug-credits-refilled-by-commits.md) and [the probes](bug-admission-model-fails-at-other-seeds.md) have changed since, and the workloads have not been run again.
 
-**Tests.** The workloads, in [the list of expected failures](../scripts/known-issues/expected-failures.txt). `TestFloodsGiveWayOnADiskThatStallsUnderLoad` shows a stalling disk in simulated time.
+**Tests.** None on real machines: [Performance](../docs/performance.md) has the commands of the workloads. `TestFloodsGiveWayOnADiskThatStallsUnderLoad` shows a stalling disk in simulated time.

@@ -16,3 +16,5 @@ These options were considered, and none was built:
 | A turn for each TLS server name, or for each address of the PROXY protocol | It works, but is a new feature that clients or proxies must use |
 
 Give tenants that are not trusted their own source address, or limit their connections at the proxy.
+
+**Expected to fail.** `TestHandshakeOutlastsAFloodFromItsAddress`.

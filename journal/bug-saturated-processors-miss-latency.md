@@ -14,4 +14,4 @@
 
 **Fix.** None beyond the attempts in those two entries. The workloads have not been run again since the release.
 
-**Tests.** The workloads, in [the list of expected failures](../scripts/known-issues/expected-failures.txt). The simulator has no processor time.
+**Tests.** None on real machines: [Performance](../docs/performance.md) has the commands of the workloads. The simulator has no processor time.

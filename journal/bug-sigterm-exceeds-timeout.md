@@ -8,6 +8,6 @@
 
 **Fix.** All steps share one deadline, 500 ms before the timeout.
 
-**Tests.** None in Go, where it would be a timed test of real processes. The original reproduction, with two stalled disks, now passes.
+**Tests.** `TestShutdownEndsWithinItsTimeoutIfEveryStepStalls`, on a simulated clock. The original reproduction, with two stalled disks, now passes.
 
 **Cost.** Requests in flight get 3.3 s if the handoff and the flush use all of their time, and up to 9 s otherwise.

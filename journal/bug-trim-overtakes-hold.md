@@ -17,3 +17,5 @@ The wait first started at format version 3, so one old node anywhere disabled it
 (`TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2`). It is still skipped if the receiving node or the group's leader runs an earlier release.
 
 **Tests.** `TestHoldStopsATrimThatStartedBeforeIt`, `TestProtectingSettingIsNotConfirmedWhileATrimCanCommit`, `TestHoldIsNotConfirmedWhileTheLeaderLacksIt`.
+
+**Expected to fail.** `TestHoldWaitsForALeaderOfAnEarlierRelease`.

@@ -17,4 +17,4 @@ A `Writer` whose keys repeat in flight at 10% [sends each append about 100 times
 
 **Fix.** None was tried, and no run was repeated.
 
-**Tests.** The first two rows are in [the list of expected failures](../scripts/known-issues/expected-failures.txt). The others have none.
+**Tests.** None. [Performance](../docs/performance.md) has the commands of the first two rows.

@@ -41,4 +41,35 @@ append failed 14 by `callback`.
 ## Weak spots
 
 - Without the witnesses, the seeds showed only a replica that never caught up, and no lost write. The loss needs the script.
-- No break was tried against `memory`.
+- `memory` has detected no break. Without the send window, a stalled follower held 151 MB unsynced, below its bound of 168 MB.
+  The 50 MiB bound of `TestFollowerThatNeverAdvancesCostsNoRateLatencyOrMemory` detects that.
+
+## Fixes whose tests had not been seen to fail
+
+A model that had not written these fixes reverted each one by a build overlay.
+
+| Reverted | Detected by |
+|---|---|
+| An old disk votes after `--accept-data-loss`; a recovery skips no IDs | `TestAcceptedDataLossStartsNewEpochsAndTenantIDs`, by the position and by the ID. The first also by three tests of `clearance` |
+| The suspension of tokens; its check of releases | `TestRecoverRevivesNoTokenWhoseRevocationItLoses`; `TestMetadataRecoveryRefusesAReleaseWithoutTokenSuspension` |
+| The repeated report of a recovery; the failure of an unfinished one | `TestRecoverRebuildsGroupsAfterTwoLostDisks`; `TestRecoverFailsUnlessItsReportIsComplete` |
+| The server's wait for that report | Nothing. Now `TestReportOfASlowRecoveryWaitsAlmostUntilTheCallersDeadline` |
+| The shutdown's shared deadline | It had no test. Now `TestShutdownEndsWithinItsTimeoutIfEveryStepStalls` |
+| The exit codes of an interrupted `tail` and of a shorter input | `TestTailOfNewRecordsReadsNoOldRecord`; `TestInputThatEndsAtARunBoundaryDiffersFromALongerImport` |
+| The exit code of a read that times out | It had no test. Now `TestReadThatTimesOutIsAPlainFailure` |
+| `f_frsize` | It had no test. Now `TestSpaceIsCountedInFragments` |
+| The shared scan for large logs | `TestLedGroupsShareOneScanOfTheLogsInEachSecond`. It does not cover the caller |
+| The metadata checksum's content and comparison | `TestStatusNamesNodesWithDifferentMetadataAtOneVersion` |
+| Its place in the status | Nothing. Now `TestGetStatusReportsDivergedMetadata` |
+| Tenant IDs from other nodes' logs, and from unapplied entries | `TestRecoveryKeepsTheIDOfATenantThatHasALog`, one case each |
+| Keys of earlier segments; a damaged segment that the survivor knows | `TestRecoveryImportsTheKeysOfATrimThatSpansSegments`, which depends on one seed; `TestRecoveryWaitsForADamagedSegmentOnlyIfTheSurvivorHasMissedIt` |
+
+Earlier survivors were tried again.
+
+| Break | Detected by |
+|---|---|
+| The pacer sets no earlier timer; a learned limit has no floor | Nothing. Now `TestJobDoesNotWaitForTheLaterTimerOfAnotherPriority`; `TestLearnedLimitThatTheWALUsesUpStopsNoWork` |
+| Its three other floors, and its window for reads | Existing tests of `pacer` |
+| `NeedsCatchUpForQuorum` is false | `TestFollowerCatchesUpAtOnceIfCommitsWaitForASlowDisk` |
+| `learnCommitFromCandidate` acts beside a leader | Nothing. Now `TestLearnerAppliesItsPromotionOnlyFromACandidateWithTheSameEntry` |
+| It acts on a voter | Nothing. By reasoning, a voter without a leader then only applies a committed entry earlier |

@@ -129,3 +129,19 @@ A model that had written none of these changes read them. The verdicts are model
 
 `TestImportsThatSaturateALinkCauseNoElection` passes at all of these seeds. `TestThousandLeaderChangesLeaveNoCreditAndFullCapacity` has the default compaction again.
 Its capacity after the changes is within 1.1% of that before at seeds 1 to 8, and with that compaction at seeds 1 to 4. Its window of 20 s stays: one step of the count exceeded the limit of 5% in a window of 3 s.
+
+Seeds 9 to 26, with `-short`, then failed one more precondition: at seed 13, no move of `TestMembershipChangesAndMovesSurviveKillsAndPartitions` ends.
+
+### Earlier changes
+
+| Changed | Verdict |
+|---|---|
+| The latency scripts' disk of 30 MB/s | Restored. Two of three cases [miss the target](bug-slow-device-misses-latency.md), and are expected to fail |
+| The key filter's budget of 1 byte | Restored, and passes |
+| The slowness test's stall in each second | Rightly changed. A leader that stalls for a quarter of the time misses its p99, so it should hand off |
+| The simulator's limit counts an unregistered disk (2011760), and a new replica that has not caught up (2302879) | Right: both schedules lose two disks of one group |
+| It excuses a doubted new replica (2013311) | It hides [an outage](bug-new-group-doubted-after-two-restores.md) only from the `recovery` check. `progress` still fails, and did |
+| Its operator emptied a refused directory (1025294) | The excuse is gone |
+| The recovery model's `expectsChain` | It excused discarded segments. That is gone too |
+| A wait in `TestReplacedConnectionStopsWaitingForProcessorTime`; the order of the growth test's seeds | As strict: each creates a precondition, and the assertions are the same |
+| The other changes from 4e860dd to 77f9a9b, outside `admission` | Added tests, a removed call that the replica now makes itself, and one skip under `-short` |

@@ -83,6 +83,13 @@ func TestUnknownOutcomeHasItsOwnExitCode(t *testing.T) {
 	runner.checkCommand("append payments --import-id i --timeout 1s", "a\n", exitOutcomeUnknown, "--import-id i")
 }
 
+func TestReadThatTimesOutIsAPlainFailure(t *testing.T) {
+	_, runner := startMockCluster(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
+		return fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the disk is stalled")
+	}})
+	runner.checkCommand("read payments --timeout 1s", "", exitFailure, "TIMEOUT")
+}
+
 func TestReadAndTailSelectOffsets(t *testing.T) {
 	_, runner := startMockCluster(t, mocknode.Options{HandleCluster: func(string, any) (any, error) {
 		return &fairlogv1.Empty{}, nil

@@ -182,6 +182,10 @@ func checkPromotionByCandidate(t *testing.T, candidateFloor Position) {
 	learner.isolated = true
 	cluster.tickReplica(1, HeartbeatTicks)
 	learner.isolated, cluster.members[1].isolated = false, true
+	preVote := Message{Type: raftpb.MsgPreVote, From: 2, To: 4, Term: leader.GetTerm() + 2, Commit: leader.GetLastIndex(), HintIndex: leader.GetTerm()}
+	if cluster.deliverMessage(&preVote); learner.replica.GetLeaderID() != 1 {
+		t.Fatalf("leader after a pre-vote = %d, expected 1", learner.replica.GetLeaderID())
+	}
 	learner.replica.ForgetLeader()
 	for _, message := range []Message{
 		{Commit: leader.GetLastIndex(), HintIndex: leader.GetTerm() + 1},

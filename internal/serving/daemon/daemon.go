@@ -254,16 +254,23 @@ func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
 	}
 }
 
-// shutDown gives half of the shutdown timeout to the leadership handoff, and the rest to the requests in flight.
-// All steps share one deadline, which leaves time for the process to exit.
 func (d *daemon) shutDown() error {
-	logger, stepTimeout := d.config.Logger, d.config.ShutdownTimeout/2
-	ctx, cancel := context.WithTimeout(context.Background(), d.config.ShutdownTimeout-min(stepTimeout/2, exitTime))
-	defer cancel()
-	logger.Info("node stopping: handing off leadership")
+	d.config.Logger.Info("node stopping: handing off leadership")
 	d.server.StartDraining()
 	handedOff := make(chan struct{})
 	d.loop.Post(func() { d.engine.Shutdown(func() { close(handedOff) }) })
+	return d.finishShutdown(handedOff, func(ctx context.Context) {
+		d.server.Shutdown(ctx)
+		d.transport.Close()
+	})
+}
+
+// finishShutdown gives half of the shutdown timeout to the leadership handoff, and the rest to stopServing.
+// All steps share one deadline, which leaves time for the process to exit.
+func (d *daemon) finishShutdown(handedOff <-chan struct{}, stopServing func(context.Context)) error {
+	logger, stepTimeout := d.config.Logger, d.config.ShutdownTimeout/2
+	ctx, cancel := context.WithTimeout(context.Background(), d.config.ShutdownTimeout-min(stepTimeout/2, exitTime))
+	defer cancel()
 	select {
 	case <-handedOff:
 		time.Sleep(min(redirectPeriod, stepTimeout/4))
@@ -273,8 +280,7 @@ func (d *daemon) shutDown() error {
 		return err
 	}
 	d.flushUsage(min(usageFlushTimeout, stepTimeout/4))
-	d.server.Shutdown(ctx)
-	d.transport.Close()
+	stopServing(ctx)
 	logger.Info("node stopped")
 	select {
 	case err := <-d.fatalErrors:

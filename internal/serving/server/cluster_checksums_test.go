@@ -31,3 +31,17 @@ func TestStatusNamesNodesWithDifferentMetadataAtOneVersion(t *testing.T) {
 		t.Fatalf("problems = %v, expected one that separates node 4 from nodes 1 and 2", actual)
 	}
 }
+
+func TestGetStatusReportsDivergedMetadata(t *testing.T) {
+	f := startFixture(t)
+	f.runOnLoop(func() {
+		cluster := f.leader.metadata.Snapshot().CloneVT()
+		f.nodes[2].metadata.Restore(cluster.CloneVT())
+		cluster.Tenants[0].Hold = true
+		f.follower.metadata.Restore(cluster)
+	})
+	problems := must(f.leader.cluster.GetStatus(f.admin, &fairlogv1.GetStatusRequest{})).Problems
+	if len(problems) != 1 || !strings.Contains(problems[0], "differs between the sets of nodes [[1 3] [2]]") {
+		t.Fatalf("problems = %q, expected one that separates node 2 from nodes 1 and 3", problems)
+	}
+}

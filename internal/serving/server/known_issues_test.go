@@ -1,8 +1,16 @@
 package server
 
 import (
+	"net"
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -17,4 +25,69 @@ func TestLeaderWithoutCurrentMetadataRefusesARevokedToken(t *testing.T) {
 		f.expectRefusal("Append", err, unauthenticated)
 	}
 	knownissue.ExpectFailure(t, "known-18-revoked-token-at-isolated-node", err == nil, "error of an append with the revoked token = %v, expected a refusal", err)
+}
+
+func TestHandshakeOutlastsAFloodFromItsAddress(t *testing.T) {
+	s := &Server{connections: &connectionTable{maxCount: 100}, gate: gate.New(gate.Options{CoreCount: 8}), stopped: t.Context()}
+	listener := s.newPacedListener(must(net.Listen("tcp", "127.0.0.1:0")))
+	defer func() { _ = listener.Close() }()
+	port := 0
+	enqueueSocket := func() {
+		socket, _ := net.Pipe()
+		listener.enqueueSocket(addressedSocket{socket, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}})
+		port++
+	}
+	enqueueSocket()
+	isStarted := false
+	for range 1000 { // The flood arrives twice as fast as handshakes start.
+		enqueueSocket()
+		enqueueSocket()
+		started := listener.dequeueConnection()
+		isStarted = isStarted || started.RemoteAddr().(*net.TCPAddr).Port == 0
+		_ = started.Close()
+	}
+	knownissue.ExpectFailure(t, "handshakes-behind-one-address", !isStarted, "the first socket is among 1,000 handshakes = %t, expected true", isStarted)
+}
+
+func TestInvalidAppendsOfATokenForAllTenantsAreCharged(t *testing.T) {
+	f := startFixture(t)
+	stream := must(f.leader.log.AppendStream(f.admin))
+	sendBatch(stream, newAppend("alpha", "key", "x"))
+	sumWork := func() time.Duration {
+		return f.leader.gate.GetAccount(0).GetTotalWork() + f.getLeaderAccount("alpha").GetTotalWork() + f.getLeaderAccount("beta").GetTotalWork()
+	}
+	initialWork := sumWork()
+	f.expectFailure("an invalid name", sendBatch(stream, newAppend("", "key", "x"))[0].Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_INVALID_ARGUMENT)
+	actual := sumWork() - initialWork
+	knownissue.ExpectFailure(t, "all-tenant-streams-not-paced", actual == 0, "charged work = %v, expected more than 0", actual)
+}
+
+// The size of the buffer depends on the kernel's settings.
+func TestReceiveBufferOfAConnectionFitsItsMemory(t *testing.T) {
+	f := startFixture(t)
+	bufferBytes := 0
+	for _, accepted := range f.leader.connections.listConnections() {
+		must(0, must(accepted.Conn.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
+			bufferBytes = max(bufferBytes, must(syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF)))
+		}))
+	}
+	if bufferBytes == 0 {
+		t.Fatal("the leader has no connection")
+	}
+	knownissue.AllowFailure(t, "socket-buffers-outside-memory-limit", bufferBytes > connectionBytes,
+		"receive buffer = %d bytes, expected at most %d", bufferBytes, connectionBytes)
+}
+
+func TestUnreadPageLeavesRoomForThatOfAnotherTenantAtTheSmallestLimit(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.Memory = memorylimit.NewPlan(256 << 20) })
+	f.leader.connections.defersEviction.Store(true)
+	const recordCount, recordBytes = 15, 1 << 20
+	stored := record.Append{RecordCount: recordCount, Key: []byte("key")}
+	stored.Body = record.EncodeBody(nil, slices.Repeat([][]byte{make([]byte, recordBytes)}, recordCount))
+	stored.BodyBytes = uint32(len(stored.Body))
+	f.runOnLoop(func() { f.cluster.logs[f.leader.metadata.GetTenantByName("alpha").Id] = []record.Append{stored} })
+	openTail(f.admin, f.leader.log, "alpha")
+	f.waitUntil("the page is reserved", func() bool { return f.leader.getUsed(gate.ResponseBytes) > 0 })
+	isReserved := f.getLeaderAccount("beta").GetHolder(gate.ResponseBytes).TryAcquire(recordCount * recordBytes)
+	knownissue.ExpectFailure(t, "socket-buffers-outside-memory-limit", !isReserved, "another tenant's page is reserved at once = %t, expected true", isReserved)
 }

@@ -62,6 +62,22 @@ func TestMemoryStaysWithinItsBudgetAsHistoryGrows(t *testing.T) {
 	}
 }
 
+func TestBudgetWithoutRoomForFiltersKeepsAnswers(t *testing.T) {
+	f := newFixture(t, Options{MemtableKeys: 64, MemoryBudgetBytes: 1})
+	for index := range 3 {
+		f.putKeys(1, index*5000, (index+1)*5000)
+		f.checkpointAndMerge()
+	}
+	for range 2 {
+		if f.manual.Advance(time.Minute); f.getFilterBytes() > 1 {
+			t.Fatalf("filter bytes = %d, expected at most 1", f.getFilterBytes())
+		}
+		f.checkKeys(1, 4900, 5100, true)
+		f.checkKeys(1, 15_000, 15_200, false)
+		f.crashAndReopen()
+	}
+}
+
 func TestShortMemoryGoesToTheLogThatIsLookedUp(t *testing.T) {
 	const keyCount = 150_000
 	f := newFixture(t, Options{MemtableKeys: 64, MemoryBudgetBytes: 250_000})

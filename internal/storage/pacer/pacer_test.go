@@ -291,3 +291,28 @@ func TestSmallReadsDoNotStarveCheckpoints(t *testing.T) {
 		t.Fatalf("checkpoints = %+v/s, expected at least the WAL's 10 MB", rates[Checkpoint])
 	}
 }
+
+func TestJobDoesNotWaitForTheLaterTimerOfAnotherPriority(t *testing.T) {
+	loop := eventloop.NewManual()
+	pacer := New(loop)
+	pacer.RecordFlush(Flush{DeviceTime: baseline, Baseline: baseline})
+	pacer.busyUntil = time.Hour
+	pacer.classes[Maintenance].nextStart, pacer.classes[Checkpoint].nextStart = time.Minute, time.Second
+	isStarted := false
+	pacer.Go(Maintenance, stepBytes, func() {}, func() {})
+	pacer.Go(Checkpoint, stepBytes, func() { isStarted = true }, func() {})
+	if loop.Advance(2 * time.Second); !isStarted {
+		t.Fatal("the checkpoint has not started after 2 s, expected a start after 1 s")
+	}
+}
+
+func TestLearnedLimitThatTheWALUsesUpStopsNoWork(t *testing.T) {
+	const writeRate = 80e6
+	for _, priority := range []Priority{Read, Maintenance} {
+		d := newModelDisk(2000e6, 100_000, writeRate)
+		d.pacer.bucket.bytes.rate = writeRate / 2
+		d.keepBusy(priority, GetSequentialCost(stepBytes))
+		rates, _ := d.measure()
+		checkRate(t, fmt.Sprintf("rate of priority %d", priority), rates[priority].Bytes, 10e6)
+	}
+}

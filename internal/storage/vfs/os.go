@@ -89,7 +89,12 @@ func (osFS) Lock(path string) (io.Closer, error) {
 func (osFS) GetSpace(path string) (freeBytes, totalBytes uint64, err error) {
 	var stat unix.Statfs_t
 	err = unix.Statfs(path, &stat)
-	return stat.Bavail * getFragmentBytes(&stat), stat.Blocks * getFragmentBytes(&stat), wrapPathError("statfs", path, err)
+	freeBytes, totalBytes = convertSpace(&stat)
+	return freeBytes, totalBytes, wrapPathError("statfs", path, err)
+}
+
+func convertSpace(stat *unix.Statfs_t) (freeBytes, totalBytes uint64) {
+	return stat.Bavail * getFragmentBytes(stat), stat.Blocks * getFragmentBytes(stat)
 }
 
 type osFile struct{ *os.File }

@@ -316,3 +316,23 @@ func TestKeyOfATrimmedAppendOutlivesWrongClocks(t *testing.T) {
 		s.submitTo(s.getTenantLeader(), trimmed).expectSuccess() // The idempotency check fails a second copy.
 	})
 }
+
+func TestClocksThatAreBehindTwiceAfterAnOutageReviveNoKey(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.useTenantWithRetention()
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.advance(time.Second)
+		s.idleTime += 7 * dayDuration
+		s.restartAllNodes()
+		s.setAllClocks(-2 * dayDuration)
+		s.skipWithWrongClocks(time.Hour)
+		old := s.newPayment()
+		s.store(old)
+		s.skipIdleTime(24 * time.Hour)
+		s.setAllClocks(-2 * dayDuration)
+		s.skipWithWrongClocks(2 * time.Hour)
+		s.expectSecondCopy("clocks-behind-twice-store-key-again", old)
+	})
+}

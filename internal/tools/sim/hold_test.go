@@ -8,8 +8,11 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func (s *script) updateTenantAt(m *machine, request *fairlogv1.UpdateTenantRequest) *answer {
@@ -65,5 +68,28 @@ func TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2(t *testing.T) {
 		cluster.FormatVersion = 2
 		s.c.process.metadata.Restore(cluster)
 		s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)}).expectReason(fairlogv1.Reason_TIMEOUT)
+	})
+}
+
+// The link replaces the method by one that the leader does not know, as an earlier release does not know COMMIT_METADATA.
+func TestHoldWaitsForALeaderOfAnEarlierRelease(t *testing.T) {
+	runScript(t, func(s *script) {
+		leader := s.withholdMetadataFromLeader()
+		link := s.getLink(s.c.id, leader.id)
+		dropsFrame := link.dropsFrame
+		link.dropsFrame = func(class transport.Class, frame []byte) bool {
+			envelope := &peerpb.Envelope{}
+			if frame[0] != raftFrameKind && envelope.UnmarshalVT(frame[1:]) == nil && envelope.Request.GetMethod() == peerpb.Request_COMMIT_METADATA {
+				envelope.Request.Method = 99
+				copy(frame[1:], codec.MustMarshal(envelope))
+			}
+			return dropsFrame(class, frame)
+		}
+		update := s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)})
+		update.expectReason(fairlogv1.Reason_REASON_UNSPECIFIED, fairlogv1.Reason_TIMEOUT)
+		trim := s.trimAt(leader, 3)
+		s.waitFor("the trim", func() bool { return trim.isDone })
+		knownissue.ExpectFailure(t, "trim-overtakes-hold", update.failure == nil && trim.failure == nil,
+			"failures of a hold and of a later trim = %v and %v, expected one", update.failure, trim.failure)
 	})
 }

@@ -24,10 +24,21 @@ func runLoadScriptAt(t *testing.T, diskBandwidth float64, body func(s *script)) 
 	runScriptWith(t, sizes, body)
 }
 
+// runLatencyScript also uses a disk of 30 MB/s, on which the latency target can be missed.
+func runLatencyScript(t *testing.T, body func(s *script)) {
+	t.Run("100 MBps", func(t *testing.T) { runLoadScript(t, body) })
+	t.Run("30 MBps", func(t *testing.T) {
+		runLoadScriptAt(t, 30e6, func(s *script) {
+			s.latencyBugSlug = "slow-device-misses-latency"
+			body(s)
+		})
+	})
+}
+
 func TestPaymentsStayFastBesideASlowReplicaAFloodAndImports(t *testing.T) {
 	for _, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
-			runLoadScript(t, func(s *script) {
+			runLatencyScript(t, func(s *script) {
 				imports, flood := s.startImports(8), s.startWriters(100, 1, 32000)
 				payments := s.startPayments(paymentInterval)
 				s.advance(500 * time.Millisecond)
@@ -102,7 +113,7 @@ func TestFollowerThatNeverAdvancesCostsNoRateLatencyOrMemory(t *testing.T) {
 }
 
 func TestNodeThatReturnsAfterMinutesCatchesUpBeforeItLeads(t *testing.T) {
-	runLoadScript(t, func(s *script) {
+	runLatencyScript(t, func(s *script) {
 		payments := s.startPayments(2 * paymentInterval)
 		s.c.stopNode(false)
 		s.advance(2 * time.Minute)

@@ -10,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // runWithRolledBackSource stores a key whose record is trimmed, and calls startCopy. After the copy has fetched its
@@ -68,32 +69,54 @@ func TestSnapshotCopiesNoKeysFromARolledBackSource(t *testing.T) {
 	})
 }
 
-// runWithCopyOfTwoTimes copies the WAL of the running node c after it has installed a snapshot with the effect of
+// restoreCopyOfTwoTimes copies the WAL of the running node c after it has installed a snapshot with the effect of
 // changeState, and its other files before.
+func (s *script) restoreCopyOfTwoTimes(changeState func(s *script)) {
+	s.c.setIsolated(true)
+	changeState(s)
+	s.advance(3 * time.Second)
+	for _, m := range []*machine{s.a, s.b} {
+		m.process.crash(false) // Its next boot has no entry from before its checkpoint.
+		s.waitFor("the restart", m.isReadyInAllGroups)
+	}
+	b := s.c.takeBackup()
+	s.c.setIsolated(false)
+	s.waitFor("the snapshot", func() bool { return s.counts["log: copied a snapshot"] > 0 && s.c.isReadyInAllGroups() })
+	s.advance(20 * time.Millisecond)
+	later := s.c.takeBackup().memory
+	for _, path := range later.ListFiles(dataDirectory) {
+		if strings.HasPrefix(path, walDirectory) {
+			content, err := vfs.ReadFile(later, path)
+			mustSucceed(errors.Join(err, vfs.WriteFileAtomically(b.memory, path, content)))
+		}
+	}
+	s.c.rollBackDisk(b, true)
+	s.c.isDamaged = true
+	s.c.restartNode()
+}
+
 func runWithCopyOfTwoTimes(t *testing.T, changeState func(s *script)) {
 	runScript(t, func(s *script) {
-		s.c.setIsolated(true)
-		changeState(s)
-		s.advance(3 * time.Second)
-		for _, m := range []*machine{s.a, s.b} {
-			m.process.crash(false) // Its next boot has no entry from before its checkpoint.
-			s.waitFor("the restart", m.isReadyInAllGroups)
-		}
-		b := s.c.takeBackup()
-		s.c.setIsolated(false)
-		s.waitFor("the snapshot", func() bool { return s.counts["log: copied a snapshot"] > 0 && s.c.isReadyInAllGroups() })
-		s.advance(20 * time.Millisecond)
-		later := s.c.takeBackup().memory
-		for _, path := range later.ListFiles(dataDirectory) {
-			if strings.HasPrefix(path, walDirectory) {
-				content, err := vfs.ReadFile(later, path)
-				mustSucceed(errors.Join(err, vfs.WriteFileAtomically(b.memory, path, content)))
-			}
-		}
-		s.c.rollBackDisk(b, true)
-		s.c.isDamaged = true
-		s.c.restartNode()
+		s.restoreCopyOfTwoTimes(changeState)
 		s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
+	})
+}
+
+func TestCopyOfFormatVersion2WithASnapshotButWithoutItsRecordsIsQuarantined(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.restoreCopyOfTwoTimes(func(s *script) {
+			s.appendRecords(5)
+			copied := s.c.process
+			s.repeat(time.Millisecond, func() {
+				if cluster := copied.metadata.Snapshot(); !copied.isDead && cluster.FormatVersion > 2 {
+					cluster.FormatVersion = 2
+					copied.metadata.Restore(cluster)
+				}
+			})
+		})
+		s.advance(3 * time.Second)
+		knownissue.ExpectFailure(t, "file-copy-replays-snapshot-without-data", s.counts["quarantine"] == 0,
+			"quarantine count = %d, expected 1", s.counts["quarantine"])
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 var (
@@ -45,6 +46,8 @@ type script struct {
 	t       *testing.T
 	tenant  *tenant
 	a, b, c *machine
+	// latencyBugSlug, if set, makes a miss of expectLatency an expected failure.
+	latencyBugSlug string
 }
 
 func makeScriptSettings() settings {
@@ -274,6 +277,9 @@ func (s *script) expectLatency(payments *load, duration time.Duration) {
 		latencies := slices.Sorted(slices.Values(payments.latencies))
 		s.assertTrue(len(latencies)*100 >= payments.sentCount*97, "%d of %d payments were answered within their second", len(latencies), payments.sentCount)
 		worstP99 = max(worstP99, latencies[len(latencies)*99/100])
+		if s.latencyBugSlug != "" {
+			knownissue.AllowFailure(s.t, s.latencyBugSlug, worstP99 >= maxP99, "p99 = %v, expected less than %v", worstP99, maxP99)
+		}
 		s.assertTrue(worstP99 < maxP99, "p99 = %v, expected less than %v", worstP99, maxP99)
 	}
 	s.t.Logf("worst p99 of a second = %v", worstP99)
