@@ -14,7 +14,7 @@ The key's retry, with its original `first_sent_time`, was stored a second time.
 **Cost.** In a group that was created with clocks over 10 minutes ahead, a log's first keys expire only under a leader whose node has run for 24 hours.
 
 **Still open.** The elapsed clock omits outages. If they add up to more than the second fault, and that fault covers a log's first expiry, the date is too early
-until 10 minutes after the clocks are corrected. Waiting 24 hours for every first date would keep all keys of a node that restarts daily.
+until 10 minutes after the clocks are corrected. Likewise, clocks that are behind from the end of an outage on look like a shorter outage. Waiting 24 hours for every first date would keep all keys of a node that restarts daily.
 
 **Test.** `TestClocksThatAreBehindTwiceReviveNoKey`. Both cases failed without the fix.
 

@@ -16,6 +16,15 @@ key in the second. So a rule either stores that retry, or refuses every new key 
 years. `TestKeyExpiryIsRightAfterClocksWereWrongForAKeysWholeLife` requires the first. Refusing only a `first_sent_time` that is far from
 the cluster's time was considered: it leaves the same ambiguity within an hour of that time, and refuses old retries for years.
 
-**Test.** `TestClocksThatAreBehindAfterAnOutageReviveNoKey`.
+**Found again** by a model that tested real processes: clocks that fell behind while keys from before the outage expired stored a key twice after 105 minutes.
+The ages of those keys omit the outage, so the wrong clocks dated them after their commit times, which sufficed. Later dates only had to agree with that one.
+A date must now precede neither the commit times nor the earlier date. That alone left the keys of the fault's start, because the correction of future commit times
+also trusted any time after the elapsed clock, and gave right records the wrong time after 10 minutes. It now needs the same agreement, or 24 hours.
+So in a group that has had an outage, future commit times last 24 hours too.
+
+After an outage, clocks that are behind both when a key is written and when it expires [remain open](bug-clocks-behind-twice-store-key-again.md). With `max_key_age` of 1 h, that takes 2 hours.
+
+**Tests.** `TestClocksThatAreBehindAfterAnOutageReviveNoKey`, `TestClocksThatAreBehindAfterAnOutageRedateNoRecord`, and
+`TestClocksThatAreBehindWhileKeysFromBeforeAnOutageExpireReviveNoKey`, which fails without either change.
 
 **Expected to fail.** `TestClocksThatAreBehindForDaysReviveNoKey`.

@@ -60,14 +60,14 @@ func (t *tenant) measureHorizonExcess(log *groupstate.Log) time.Duration {
 
 func (t *tenant) proposeKeyHorizon(horizon int64) {
 	log, date := t.getApplied(), t.estimateDate(horizon)
-	// The commit times can be from clocks that were behind too, so their agreement with date proves nothing.
-	backwardStep := max(time.Duration(log.Timeline.Cuts.FindDate(horizon)-date), t.term.measureTimeLag())
+	// The commit times and the earlier date can each be from clocks that were behind, so date must precede neither.
+	// The elapsed clock replaces an earlier date that does not exist.
+	earlierStep := t.term.measureTimeLag()
 	if log.KeyHorizon != 0 {
-		backwardStep = t.measureHorizonExcess(log)
+		earlierStep = t.measureHorizonExcess(log)
 	}
-	// With too early a date, a forgotten key could be stored again. The elapsed clock omits every outage, so
-	// clocks that are behind can still be ahead of it.
-	if !t.term.isTimeReliable(backwardStep, t.term.measureTimeLag().Abs()) {
+	backwardStep := max(time.Duration(log.Timeline.Cuts.FindDate(horizon)-date), earlierStep)
+	if !t.term.isTimeReliable(backwardStep) { // With too early a date, a forgotten key could be stored again.
 		return
 	}
 	t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {

@@ -15,7 +15,7 @@ const (
 	slewDivisor = 64
 	// maxSlewedTime is the lead that slower commit times correct, within about an hour. A larger one is cut out.
 	maxSlewedTime = time.Minute
-	// rewindSettleTime replaces clock.SettleTime for a time that lies before all that a group has recorded.
+	// rewindSettleTime replaces clock.SettleTime for a time that lies before a recorded date, and differs from the elapsed clock.
 	rewindSettleTime = 24 * time.Hour
 )
 
@@ -57,11 +57,11 @@ func (term *Term) measureTimeLag() time.Duration {
 	return time.Duration(term.getElapsed() - term.set.clock.GetTrustedTime())
 }
 
-// isTimeReliable reports whether the cluster's time may replace a date that is backwardStep ahead of it, although it
-// contradicts the elapsed clock by discrepancy.
-func (term *Term) isTimeReliable(backwardStep, discrepancy time.Duration) bool {
+// isTimeReliable reports whether the cluster's time may replace a date that is backwardStep ahead of it. The elapsed
+// clock omits every outage, so clocks that are behind can still be ahead of it, and only its agreement is evidence.
+func (term *Term) isTimeReliable(backwardStep time.Duration) bool {
 	settleTime := clock.SettleTime
-	if min(backwardStep, discrepancy) > clock.SettleTime {
+	if min(backwardStep, term.measureTimeLag().Abs()) > clock.SettleTime {
 		settleTime = rewindSettleTime
 	}
 	return term.set.clock.GetConfirmedDuration() >= settleTime
@@ -123,7 +123,7 @@ func (t *tenant) cutFutureTimes(log *groupstate.Log) {
 	}
 	startTime := log.Timeline.Cuts.FindCommitTime(t.set.clock.GetTrustedTime())
 	excess := time.Duration(t.clock.continueTo(t.term.getElapsed()) - startTime)
-	if excess <= maxSlewedTime || !t.term.isTimeReliable(excess, t.term.measureTimeLag()) {
+	if excess <= maxSlewedTime || !t.term.isTimeReliable(excess) {
 		return
 	}
 	endTime := t.assignCommitTime()

@@ -270,6 +270,66 @@ func TestClocksThatAreBehindTwiceReviveNoKey(t *testing.T) {
 	}
 }
 
+// The ages of the keys from before the outage omit it, so the wrong clocks give those keys a date after their commit times.
+func TestClocksThatAreBehindWhileKeysFromBeforeAnOutageExpireReviveNoKey(t *testing.T) {
+	const step = 15 * time.Minute
+	for _, earlierStepCount := range []int{3, 10} { // With 10, the first keys expire before the outage.
+		t.Run(fmt.Sprint("earlierStepCount=", earlierStepCount), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{MaxKeyAge: durationpb.New(time.Hour)})
+				runSteps := func(count int) {
+					for range count {
+						s.appendRecords(1)
+						s.skipWithWrongClocks(step)
+					}
+				}
+				runSteps(earlierStepCount)
+				s.stopAllNodesFor(3 * time.Hour)
+				payments := []*write{s.newPayment()}
+				s.store(payments[0])
+				runSteps(3)
+				s.setAllClocks(-2 * time.Hour)
+				for range 16 {
+					last := s.newPayment()
+					s.store(last)
+					payments = append(payments, last)
+					s.skipWithWrongClocks(step)
+					for _, retried := range payments { // The idempotency check fails a second copy.
+						s.submitTo(s.waitForLeader(), retried).expectReason(fairlogv1.Reason_REASON_UNSPECIFIED, fairlogv1.Reason_KEY_EXPIRED)
+					}
+				}
+				s.skipIdleTime(step)
+				s.submitTo(s.getTenantLeader(), s.newPayment()).expectSuccess()
+				s.submitTo(s.getTenantLeader(), payments[0]).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+			})
+		})
+	}
+}
+
+func TestClocksThatAreBehindAfterAnOutageRedateNoRecord(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.stopAllNodesFor(3 * time.Hour)
+		s.appendRecords(1)
+		s.skipIdleTime(time.Hour)
+		s.setAllClocks(-2 * time.Hour)
+		s.skipWithWrongClocks(20 * time.Minute)
+		result := s.readLog(nodeapi.ReadRequest{Offset: s.tenant.endOffset - 1})
+		commitTime := result.Appends[0].CommitTime
+		actual := time.Duration(result.TimeCuts.FindDate(commitTime) - commitTime)
+		s.assertTrue(actual == 0, "correction of the date = %v, expected none", actual)
+	})
+}
+
+// stopAllNodesFor causes an outage, which the elapsed clock does not count.
+func (s *script) stopAllNodesFor(duration time.Duration) {
+	for _, m := range s.machines {
+		m.stopNode(false)
+	}
+	s.advance(time.Second) // A frame must not outlast the outage.
+	s.idleTime += duration
+	s.restartAllNodes()
+}
+
 // readLog returns the answer of the tenant's leader to request.
 func (s *script) readLog(request nodeapi.ReadRequest) (result nodeapi.ReadResult) {
 	isAnswered := false
@@ -320,12 +380,7 @@ func TestKeyOfATrimmedAppendOutlivesWrongClocks(t *testing.T) {
 func TestClocksThatAreBehindTwiceAfterAnOutageReviveNoKey(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.useTenantWithRetention()
-		for _, m := range s.machines {
-			m.stopNode(false)
-		}
-		s.advance(time.Second)
-		s.idleTime += 7 * dayDuration
-		s.restartAllNodes()
+		s.stopAllNodesFor(7 * dayDuration)
 		s.setAllClocks(-2 * dayDuration)
 		s.skipWithWrongClocks(time.Hour)
 		old := s.newPayment()
