@@ -338,3 +338,16 @@ func TestRestoreUnderAnotherKeySuspendsNoToken(t *testing.T) {
 	target.checkCommand("restore --archive-url "+address, "", 0, "")
 	target.checkStdout("read payments --token "+token.Token, "first\n")
 }
+
+func TestTenantThatIsRestoredUnderANewIDRefusesTheEpochOfADeletedNamesake(t *testing.T) {
+	_, otherAddress := startSourceWithOneRecord(t)
+	source, address := startSourceWithOneRecord(t)
+	source.checkCommand("append payments", "second\n", 0, "")
+	source.waitForUploads()
+	target := startRestoreTarget(t)
+	target.checkCommand("restore --archive-url "+otherAddress, "", 0, "") // Only the first archive's tenants keep their IDs.
+	target.checkCommand("tenant delete payments --yes", "", 0, "")
+	target.checkCommand("restore --archive-url "+address, "", 0, "")
+	target.checkCommand("read payments --offset 1 --log-epoch 1", "", exitFailure, "POSITION_DISCARDED")
+	target.checkStdout("read payments", "first\nsecond\n")
+}

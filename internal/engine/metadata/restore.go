@@ -100,6 +100,8 @@ func (s *State) startRestore(request *metadatapb.StartRestore, idSkip uint64) *f
 	}
 	if s.canKeepID(origin) {
 		restored.Id = origin.TenantId
+	} else { // No archived position is valid, so a deleted namesake's epochs can be refused.
+		restored.FirstEpochAlias = max(restored.FirstEpochAlias, created.FirstEpochAlias)
 	}
 	s.replaceTenant(created, restored)
 	return nil
