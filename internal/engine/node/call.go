@@ -10,6 +10,9 @@ import (
 
 func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {
 	n := h.Node
+	if isLeaderCopy(request) {
+		respond = n.limitWaitAtFormerLeader(request.GroupId, respond)
+	}
 	switch request.Method {
 	case peerpb.Request_PING:
 		respond(nil, nil)
