@@ -61,6 +61,7 @@ func TestFailedCallsOnAnUnreadSocketStayReserved(t *testing.T) {
 	must(c.ReadFrame())
 	must(c.ReadFrame())
 	must(0, c.WriteSettings())
+	must(local.Read(make([]byte, 1))) // The write of the acknowledgment has begun, so it has no call's trailers.
 	const callCount, sentBytes = 3, 1 << 20
 	for range callCount {
 		c.sendData(c.sendHeaders(fairlogv1.LogService_Append_FullMethodName), sentBytes)
