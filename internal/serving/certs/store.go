@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,8 +40,9 @@ func Open(directory string) (*Store, error) {
 	return store, nil
 }
 
-// Reload reads the directory again. After an error, the previous content stays in use.
-func (s *Store) Reload() (changed bool, err error) {
+// Reload reads the directory again. The new certificate must cover each of addresses that the previous one covers.
+// After an error, the previous content stays in use.
+func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("load TLS directory %q: %w", s.directory, err)
@@ -78,6 +80,12 @@ func (s *Store) Reload() (changed bool, err error) {
 		}
 		loaded.expireTime = findExpireTime(paths)
 	}
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address) // An invalid address has the empty host, which no certificate covers.
+		if err := chain[0].VerifyHostname(host); err != nil && s.current.Load().certificate.Leaf.VerifyHostname(host) == nil {
+			return false, fmt.Errorf("%s no longer covers the node's address %s: %w", CertificateFileName, address, err)
+		}
+	}
 	s.current.Store(loaded)
 	return true, nil
 }
@@ -96,8 +104,8 @@ func findExpireTime(paths [][]*x509.Certificate) (expireTime time.Time) {
 // GetExpireTime returns the time at which the node's certificate, or its authority, expires.
 func (s *Store) GetExpireTime() time.Time { return s.current.Load().expireTime }
 
-// WatchDirectory reloads the directory every few seconds until ctx ends.
-func (s *Store) WatchDirectory(ctx context.Context, logger *slog.Logger) {
+// WatchDirectory reloads the directory every few seconds until ctx ends. listAddresses returns the node's addresses.
+func (s *Store) WatchDirectory(ctx context.Context, logger *slog.Logger, listAddresses func() []string) {
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	for loggedError := ""; ; {
@@ -106,7 +114,7 @@ func (s *Store) WatchDirectory(ctx context.Context, logger *slog.Logger) {
 			return
 		case <-ticker.C:
 		}
-		changed, err := s.Reload()
+		changed, err := s.Reload(listAddresses()...)
 		if err != nil && err.Error() != loggedError {
 			loggedError = err.Error()
 			logger.Error("TLS reload failed; the previous certificates stay in use", "error", err)

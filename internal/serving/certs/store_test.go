@@ -93,3 +93,17 @@ func TestReloadAppliesValidFilesAndKeepsThemAfterAnError(t *testing.T) {
 		t.Errorf("serial number = %s, error = %v, expected another than %s", renewed, err, original)
 	}
 }
+
+func TestReloadKeepsACertificateWhoseRenewalLacksAnAddressInUse(t *testing.T) {
+	directory := t.TempDir()
+	store := createStore(t, directory, "")
+	if err := Create(Options{Directory: directory, CADirectory: t.TempDir(), Hosts: []string{"other.example.com"}}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := store.Reload("localhost:7400"); err == nil || !strings.Contains(err.Error(), "localhost:7400") {
+		t.Errorf("Reload = %v, expected an error that names the address", err)
+	}
+	if changed, err := store.Reload("other.example.com:7400", "uncovered.example.com:7401", ""); !changed || err != nil {
+		t.Errorf("Reload after a change of addresses = %v, %v, expected a change", changed, err)
+	}
+}

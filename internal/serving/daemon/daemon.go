@@ -95,11 +95,16 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		if d.certificates, err = certs.Open(d.config.TLSDirectory); err != nil {
 			return err
 		}
-		go d.certificates.WatchDirectory(background, d.config.Logger)
 	}
 	startTime := time.Now()
 	if err := d.openStore(); err != nil {
 		return err
+	}
+	if d.certificates != nil {
+		go d.certificates.WatchDirectory(background, d.config.Logger, func() []string {
+			own := d.metadata.GetNode(d.config.NodeID)
+			return []string{own.GetPeerAddress(), own.GetGrpcAddress(), own.GetHttpAddress()}
+		})
 	}
 	if err := d.openUsageHistory(); err != nil {
 		return err
