@@ -6,6 +6,7 @@ run:
     - browser
     - prometheus
     - s3
+    - scale
 
 linters:
   default: standard
