@@ -94,7 +94,7 @@ func TestReadAndTailSelectOffsets(t *testing.T) {
 	_, runner := startMockCluster(t, mocknode.Options{HandleCluster: func(string, any) (any, error) {
 		return &fairlogv1.Empty{}, nil
 	}})
-	for _, input := range []string{"a\nb", "c\nd", "e"} {
+	for _, input := range []string{"a\nb\n", "c\nd\n", "e"} { // A last line without a newline can become an append of its own.
 		runner.checkCommand("append payments", input, 0, "appended")
 	}
 	runner.checkStdout("read payments --offset 1 --limit 2", "b\nc\n")

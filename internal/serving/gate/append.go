@@ -17,7 +17,7 @@ const (
 	// overShareTime is how long a tenant counts as over its share after a result that says so.
 	overShareTime   = time.Second
 	maxKeyCheckWait = time.Second
-	// maxThrottleTime is the longest time for which a refusal is repeated without asking the engine.
+	// maxThrottleTime is the default of Gate.MaxThrottleTime.
 	maxThrottleTime = 250 * time.Millisecond
 
 	// The windows of a backlogged tenant keep what it is served in targetQueueTime queued in the node, and
@@ -159,7 +159,7 @@ func (r *Append) Finish(failure *fairlogv1.Failure, now time.Duration) {
 // startThrottle does not extend a running throttle, so the engine sees the tenant again after each hint.
 func (r *Append) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
 	if !r.account.throttle.Load().isActive(now, r.metadataVersion) {
-		r.account.throttle.Store(&throttle{now + min(failure.RetryAfter.AsDuration(), maxThrottleTime), r.metadataVersion, failure})
+		r.account.throttle.Store(&throttle{now + min(failure.RetryAfter.AsDuration(), r.account.gate.MaxThrottleTime), r.metadataVersion, failure})
 	}
 }
 

@@ -49,6 +49,9 @@ type Options struct {
 
 // Gate has the pools and the accounts of one node.
 type Gate struct {
+	// MaxThrottleTime is the longest time for which a refusal is repeated without asking the engine. It is fixed at the first append.
+	MaxThrottleTime time.Duration
+
 	options       Options
 	pools         [resourceCount]pool
 	inbox         inbox
@@ -88,7 +91,7 @@ type Account struct {
 
 // New returns a Gate whose pools are empty.
 func New(options Options) *Gate {
-	g := &Gate{options: options, accounts: map[uint64]*Account{}, pruneCount: minPrunedCount}
+	g := &Gate{MaxThrottleTime: maxThrottleTime, options: options, accounts: map[uint64]*Account{}, pruneCount: minPrunedCount}
 	g.createPools()
 	g.inbox.initialize(options.Loop, options.Engine)
 	g.shared, g.anonymous, g.handshakes = g.newAccount(0), g.newAccount(math.MaxUint64), g.newAccount(math.MaxUint64)

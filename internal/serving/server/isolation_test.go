@@ -95,6 +95,7 @@ func TestMessageWithoutAReservationIsReadInPieces(t *testing.T) {
 
 func TestThrottledTenantIsRefusedOffTheLoopButFindsItsStoredKeys(t *testing.T) {
 	f := startFixture(t)
+	f.runOnLoop(func() { f.leader.gate.MaxThrottleTime = time.Hour }) // The test can take longer than the default.
 	stream := must(f.leader.log.AppendStream(f.admin))
 	sendBatch(stream, newAppend("alpha", "stored", "x"))
 	f.setIntercept(func(_ uint32, request *nodeapi.Append) bool {
