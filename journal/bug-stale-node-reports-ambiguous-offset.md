@@ -9,3 +9,5 @@
 **Fix.** It updates the metadata before it refuses. **Test.** `TestStaleNodeReportsADeletionInsteadOfAnAmbiguousOffset`.
 
 **Cost.** Without a metadata quorum, that refusal is `UNAVAILABLE`.
+
+**What went wrong first.** A model that tested this fix got a final `TENANT_NOT_FOUND` for a trim whose name had a successor: that path skipped `convertLocalFailure`. `TestAmbiguousTrimAtAStaleNodeCanBeRepeatedInTheSuccessor`.

@@ -18,3 +18,14 @@ func TestStaleNodeReportsADeletionInsteadOfAnAmbiguousOffset(t *testing.T) {
 	must(f.leader.cluster.DeleteTenant(f.admin, deletion))
 	f.expectRefusal("read after the deletion", getError(f.follower.log.Read(f.admin, request)), fairlogv1.Reason_TENANT_NOT_FOUND)
 }
+
+func TestAmbiguousTrimAtAStaleNodeCanBeRepeatedInTheSuccessor(t *testing.T) {
+	f := startFixture(t)
+	f.runOnLoop(func() { f.cluster.deletedEndOffset = 5 })
+	for range 2 {
+		f.runOnLoop(func() { f.follower.mock.applyCommands() })
+		must(f.leader.cluster.DeleteTenant(f.admin, &fairlogv1.DeleteTenantRequest{Name: "alpha"}))
+		f.createTenant(f.leader, "alpha")
+	}
+	f.expectRefusal("trim", getError(f.follower.log.Trim(f.admin, &fairlogv1.TrimRequest{Tenant: "alpha", Offset: 3})), fairlogv1.Reason_UNAVAILABLE)
+}

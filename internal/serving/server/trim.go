@@ -21,7 +21,7 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 		return s.runTrim(ctx, request)
 	}
 	if failure = s.checkBareOffset(ctx, tenant.Id, request.LogEpoch, request.Offset); failure != nil {
-		return nil, failure
+		return nil, s.convertLocalFailure(ctx, request.Tenant, failure)
 	}
 	// A hold must apply to every trim that starts after it, at any node.
 	if failure = s.syncMetadata(ctx); failure == nil {
