@@ -10,3 +10,5 @@
 A resumed pipe without a final newline also said that its last line "was not appended", although an earlier run could have stored it. The message now speaks of this run.
 
 **Cost.** An import ends one round trip later.
+
+**What went wrong first.** The check was an append that cannot be stored. A model that tested this fix saw every import count as a refusal, and wait for `limit_rate`. It is now a lookup of the last key. `TestCompleteImportSendsNoAppendThatIsRefused`.

@@ -161,3 +161,14 @@ func TestCompleteImportSucceedsWithoutItsMarker(t *testing.T) {
 	requireImportError(t, node, "a\nb\n", nil)
 	checkRecords(t, node, "a", "b")
 }
+
+func TestCompleteImportSendsNoAppendThatIsRefused(t *testing.T) {
+	node := mocknode.Start(t, mocknode.Options{HandleAppend: func(request *fairlogv1.AppendRequest, store storeFunc) *fairlogv1.AppendResult {
+		result := store()
+		if result.Failure != nil {
+			t.Errorf("append %s = %v, expected no refusal", request.IdempotencyKey, result.Failure)
+		}
+		return result
+	}})
+	requireImportError(t, node, "a\nb\n", nil)
+}

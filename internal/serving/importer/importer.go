@@ -147,10 +147,7 @@ func (m *Importer) ImportLines(ctx context.Context, input io.Reader) error {
 // finishImport follows the last append. It fails only if a recovery has discarded records of the import. Every record
 // is acknowledged, so any other error would make the caller repeat a complete import.
 func (m *Importer) finishImport(ctx context.Context) error {
-	if m.GetProgress().GetRecordCount() == 0 {
-		return nil
-	}
-	if _, err := m.probeKey(ctx, m.formatMarkerKey(), [][]byte{nil}); isPositionDiscarded(err) {
+	if err := m.checkLastKey(ctx); isPositionDiscarded(err) {
 		return err
 	}
 	_ = m.renewMarker(ctx) // hasRetainedKey covers a missing renewal.
