@@ -13,3 +13,6 @@ Found by a model that tested the clients.
 **Tests.** `TestUploadSucceedsAtARoundTripAboveHalfOfSilenceTimeout`, `TestAppendsSucceedAtARoundTripAboveOneSecond`.
 
 **Cost.** A client still abandons one attempt at each distant node.
+
+**What went wrong next.** A model that tested this fix found that a client which only tails kept an estimate of 3 s for good, and then took 8 to 16 s to leave a silent leader. A node with a raised timeout is now probed while it is in use. `TestRoundTripOfANodeThatKeepsDeliveringIsMeasuredAgain`.
+At 1.2 s, a client's first bulk append takes about 15 s, so the test allows a minute where the expected failure had 10 s. Without the fix it fails after that minute too.

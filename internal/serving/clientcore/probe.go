@@ -82,7 +82,8 @@ func (c *Client) recordUnreadResponses() {
 // probeIfSilent probes a node that has recently delivered nothing, and likewise one of its connections.
 // The caller has been expecting a response on that lane for half of SilenceTimeout.
 func (c *Client) probeIfSilent(node *node, lane lane) {
-	if c.now-node.getActivityTime() >= c.config.SilenceTimeout/2 {
+	// A long round trip is measured again, because a stream that keeps delivering ends no call that would lower it.
+	if c.now-node.getActivityTime() >= c.config.SilenceTimeout/2 || c.getSilenceTimeout(node) > c.config.SilenceTimeout {
 		c.probeNode(node)
 	}
 	if state := &node.lanes[lane]; c.now-state.getResponseTime() >= c.config.SilenceTimeout && !state.isProbing {
