@@ -11,3 +11,5 @@
 **Test.** `TestWatchesOfOtherNodesLeaveHalfOfTheCalls`.
 
 **Cost.** A position that polls sees a record up to 250 ms later.
+
+**What went wrong first.** A refused watch was repeated every 100 ms, which took 142% of a core at the leader instead of 31%, as a model that tested this fix found. The position now polls for 2 s first. `TestRefusedWatchIsNotRepeatedAtEachPoll`.

@@ -12,4 +12,6 @@
 
 **Test.** `TestTailThatCatchesUpLeavesItsTenantsBurstFree`.
 
-**Cost.** Up to 20 ms more between the pages of a tenant that is at its processor limit. A tenant's own concurrent tails and unary reads can still use up its processor time.
+**Cost.** A tenant that is at its processor limit waits once more for the cost of each page. A tenant's own concurrent tails and unary reads can still use up its processor time.
+
+**What went wrong first.** The position waited for all of the tenant's debt. A model that tested this fix saw a tail deliver 34% to 71% of what one `Writer` stored. It now waits only for the cost of its own page. `TestRefillTimeOmitsTheDebtOfOtherCalls`.

@@ -82,9 +82,11 @@ func (a *Account) GetTotalWork() time.Duration { return time.Duration(a.meter.to
 // GetDelay returns the time until the tenant has no debt. It implements nodeapi.Payer.
 func (a *Account) GetDelay() time.Duration { return max(a.meter.getDelay(), 0) }
 
-// GetRefillTime returns the time until the work that is charged now leaves most of the tenant's burst free.
-func (a *Account) GetRefillTime() time.Duration {
-	return max(a.meter.getDelay()+workBurstTime-maxStartedWorkDelay, 0)
+// GetRefillTime returns the time in which the tenant pays for work that it has just been charged, or less if most
+// of its burst is free sooner. It does not wait for the debt of other calls.
+func (a *Account) GetRefillTime(work time.Duration) time.Duration {
+	paymentTime := work * (fairpool.FreeDivisor + 1) / time.Duration(a.gate.options.CoreCount)
+	return min(paymentTime, max(a.meter.getDelay()+workBurstTime-maxStartedWorkDelay, 0))
 }
 
 // AwaitWork waits until the tenant has no debt and then charges work, unless canceled is closed first.

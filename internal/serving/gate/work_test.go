@@ -56,3 +56,15 @@ func TestPausedInboxQueueWaitsInTurnWithTheTenantsCalls(t *testing.T) {
 		t.Error("the queue waits for firstDecoder, expected firstWaiter")
 	}
 }
+
+func TestRefillTimeOmitsTheDebtOfOtherCalls(t *testing.T) {
+	g, _, _ := newTestGate() // A tenant gets one of its four cores.
+	account := g.GetAccount(1)
+	if actual := account.GetRefillTime(time.Second); actual != 0 {
+		t.Errorf("refill time without debt = %v, expected 0", actual)
+	}
+	account.ChargeWork(time.Hour)
+	if actual := account.GetRefillTime(time.Second); actual != time.Second {
+		t.Errorf("refill time = %v, expected 1s", actual)
+	}
+}

@@ -202,9 +202,9 @@ func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, cal
 }
 
 // watchRemoteTenant is Engine.Watch at the tenant's leader. It returns when a read at position
-// would return records or fail for good, or when ctx ends. No records travel, so a client that
-// does not read holds no memory in the connection between the nodes.
-func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.TailPosition) {
+// would return records or fail for good, when ctx ends, or when the leader has no room for the watch.
+// No records travel, so a client that does not read holds no memory in the connection between the nodes.
+func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.TailPosition) (isRefused bool) {
 	ctx = grpcmetadata.AppendToOutgoingContext(ctx, watchOnlyHeader, "1")
 	watchNode := func(connection grpc.ClientConnInterface) error {
 		watchContext, cancel := context.WithTimeout(ctx, remoteWatchTimeout)
@@ -221,22 +221,23 @@ func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.Tail
 	for ctx.Err() == nil {
 		tenant := s.metadata.GetTenant(position.TenantId)
 		if tenant == nil {
-			return
+			return false
 		}
 		groupID := metadata.GetServingGroupID(tenant)
 		leaders, _ := s.getLeaders(ctx, []uint32{groupID})
 		failure := s.callLeader(ctx, groupID, leaders[groupID], watchNode)
-		if failure == nil {
-			return
+		if failure == nil || failure.Reason == fairlogv1.Reason_THROTTLED {
+			return failure != nil
 		}
 		if failure.Reason != fairlogv1.Reason_TIMEOUT {
 			time.Sleep(unavailableRetryDelay)
 		}
 		// After a timeout, the read finds out whether the leader is idle or has been replaced.
 		if !isMisrouted(failure) {
-			return
+			return false
 		}
 	}
+	return false
 }
 
 // getLeaders returns the leaders that this node knows, by group.

@@ -51,6 +51,8 @@ type tailPosition struct {
 	offset     uint64
 	isRemote   bool // Another node leads the tenant.
 	isArchived bool // The next read goes through the archiveQueue.
+	// nextWatchTime is the time until which the position polls, after its leader has refused a watch.
+	nextWatchTime time.Time
 	// hasAwaitedWork is set if the next read has waited for its tenant's processor time.
 	hasAwaitedWork bool
 	// byName is the requested position until its first read, if that may resolve the name again.
@@ -289,8 +291,9 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
 	position.isArchived, position.byName = result.isArchived, nil
+	pageWork := estimatePageWork(result.Records)
 	if payer != t.caller.account {
-		payer.ChargeWork(estimatePageWork(result.Records))
+		payer.ChargeWork(pageWork)
 	}
 	isBehind := result.NextOffset < result.EndOffset
 	if len(result.Records) == 0 {
@@ -304,7 +307,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	if isBehind {
 		position.readBytes = min(2*position.readBytes, maxReadBytes)
 		// A tail that catches up would otherwise keep its tenant in debt, which delays the tenant's appends.
-		time.AfterFunc(payer.GetRefillTime(), func() { t.markReady(position) })
+		time.AfterFunc(payer.GetRefillTime(pageWork), func() { t.markReady(position) })
 	} else {
 		t.watchPosition(position)
 	}
@@ -370,10 +373,14 @@ func (t *tailStream) watchPosition(position *tailPosition) {
 				t.cancelByName[position.name] = cancelWatch
 			}
 		})
-	case account.GetHolder(gate.RemoteWatches).TryAcquire(1):
+	case time.Now().After(position.nextWatchTime) && account.GetHolder(gate.RemoteWatches).TryAcquire(1):
 		go func() {
-			s.watchRemoteTenant(t.ctx, &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset})
-			account.Release(gate.RemoteWatches, 1)
+			isRefused := s.watchRemoteTenant(t.ctx, &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset})
+			if account.Release(gate.RemoteWatches, 1); isRefused {
+				position.nextWatchTime = time.Now().Add(remoteWatchTimeout)
+				t.watchPosition(position)
+				return
+			}
 			t.markReady(position)
 		}()
 	default:
