@@ -7,6 +7,8 @@ Each called its replica of the new, empty group an old copy, so the group never 
 
 **Cause.** A restored node trusts the replicas that are allocated after its first metadata sync. A refutation from a witness that answers late ends that trust until the next sync.
 
+Seed 2480006 at 2f3cc90 had the same result without a late witness: the addition was still uncommitted when both nodes were restored, so neither could know that its lost state lacked the replica.
+
 **Not fixed.** Keeping the trust was rejected on paper: the late witness can describe a copy of the disk that ran during this boot, and that copy can have had the new replica.
 The refutation does not say when its boot ended.
 

@@ -131,6 +131,13 @@ A model that had written none of these changes read them. The verdicts are model
 Its capacity after the changes is within 1.1% of that before at seeds 1 to 8, and with that compaction at seeds 1 to 4. Its window of 20 s stays: one step of the count exceeded the limit of 5% in a window of 3 s.
 
 Seeds 9 to 26, with `-short`, then failed one more precondition: at seed 13, no move of `TestMembershipChangesAndMovesSurviveKillsAndPartitions` ends.
+Three scripts that were added later fail at some of seeds 2 to 8.
+
+| Script | Cause |
+|---|---|
+| `TestRecoveryCopiesTheUnflushedKeysOfTheTargetOfAMove` | Its one move request goes to the isolated node |
+| `TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends` | The source stores one more append before the seal, which the recovery rightly keeps |
+| `TestRecoveryReplacesTheErasedChainOfARevivedTenant` | A pack is uploaded after the script's erasure, and the model cannot read the chain. What the product does then was not checked |
 
 ### Earlier changes
 

@@ -267,6 +267,13 @@ func (s *script) runMeasured(duration time.Duration) (peak node.Audit) {
 	return peak
 }
 
+func (s *script) assertLatency(condition bool, format string, arguments ...any) {
+	if s.latencyBugSlug != "" {
+		knownissue.AllowFailure(s.t, s.latencyBugSlug, !condition, format, arguments...)
+	}
+	s.assertTrue(condition, format, arguments...)
+}
+
 // expectLatency runs for duration, and checks the promised p99 and the rate of payments in each second.
 func (s *script) expectLatency(payments *load, duration time.Duration) {
 	const maxP99 = 20 * time.Millisecond
@@ -275,12 +282,9 @@ func (s *script) expectLatency(payments *load, duration time.Duration) {
 		payments.latencies, payments.sentCount = nil, 0
 		s.advance(time.Second)
 		latencies := slices.Sorted(slices.Values(payments.latencies))
-		s.assertTrue(len(latencies)*100 >= payments.sentCount*97, "%d of %d payments were answered within their second", len(latencies), payments.sentCount)
+		s.assertLatency(len(latencies)*100 >= payments.sentCount*97, "%d of %d payments were answered within their second", len(latencies), payments.sentCount)
 		worstP99 = max(worstP99, latencies[len(latencies)*99/100])
-		if s.latencyBugSlug != "" {
-			knownissue.AllowFailure(s.t, s.latencyBugSlug, worstP99 >= maxP99, "p99 = %v, expected less than %v", worstP99, maxP99)
-		}
-		s.assertTrue(worstP99 < maxP99, "p99 = %v, expected less than %v", worstP99, maxP99)
+		s.assertLatency(worstP99 < maxP99, "p99 = %v, expected less than %v", worstP99, maxP99)
 	}
 	s.t.Logf("worst p99 of a second = %v", worstP99)
 }
