@@ -12,4 +12,4 @@
 
 **Open** for a tenant that keeps its ID. The SDK adds the current tenant ID to an offset that has none, so the namesake's offset with epoch 1 and a saved position of the archived tenant
 are the same request. Refusing it would end every archived reader's position, which a restore promises to keep. A first epoch from the ID counter for every tenant would separate the two,
-but documented programs assume epoch 1. A whole position has the namesake's ID, and is refused. `TestTenantThatIsRestoredUnderItsIDRefusesTheEpochOfADeletedNamesake` shows it.
+but [programs assume epoch 1](bug-lost-tenants-offset-continues-in-namesake.md). A whole position has the namesake's ID, and is refused. `TestTenantThatIsRestoredUnderItsIDRefusesTheEpochOfADeletedNamesake` shows it.

@@ -78,6 +78,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()
+		s.mayHaveLostTenants = true
 		s.requireLogVerification()
 		s.tokenSuspension.Store(request.TokenSuspension)
 	}

@@ -94,13 +94,15 @@ func (s *State) startRestore(request *metadatapb.StartRestore, idSkip uint64) *f
 	restored := proto.CloneOf(created)
 	origin.Restoring, origin.LimitRate = true, created.LimitRate
 	restored.Origin, restored.LimitRate, restored.Epochs, restored.Hold = origin, 0, archived.Epochs, archived.Hold
+	// mayHaveLostTenants does not apply: the offsets of the archived tenant stay valid.
+	deletedEndOffset := s.getDeletedEndOffset(archived.Name)
 	if s.HasFormatVersion(FormatVersion3) {
 		origin.Settings, origin.Log, restored.FirstEpochAlias = selectSettings(archived), nil, archived.FirstEpochAlias
-		restored.AmbiguousEndOffset = max(created.AmbiguousEndOffset, archived.AmbiguousEndOffset)
+		restored.AmbiguousEndOffset = max(deletedEndOffset, archived.AmbiguousEndOffset)
 	}
 	if s.canKeepID(origin) {
 		restored.Id = origin.TenantId
-	} else { // No archived position is valid, so a deleted namesake's epochs can be refused.
+	} else if deletedEndOffset > 0 { // No archived position is valid, so a deleted namesake's epochs can be refused.
 		restored.FirstEpochAlias = max(restored.FirstEpochAlias, created.FirstEpochAlias)
 	}
 	s.replaceTenant(created, restored)
@@ -240,7 +242,10 @@ func (s *State) restoreClusterState(request *metadatapb.RestoreClusterState, ver
 		_ = s.revokeToken(tokenID, version) // The limit has been checked.
 	}
 	s.addDeletedNames(request.DeletedNames)
-	// The catalog lacks the revocations within the archive's lag. A repeated restore does not undo their acceptance.
+	// The catalog lacks the tenants and revocations within the archive's lag. A repeated restore does not undo the tokens' acceptance.
+	if request.ArchiveId != "" && request.ArchiveId != s.archiveID {
+		s.mayHaveLostTenants = true
+	}
 	catalog := fmt.Sprintf("%s/%d", request.ArchiveId, request.MetadataVersion)
 	if request.TokenSuspension != nil && request.ArchiveId != s.archiveID && catalog != s.suspendingCatalog {
 		s.suspendingCatalog = catalog

@@ -54,6 +54,7 @@ type State struct {
 	movingTenants      []*metadatapb.Tenant      // Sorted by ID. Copied on write.
 	tombstones         []*metadatapb.Tombstone   // Copied on write.
 	deletedNames       []*metadatapb.DeletedName // Copied on write.
+	mayHaveLostTenants bool
 	revokedTokenIDs    *btree.BTreeG[string]
 	shares             shareTable
 	archiveState
@@ -88,7 +89,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.movingTenants, s.shares = nil, shareTable{}
 	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
 	s.archiveState = decodeArchiveState(cluster)
-	s.deletedNames = cluster.DeletedNames
+	s.deletedNames, s.mayHaveLostTenants = cluster.DeletedNames, cluster.MayHaveLostTenants
 	s.setGroups(cluster.Groups)
 	for _, tenant := range cluster.Tenants {
 		s.insertTenant(tenant)
@@ -115,7 +116,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
 		DeletedNames: slices.Clip(s.deletedNames), SkippedIds: s.skippedIDs, ArchiveProvisional: s.isArchiveProvisional,
 		ArchiveLocation: s.archiveLocation, TokenSuspension: s.tokenSuspension.Load(),
-		CatalogTime: s.catalogTime, SuspendingCatalog: s.suspendingCatalog,
+		CatalogTime: s.catalogTime, SuspendingCatalog: s.suspendingCatalog, MayHaveLostTenants: s.mayHaveLostTenants,
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
 	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {

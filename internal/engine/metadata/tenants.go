@@ -144,6 +144,9 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 
 		AmbiguousEndOffset: s.getDeletedEndOffset(request.Name),
 	}
+	if s.mayHaveLostTenants {
+		tenant.AmbiguousEndOffset = unknownEndOffset
+	}
 	if tenant.AmbiguousEndOffset > 0 && s.HasFormatVersion(FormatVersion3) {
 		tenant.FirstEpochAlias = tenant.LogId // Epochs come from the same counter, so it is above all earlier ones.
 	}

@@ -95,6 +95,8 @@ type Cluster struct {
 	Tombstones      []*Tombstone `protobuf:"bytes,30,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Sorted by name_hash.
 	DeletedNames []*DeletedName `protobuf:"bytes,31,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`
+	// Set by a recovery of the metadata group and by a restore: tenants may have existed whose names are not known.
+	MayHaveLostTenants bool `protobuf:"varint,32,opt,name=may_have_lost_tenants,json=mayHaveLostTenants,proto3" json:"may_have_lost_tenants,omitempty"`
 	// Names the cluster's objects in the bucket. Empty until the cluster has an archive.
 	ArchiveId     string         `protobuf:"bytes,40,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	IdReservation *IDReservation `protobuf:"bytes,41,opt,name=id_reservation,json=idReservation,proto3" json:"id_reservation,omitempty"`
@@ -236,6 +238,13 @@ func (x *Cluster) GetDeletedNames() []*DeletedName {
 		return x.DeletedNames
 	}
 	return nil
+}
+
+func (x *Cluster) GetMayHaveLostTenants() bool {
+	if x != nil {
+		return x.MayHaveLostTenants
+	}
+	return false
 }
 
 func (x *Cluster) GetArchiveId() string {
@@ -3646,7 +3655,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x8b\t\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xbe\t\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -3662,7 +3671,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x1e \x03(\v2\x1b.fairlog.metadata.TombstoneR\n" +
 	"tombstones\x12B\n" +
-	"\rdeleted_names\x18\x1f \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x12\x1d\n" +
+	"\rdeleted_names\x18\x1f \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x121\n" +
+	"\x15may_have_lost_tenants\x18  \x01(\bR\x12mayHaveLostTenants\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18( \x01(\tR\tarchiveId\x12F\n" +
 	"\x0eid_reservation\x18) \x01(\v2\x1f.fairlog.metadata.IDReservationR\ridReservation\x126\n" +
