@@ -21,6 +21,7 @@ type inSharePacer struct {
 	// which holds this band back too. The other probes can only lower it.
 	provenDelay time.Duration
 	isFullProbe bool // Of the current or last probe.
+	hasDrained  bool // A commit since that probe took at most provenDelay.
 
 	// As of the last refillTokens.
 	rate, tokens float64
@@ -36,8 +37,15 @@ func (p *inSharePacer) isDelayed(t timing, commitLag time.Duration) bool {
 }
 
 func (p *inSharePacer) startProbe(t timing, delays *PathDelay, commitLag time.Duration) {
-	p.isFullProbe = p.isDelayed(t, commitLag) || delays.getStandingDelay() > p.getProvenDelay(t)
-	p.usualRate = p.commitRate.Get(p.refilledAt)
+	// A standing queue does not drain by itself. On a path whose probes exceed the target, a delay that has is noise.
+	isNoise := p.hasDrained && delays.peakDelay > t.latencyTarget
+	p.isFullProbe = !isNoise && (p.isDelayed(t, commitLag) || delays.getStandingDelay() > p.getProvenDelay(t))
+	p.usualRate, p.hasDrained = p.commitRate.Get(p.refilledAt), false
+}
+
+// recordDelay adds the delay of a commit between two probes.
+func (p *inSharePacer) recordDelay(t timing, delay time.Duration) {
+	p.hasDrained = p.hasDrained || delay <= p.getProvenDelay(t)
 }
 
 func (p *inSharePacer) finishProbe(t timing, delays *PathDelay) {

@@ -93,7 +93,9 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	p.inShare.commitRate.Add(now, entry.inShareBytes)
 	isProbeRound, wasSampling := p.roundStart < p.probeEnd, p.isSampling
 	roundTime := p.recordDelay(now, entry.proposedAt)
-	if wasSampling && !p.isSampling {
+	if !wasSampling {
+		p.inShare.recordDelay(s.timing, now-entry.proposedAt)
+	} else if !p.isSampling {
 		p.inShare.finishProbe(s.timing, &p.PathDelay)
 	}
 	if roundTime == 0 {

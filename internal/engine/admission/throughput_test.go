@@ -164,7 +164,7 @@ func TestBusyProcessorsKeepTheirGoodput(t *testing.T) {
 // The mean delay moves between 5 and 50 ms several times a second, and commits stall once a second,
 // as on virtual machines behind a busy tunnel.
 func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
-	runSeeds(t, []uint64{16, 23}, func(t *testing.T, seed uint64) {
+	runSeeds(t, []uint64{4, 16, 23}, func(t *testing.T, seed uint64) {
 		run := func(policy admission.Policy) (meanP99 time.Duration) {
 			c := newSeededCluster(seed, policy, hardware{flushLatency: time.Millisecond, bandwidth: 1e9, jitter: time.Millisecond, stealFraction: 0.1})
 			payments := c.addPopulation(load{tenantCount: 700, weight: 4, rate: 20_000, cost: 5000})
