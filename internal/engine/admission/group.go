@@ -54,7 +54,7 @@ type Group struct {
 	isCandidate      [queueKindCount]bool // The group is in Scheduler.candidates.
 	limitedTenants   tenantQueue          // Over their limit_rate, by the time at which they no longer are.
 	queuedChunkBytes int
-	interruptedTime  time.Duration // The total time for which it was blocked or stalled, or its node ran no round.
+	interruptedTime  time.Duration // The total time for which it was blocked or lagged by maxLagTime, or its node ran no round.
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
 	inShareBytes   int            // Of the next entry.
@@ -185,7 +185,7 @@ func (g *Group) readSource(elapsed time.Duration) {
 		}
 		g.path.unappliedBytes += g.countLaggingBytes(g.committedCount - 1)
 	}
-	if g.isBlocked || g.isStalled || elapsed > s.getTime(stallTime) {
+	if g.isBlocked || g.isStalled || commitLag > s.getTime(maxLagTime) || elapsed > s.getTime(stallTime) {
 		g.interruptedTime += elapsed
 	}
 	g.readMembers(commitLag)

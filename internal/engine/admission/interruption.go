@@ -2,10 +2,10 @@ package admission
 
 import "time"
 
-// An interruption is a time in which a tenant could not use its share: its group took no proposals or had no leader, or
-// its clients were cut off or told to wait. The established rate decays meanwhile, and the clients then deliver a
-// backlog, which establishes no rate. A steady tenant above its fair rate would never drain that backlog, so it is
-// served at the share from before the interruption.
+// An interruption is a time in which a tenant could not use its share: its group took no proposals, committed slowly or
+// had no leader, its appends waited within the share, or its clients were cut off or told to wait. The established rate
+// decays meanwhile, and the clients then deliver a backlog, which establishes no rate. A steady tenant above its fair
+// rate would never drain that backlog, so it is served at the share from before the interruption.
 
 // retainedShare is a tenant's share from before an interruption, in cost per second. It applies until endTime.
 type retainedShare struct {
@@ -26,6 +26,11 @@ func (t *Tenant) detectInterruption() {
 	g, s, startTime := t.group, t.group.scheduler, t.shareBucket.updatedAt
 	duration := g.interruptedTime - t.groupInterruptedTime
 	t.groupInterruptedTime = g.interruptedTime
+	if !t.wasBacklogged && !t.points.IsEmpty() && !t.IsBacklogged() { // An append that has waited establishes no rate.
+		if waitTime := s.now - t.points.GetFirst().ArrivedAt; waitTime > s.getTime(shortDelay) {
+			duration = max(duration, min(waitTime, s.now-startTime))
+		}
+	}
 	isContinued := t.retained.getRate(startTime) > 0 && (duration > 0 || t.wasBacklogged)
 	if minTime := s.getTime(minInterruptionTime); t.shareEntry.queue == nil && s.now-startTime > minTime {
 		unusedTime := s.now - startTime - convertToDuration(t.shareBucket.spent/t.shareRate)

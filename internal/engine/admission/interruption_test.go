@@ -57,6 +57,27 @@ func TestSteadyPayerKeepsItsShareAfterAnInterruption(t *testing.T) {
 	})
 }
 
+// No commit takes long enough to count as a stall.
+func TestSteadyPayerKeepsItsShareAfterASlowLeader(t *testing.T) {
+	type slowdown struct {
+		duration time.Duration
+		begin    func(*cluster)
+	}
+	runCases(t, map[string]slowdown{
+		"busy processor": {time.Second, func(c *cluster) { c.nodes[0].entryTime = time.Millisecond }},
+		"steal time":     {4 * time.Second, func(c *cluster) { c.nodes[0].stealFraction = 0.8 }},
+		"slow flushes":   {4 * time.Second, func(c *cluster) { c.changeHardware(func(m *hardware) { m.flushLatency = 150 * time.Millisecond }) }},
+	}, func(t *testing.T, s slowdown) {
+		c, payer := startPayerBesideFloods()
+		s.begin(c)
+		c.runFor(s.duration)
+		c.changeHardware(func(machine *hardware) { *machine = smallDisk })
+		c.runFor(2*s.duration + 3*time.Second)
+		c.runFor(time.Second)
+		payer.expectLatency(t, maxP99)
+	})
+}
+
 func TestPayerThatTurnsIntoAFloodFallsToTheFairRate(t *testing.T) {
 	runCases(t, map[string]time.Duration{"at once": 0, "after a pause": 300 * time.Millisecond}, func(t *testing.T, pause time.Duration) {
 		c, payer := startPayerBesideFloods()
