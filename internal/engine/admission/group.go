@@ -250,7 +250,7 @@ func (g *Group) getWindowBytes(kind queueKind) float64 {
 	isFlood := kind == pointQueue && g.scheduler.hasLastingBacklog()
 	switch w := &g.path.windows[kind.getBand()]; {
 	case g.scheduler.now < g.path.probeEnd:
-		return minWindowBytes
+		return g.getProbeWindowBytes(kind)
 	case kind >= pointQueue && (g.hasLateMember || g.path.lacksDiskCredit): // The next commit may depend on that replica.
 		return 0
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
@@ -262,6 +262,16 @@ func (g *Group) getWindowBytes(kind queueKind) float64 {
 	default:
 		return w.sizeBytes
 	}
+}
+
+// getProbeWindowBytes is getWindowBytes during a probe. On a slow disk, one item of each leader is a queue that would
+// become the baseline and excuse late commits. Floods and imports then only supply the samples of an idle path.
+func (g *Group) getProbeWindowBytes(kind queueKind) float64 {
+	isBackground := kind == chunkQueue || kind != inShareQueue && g.scheduler.hasLastingBacklog()
+	if isBackground && g.path.commitLag > 0 && g.path.isSlow(g.scheduler.timing) {
+		return 0
+	}
+	return minWindowBytes
 }
 
 // getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.

@@ -219,6 +219,33 @@ func TestFloodsAndImportsGiveWayWhenTheDisksSlowDown(t *testing.T) {
 	})
 }
 
+// The disks deliver under half of point_capacity, so the least sizes of the windows alone would build a queue.
+func TestPaymentsStayFastBesideFloodsOnSlowDisks(t *testing.T) {
+	type scenario struct {
+		flushLatency   time.Duration
+		flood, imports load
+	}
+	largeAppends := load{tenantCount: 100, concurrency: 2, cost: 60_000}
+	runCases(t, map[string]scenario{
+		"floods and imports":               {time.Millisecond, largeFloodLoad, importLoad},
+		"60 KB floods":                     {time.Millisecond, largeAppends, load{}},
+		"imports":                          {time.Millisecond, load{}, importLoad},
+		"3 ms flushes, floods and imports": {3 * time.Millisecond, largeFloodLoad, importLoad},
+		"3 ms flushes, 60 KB floods":       {3 * time.Millisecond, largeAppends, load{}},
+		"6 ms flushes, floods":             {6 * time.Millisecond, floodLoad, load{}},
+	}, func(t *testing.T, s scenario) {
+		machine := hardware{flushLatency: s.flushLatency, bandwidth: 30e6, linkDelay: 100 * time.Microsecond}
+		c, payments := startPayments(machine)
+		floods, imports := c.addPopulation(s.flood), c.addPopulation(s.imports)
+		c.runFor(4 * time.Second)
+		c.runFor(8 * time.Second)
+		payments.expectLatency(t, latencyTarget)
+		if actual, expected := floods.getGoodput()+imports.getGoodput(), (machine.bandwidth-payments.getGoodput())/2; actual < expected {
+			t.Errorf("goodput of the floods and imports = %.1f MB/s, expected at least %.1f", actual/1e6, expected/1e6)
+		}
+	})
+}
+
 func TestPaymentsStayFastOnTokenBucketDisks(t *testing.T) {
 	runCases(t, map[string]load{"floods": floodLoad, "imports": importLoad}, func(t *testing.T, background load) {
 		machine := smallDisk

@@ -14,6 +14,7 @@ type path struct {
 
 	inShare inSharePacer
 	windows [bandCount]window // Of OverShare and Bulk.
+	floor   windowFloor
 	// longestPause is the longest time between two of the scheduler's rounds in this round trip.
 	longestPause time.Duration
 
@@ -50,7 +51,7 @@ func (s *Scheduler) getPath(members []Member) *path {
 		return s.paths[index]
 	}
 	idle := window{sizeBytes: initialWindowBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
-	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}}
+	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}, floor: windowFloor{fraction: 1}}
 	for _, member := range members {
 		p.replicas = append(p.replicas, member.Window)
 	}
@@ -97,6 +98,7 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 		p.inShare.recordDelay(s.timing, now-entry.proposedAt)
 	} else if !p.isSampling {
 		p.inShare.finishProbe(s.timing, &p.PathDelay)
+		p.floor.finishProbe(s.timing, &p.PathDelay)
 	}
 	if roundTime == 0 {
 		return
@@ -108,13 +110,21 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	}
 }
 
+// isSlow reports whether the least sizes have given way, or the probes raise the delay from which a commit is late.
+func (p *path) isSlow(t timing) bool {
+	return p.floor.fraction < 1 || p.getLateDelay(t) > t.getTime(lateCommitTime)
+}
+
+func (p *path) getLateDelay(t timing) time.Duration {
+	return max(t.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
+}
+
 // adjustBounds makes floods, and the imports beside them, give way after a late commit. delay is the highest of the
 // round trip, without the pauses of this node.
 func (p *path) adjustBounds(s *Scheduler, delay, roundTime time.Duration) {
 	// Less load cures neither a delay that the probes have too, nor the pauses of processors, which are what delays
 	// commits on a path with the least baseline.
-	lateDelay := max(s.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
-	isLate := delay > lateDelay && p.baseline > s.getTime(minBaseline)
+	isLate := delay > p.getLateDelay(s.timing) && p.baseline > s.getTime(minBaseline)
 	for band := OverShare; band < bandCount; band++ {
 		if w := &p.windows[band]; s.hasLastingBacklog() {
 			w.adjustBound(isLate, roundTime)
@@ -126,9 +136,15 @@ func (p *path) adjustBounds(s *Scheduler, delay, roundTime time.Duration) {
 
 func (p *path) resizeWindows(s *Scheduler) {
 	overShare, bulk := &p.windows[OverShare], &p.windows[Bulk]
+	hasFloods := s.hasLastingBacklog()
+	p.floor.recordRoundTrip(&p.rounds[0], hasFloods && overShare.isAtMinimum() || bulk.isAtMinimum())
 	// However noisy the delay, tenants whose load fits must be able to grow.
 	minBytes := p.inShare.getGrowthRate(s) * min(max(p.baseline, s.getTime(minBaseline)), s.getTime(maxLagTime)).Seconds()
-	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), minBytes)
+	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), p.floor.fraction*minBytes)
+	bulk.floorReduction, overShare.floorReduction = 1-p.floor.fraction, 0
+	if hasFloods {
+		minBytes, overShare.floorReduction = p.floor.fraction*minBytes, bulk.floorReduction
+	}
 	// A large bulk window may add less delay, or it would starve a leader whose path is slightly longer.
 	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/bulk.sizeBytes, 1)))
 	// It counts from the lowest probe, so imports give way first on a path whose delay varies.

@@ -16,6 +16,8 @@ const (
 	minBaseline = 0.125
 	// lateCommitTime leaves the rest of the target to the client and its network.
 	lateCommitTime = 0.7
+	// minFloorDelay is the mean delay up to which the least sizes of the windows do not give way.
+	minFloorDelay = 0.4
 	// growthTime is the least time in which a window grows by a factor of e.
 	growthTime = 1.25
 	// probePeriod is the time between two measurements of a path's baseline.
@@ -68,8 +70,12 @@ const (
 	windowGain = 1.25
 	// driftExponent is the part of its error that a window corrects in a round trip, unless the error lasts.
 	driftExponent = 0.125
-	// minWindowBytes is the least size of a window.
+	// minWindowBytes is the least size of a window, unless it gives way.
 	minWindowBytes = 16 << 10
+	// A probe multiplies windowFloor.fraction by minFloorFactor to maxFloorFactor, down to minFloorFraction.
+	minFloorFactor   = 0.25
+	maxFloorFactor   = 1.2
+	minFloorFraction = 0.02
 	// diskCreditBytes is the over-share and bulk cost by which a healthy disk may lag behind the majority.
 	diskCreditBytes = 8 << 20
 	// bulkToOverShareRatio is what floods leave to imports.

@@ -26,6 +26,8 @@ type window struct {
 
 	// yieldedFraction lowers the least size and the additive increase. Pacing makes a size below one item effective.
 	yieldedFraction float64
+	// floorReduction lowers minWindowBytes, also as the unit of the additive increase. See windowFloor.
+	floorReduction float64
 
 	nanosecondsPerByte float64
 	pacedUntil         time.Duration
@@ -41,6 +43,11 @@ func (w *window) recordAdmission(s *Scheduler, cost int) {
 	w.addOutstanding(cost)
 	start := min(max(w.pacedUntil, s.now-s.getTime(minBaseline)), s.now)
 	w.pacedUntil = start + time.Duration(float64(cost)*w.nanosecondsPerByte)
+}
+
+// isAtMinimum reports whether the window was in use in this round trip, at about its least size.
+func (w *window) isAtMinimum() bool {
+	return w.sizeBytes <= 1.5*w.minBytes && float64(w.peakBytes) >= w.minBytes/2
 }
 
 // adjustBound ends a round trip. The bound grows the faster, the longer no commit has been late.
@@ -67,12 +74,13 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 		factor = min(math.Sqrt(divideDurations(delayLimit, highestMean)), 1+divideDurations(delay, t.getTime(growthTime)))
 	}
 	// The additive increase makes the windows of a disk's leaders converge.
-	sizeBytes := w.sizeBytes*factor + driftExponent*minWindowBytes*(1-w.yieldedFraction)
+	unitBytes := minWindowBytes * (1 - w.floorReduction)
+	sizeBytes := w.sizeBytes*factor + driftExponent*unitBytes*(1-w.yieldedFraction)
 	// An unused window drifts down to the load at which the delay would reach its limit if all of it were queueing.
 	safeBytes := float64(max(w.peakBytes, idleWindowBytes)) * max(ratio, windowGain)
 	sizeBytes = min(sizeBytes, max(safeBytes, w.sizeBytes*math.Pow(windowGain, -driftExponent)))
 
-	w.minBytes = max(minBytes, minWindowBytes) * (1 - w.yieldedFraction)
+	w.minBytes = max(minBytes, unitBytes) * (1 - w.yieldedFraction)
 	w.sizeBytes, w.peakBytes = max(min(sizeBytes, w.maxBytes), w.minBytes), 0
 	w.nanosecondsPerByte = float64(min(delay, delayLimit)) / (windowGain * w.sizeBytes)
 }
