@@ -65,6 +65,6 @@ func (t *Tenant) restoreShare() {
 		t.establishedRate.perSecond = max(t.establishedRate.perSecond, rate/establishedRateFactor)
 		t.keptShareRate = max(t.keptShareRate, rate)
 		t.shareRate = t.GetShareRate(now)
-		t.shareBucket.spent = max(t.shareBucket.spent, t.getBurstBytes(t.shareRate))
+		t.shareBucket.spent = max(t.shareBucket.spent, t.getBurstBytes())
 	}
 }

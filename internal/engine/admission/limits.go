@@ -8,6 +8,9 @@ const (
 	// maxExpectedWait is the expected wait above which a point append is refused on arrival.
 	maxExpectedWait = MaxQueueTime * 3 / 4
 
+	// limitBurstTime sizes the token buckets of limit_rate, which is a cap whatever the latency target.
+	limitBurstTime = 250 * time.Millisecond
+
 	// A tenant may queue an eighth of what is free of maxNodeQueueBytes, so some space is always free for the others.
 	maxNodeQueueBytes   = 96 << 20
 	minTenantQueueBytes = 64 << 10
@@ -68,8 +71,10 @@ func (t *Tenant) estimateDrainTime(now time.Duration, queuedBytes int) time.Dura
 
 // estimateLimitDelay returns how long limit_rate delays a point append behind queuedBytes.
 func (t *Tenant) estimateLimitDelay(queuedBytes int) time.Duration {
-	return convertToDuration((t.pointLimit.spent + float64(queuedBytes) - t.getBurstBytes(t.limitRate)) / t.limitRate)
+	return convertToDuration((t.pointLimit.spent + float64(queuedBytes) - t.getLimitBurstBytes()) / t.limitRate)
 }
+
+func (t *Tenant) getLimitBurstBytes() float64 { return t.limitRate * limitBurstTime.Seconds() }
 
 func convertToDuration(seconds float64) time.Duration {
 	return scaleDuration(time.Second, min(seconds, time.Hour.Seconds()))

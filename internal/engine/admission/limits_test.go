@@ -22,6 +22,20 @@ func TestLimitRateDelaysPointAppendsAndThenRefusesThem(t *testing.T) {
 	}
 }
 
+func TestBurstOfLimitRateDoesNotDependOnTheLatencyTarget(t *testing.T) {
+	f := newFixture()
+	f.scheduler.SetLatencyTarget(time.Second)
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 100_000, LimitRate: 100_000})
+	f.enqueuePoints(tenant, f.manualGroup, 100, 1000)
+	if actual := f.runRounds(time.Millisecond); actual != 26_000 {
+		t.Errorf("admitted %d bytes of point appends at once, expected 26000", actual)
+	}
+	first, second := tenant.AcceptUpload(f.now, &admission.Upload{Cost: 70_000}), tenant.AcceptUpload(f.now, &admission.Upload{Cost: 70_000})
+	if first.IsRefused() || !second.IsRefused() {
+		t.Errorf("refusals of two uploads of 700 ms each = %+v and %+v, expected only the second", first, second)
+	}
+}
+
 func TestQueueIsRefusedOnlyOnceItHasProvedTooSlow(t *testing.T) {
 	f := newFixture()
 	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 1e6})

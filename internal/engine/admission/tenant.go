@@ -129,9 +129,9 @@ func (t *Tenant) refillBuckets() {
 	}
 }
 
-// getBurstBytes returns the size of a token bucket with rate.
-func (t *Tenant) getBurstBytes(rate float64) float64 {
-	return rate * t.group.scheduler.getSeconds(burstTime)
+// getBurstBytes returns the size of shareBucket.
+func (t *Tenant) getBurstBytes() float64 {
+	return t.shareRate * t.group.scheduler.getSeconds(burstTime)
 }
 
 // getLeadBytes returns how far the tenant is ahead of its share, without its last queued append, which may go into debt.
@@ -141,11 +141,11 @@ func (t *Tenant) getLeadBytes() float64 {
 
 // IsBacklogged reports whether the tenant's queued point appends exceed its share or its limit_rate.
 func (t *Tenant) IsBacklogged() bool {
-	return !t.points.IsEmpty() && (t.getLeadBytes() >= t.getBurstBytes(t.shareRate) || t.isOverLimit())
+	return !t.points.IsEmpty() && (t.getLeadBytes() >= t.getBurstBytes() || t.isOverLimit())
 }
 
 func (t *Tenant) isOverLimit() bool {
-	return t.limitRate > 0 && t.pointLimit.spent > t.getBurstBytes(t.limitRate)
+	return t.limitRate > 0 && t.pointLimit.spent > t.getLimitBurstBytes()
 }
 
 // canPassOnArrival reports whether the oldest point append need not wait in any queue.
@@ -170,7 +170,7 @@ func (t *Tenant) dequeuePoint(band Band) *Item {
 	isOverShare := t.IsBacklogged()
 	s, item := t.group.scheduler, t.points.pop()
 	item.band, item.isOverShare, t.wasBacklogged = band, isOverShare, isOverShare
-	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes(t.shareRate)) + float64(item.Cost)
+	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes()) + float64(item.Cost)
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}

@@ -29,7 +29,7 @@ const (
 	longQueueTime = 1.5
 	// stallTime is how long a replica, a group or a started upload may make no progress before nothing waits for it.
 	stallTime = 10
-	// burstTime sizes a tenant's token buckets, in time at their rates.
+	// burstTime sizes a tenant's token bucket, in time at its share.
 	burstTime = 12.5
 	// minInterruptionTime is the least time without an append after which a tenant's share is retained.
 	minInterruptionTime = 5

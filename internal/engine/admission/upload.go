@@ -38,7 +38,7 @@ func (t *Tenant) AcceptUpload(now time.Duration, upload *Upload) Refusal {
 		return Refusal{"the tenant has too many bulk appends waiting", MaxQueueTime / 4}
 	}
 	if t.limitRate > 0 {
-		if delay := t.bulkLimit.Take(now, upload.Cost, t.limitRate, t.getBurstBytes(t.limitRate)); delay > 0 {
+		if delay := t.bulkLimit.Take(now, upload.Cost, t.limitRate, t.getLimitBurstBytes()); delay > 0 {
 			return Refusal{"the tenant is over its limit_rate", delay}
 		}
 	}
