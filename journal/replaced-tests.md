@@ -152,3 +152,9 @@ Three scripts that were added later fail at some of seeds 2 to 8.
 | The recovery model's `expectsChain` | It excused discarded segments. That is gone too |
 | A wait in `TestReplacedConnectionStopsWaitingForProcessorTime`; the order of the growth test's seeds | As strict: each creates a precondition, and the assertions are the same |
 | The other changes from 4e860dd to 77f9a9b, outside `admission` | Added tests, a removed call that the replica now makes itself, and one skip under `-short` |
+
+## A move on disks of 5 MB/s
+
+`TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks` started its move while the background work of a 12 MB append made the leaders hand off every second or two, and each handoff restarts the copy.
+A change of 3 ms in the append's end moved the first staged chunk from 11 to 25 s, beyond the timeout of the setup. The test now lets that work end first. Its assertions are the same, and it still fails without its fix.
+Only the model that made this change has read it.
