@@ -37,8 +37,36 @@ a new run counted 50 before the fixes and 50 after them, plus 3 of the new ones 
 | Repeat them only if the delay falls by 30% | A queue of over 100 ms falls by less, so seed 9 stayed at 157 ms |
 | Count a peak only if two probes saw it, or at most twofold | Seed 19 fell to 3 and 6%, but goodput under jitter missed its bound at seed 1 |
 
+## A second attempt
+
+A later count was 52, and is now 54. No payment is refused at any of the seeds. The failures have moved from the payments' latency to the floods' goodput.
+
+| Checks over 24 seeds | Before | Now |
+|---|---|---|
+| p99 relative to no admission, on a delay that keeps changing | 11 | 2 |
+| The same on a noisy host beside imports, and at a step in the flush time | 8 | 5 |
+| Payments' p99, 3 s after the disks slow down | 3 | 5: 19 to 32 ms |
+| Import weights | 3 | 2 |
+| Goodput of floods and imports under jitter, steal time or slow flushes | 27 | 40 |
+
+- **Full probes for noise.** A stall or a longer path at a probe's start made it a full one, which held a load above `point_capacity` back for two round trips. A standing queue does not drain by itself.
+  So on a path whose probes exceed the target, a probe is no longer full if a commit since the last one was fast. Seed 4 now always runs.
+- **The goodput** is the cost of [cleaner probes](bug-slow-device-misses-latency.md), and the slower recovery that of [retaining more shares](bug-share-lost-after-slow-leader.md).
+- **One loosened bound is restored:** two leaders' imports are within 1.5 times of each other.
+
+| Failed attempt | Result |
+|---|---|
+| Skip such a probe on every path | Up to 27 ms beside a slowly growing flood, and refusals at seed 23 |
+| Repeat a full probe's samples from a queue of 10 ms, and cap the floods' delay while the in-share band is saturated | 2 instead of 5 failures after the disks slow down, but 59 in all |
+| Count a late commit only with a standing queue, or only once in two round trips | 20 and 16 instead of 19 goodput failures over 10 seeds |
+
 ## What remains
 
-The relative p99s appear to come from full probes that meet a stall or a longer path: they hold a load above `point_capacity` at the least rate for two round trips. The goodput checks were not traced.
+- After a step in delay, the baseline takes three probes to follow, and that of imports five. The goodput checks measure the end of that recovery, and pass at seed 1 by a small margin. Variants of the fixes that failed there were not kept.
+- With flushes of 9.5 ms, floods that get half of the disk take the payments' p99 to 20 ms or more. That goodput check contradicts the latency target.
+- After the disks slow down, the in-share band's queue raises the probes for about 5 s.
+- On the noisy host the imports cause the difference. Without them, the p99 equals that of no admission.
+- The first second of a step to 600,000 appends/s has a p99 of 50 to 79 ms, and its first bound was 40.
 
-**Expected to fail.** `TestFloodsGiveWayOnADiskThatStallsUnderLoad`.
+**Expected to fail.** `TestFloodsKeepTheirGoodputOnANoisyPath`, `TestStepToARateThatTheClusterCanStoreIsNotRefused` at its first bound,
+and seed 19 of `TestEstablishedTenantsGiveWayWhenTheDisksSlowDown` and `TestFloodsGiveWayOnADiskThatStallsUnderLoad`.

@@ -21,3 +21,17 @@ That takes 31 ms at 125 MB/s, so a third of those appends are late in any order.
 
 A burst of 960 KB is limited by the in-share band's least rate, a third of `point_capacity`. Raising that to all of `point_capacity` while no commit is delayed fixed only the case without other load:
 the others kept 25 to 57 ms. It also took payments from under 13.3 to 17.8 ms when floods start together, and broke five other tests, since three leaders then admit 192 MB/s to one disk.
+
+## A failed attempt with a reserve
+
+Each leader got a second token bucket, only for a tenant that is over 64 KiB and at most 60 ms ahead of its share. The worst p99 in ms beside imports, of the bursts and of the steady payments:
+
+| Reserve | One burst of 960 KB | One at each of three leaders | 24 of 120 KB |
+|---|---|---|---|
+| None | 39, 9.5 | 48, 14 | 48, 15 |
+| 320 KB | 29, 11 | 38, **21** | 37, **21** |
+| 640 KB | 20, 14 | 36, **29** | 35, **28** |
+| 960 KB | 13, 14 | 31, **29** | 30, **29** |
+
+A reserve that serves one burst in time lets three make every steady payer late, and they still miss the target: their 2.9 MB take the disks 23 ms. A leader cannot learn of the others' bursts in that time.
+So the burst waits and the others do not. `TestSimultaneousBurstsWithinSharesStayFast` asserts the latter, and marks the former as expected to fail.

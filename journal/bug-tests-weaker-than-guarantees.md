@@ -4,15 +4,15 @@
 
 | Weakness | Record |
 |---|---|
-| The admission model passes at its pinned seeds, and fails 53 checks over seeds 1 to 24 | [Its entry](bug-admission-model-fails-at-other-seeds.md) |
+| The admission model passes at its pinned seeds, and fails 54 checks over seeds 1 to 24 | [Its entry](bug-admission-model-fails-at-other-seeds.md) |
 | CI runs the simulator's scripts at one seed. Other seeds showed two bugs, which are fixed. Five scripts still fail at some of them, where their setup misses its precondition | [replaced-tests.md](replaced-tests.md#the-scripts-at-other-seeds) |
 | CI runs 60 random seeds, and 24 and 6 of the recovery tests. Of 5,000 new random seeds, two failed, by one open bug. Recovery seeds 0 to 3,999, and 0 to 999 with an archive, pass at 2f3cc90 | [That bug](bug-new-group-doubted-after-two-restores.md), [simulator.md](simulator.md) |
 | Admission bounds were loosened after failures: a step's first second from 40 to 100 ms, goodput from 60 to 50%, and the p99 in place of the maximum in eleven tests | [replaced-tests.md](replaced-tests.md) |
 | The simulator's `memory` check has detected no break, and one regression test of a recovery depends on its seed | [mutation-checks.md](mutation-checks.md) |
 | The systemd and Kubernetes files were never run, and `fairlog check` drops no unsynced data | [Deployment files](../deploy/README.md), [Guarantees](../docs/guarantees.md#checking-a-cluster) |
 
-**Fix.** In part: the admission model's seeds that showed a fixed cause always run, and CI runs the upgrade tests. No earlier bound of admission was restored.
+**Fix.** In part: the admission model's seeds that showed a fixed cause always run, and CI runs the upgrade tests. Of admission's earlier bounds, only that on two leaders' imports is restored.
 The latency scripts' [slow disk](bug-slow-device-misses-latency.md), the compaction in the test of 1,000 leader changes and the key filter's smallest budget are restored.
 The excused seeds and the unreviewed changes have [a verdict](replaced-tests.md#third-review-the-changes-after-77f9a9b).
 
-**Tests.** `TestFloodsGiveWayOnADiskThatStallsUnderLoad` has one failing seed, which is expected to fail.
+**Tests.** [The admission model's entry](bug-admission-model-fails-at-other-seeds.md#what-remains) lists those that are expected to fail.

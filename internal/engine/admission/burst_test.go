@@ -7,6 +7,19 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
+// Each leader gets 960 KB at once, and the disks need 23 ms for the three bursts.
+func TestSimultaneousBurstsWithinSharesStayFast(t *testing.T) {
+	t.Parallel()
+	const reservedRate = 16_000_000
+	c, payments := startPayments(smallDisk)
+	payers := c.addPopulation(load{tenantCount: nodeCount, reservedRate: reservedRate, burstCount: reservedRate * 60 / 1000 / paymentCost})
+	c.runFor(time.Second)
+	c.addPopulation(importLoad)
+	c.runFor(4 * time.Second)
+	payments.expectLatency(t, maxP99)
+	payers.expectLatencyMiss(t, "bursts-within-a-share-wait", maxP99)
+}
+
 func TestBurstOf60MillisecondsOfAShareStaysFast(t *testing.T) {
 	type scenario struct {
 		reservedRate     uint64

@@ -246,6 +246,26 @@ func TestPaymentsStayFastBesideFloodsOnSlowDisks(t *testing.T) {
 	})
 }
 
+func TestPaymentsThatMeetTheTargetAloneMeetItBesideFloods(t *testing.T) {
+	type scenario struct {
+		machine    hardware
+		warmupTime time.Duration
+	}
+	runCases(t, map[string]scenario{
+		"first seconds at 30 MBps": {hardware{flushLatency: time.Millisecond, bandwidth: 30e6}, 0},
+		"15 MBps":                  {hardware{flushLatency: 3 * time.Millisecond, bandwidth: 15e6}, 4 * time.Second},
+		"9 ms flushes":             {hardware{flushLatency: 9 * time.Millisecond, bandwidth: 60e6}, 4 * time.Second},
+	}, func(t *testing.T, s scenario) {
+		c, payments := startPayments(s.machine)
+		payments.expectLatency(t, latencyTarget)
+		c.addPopulation(largeFloodLoad)
+		c.addPopulation(importLoad)
+		c.runFor(s.warmupTime)
+		c.runFor(4 * time.Second)
+		payments.expectLatencyMiss(t, "slow-device-misses-latency", latencyTarget)
+	})
+}
+
 func TestPaymentsStayFastOnTokenBucketDisks(t *testing.T) {
 	runCases(t, map[string]load{"floods": floodLoad, "imports": importLoad}, func(t *testing.T, background load) {
 		machine := smallDisk
@@ -284,13 +304,17 @@ func TestPaymentsStayFastWhenEstablishedTenantsDoubleTheirRates(t *testing.T) {
 }
 
 func TestEstablishedTenantsGiveWayWhenTheDisksSlowDown(t *testing.T) {
-	runSeeds(t, []uint64{2, 12}, func(t *testing.T, seed uint64) {
+	const expectedFailureSeed = 19
+	runSeeds(t, []uint64{2, 12, expectedFailureSeed}, func(t *testing.T, seed uint64) {
 		c, payments := startSeededPayments(seed, hardware{flushLatency: time.Millisecond, bandwidth: 300e6})
 		c.addPopulation(load{tenantCount: 200, rate: 20_000, cost: 10_000})
 		c.runFor(3 * time.Second)
 		c.changeHardware(func(machine *hardware) { machine.bandwidth = 100e6 })
 		c.runFor(3 * time.Second)
 		c.runFor(2 * time.Second)
+		if seed == expectedFailureSeed {
+			payments.expectLatencyMiss(t, "admission-model-fails-at-other-seeds", maxP99)
+		}
 		payments.expectLatency(t, maxP99)
 	})
 }

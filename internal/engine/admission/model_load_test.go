@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 var seed = flag.Uint64("seed", 1, "seed of the model")
@@ -243,6 +244,13 @@ func (p *population) expectLatency(t *testing.T, maxP99 time.Duration) {
 	if actual := p.getWorstP99(); actual >= maxP99 || p.measured.refusalCount > 0 {
 		t.Errorf("worst p99 of a second = %v with %d refusals, expected under %v and none", actual, p.measured.refusalCount, maxP99)
 	}
+}
+
+// expectLatencyMiss ends the test of the open bug called slug, which is a p99 of at least maxP99 without a refusal.
+func (p *population) expectLatencyMiss(t *testing.T, slug string, maxP99 time.Duration) {
+	t.Helper()
+	p.expectLatency(t, admission.MaxQueueTime)
+	knownissue.AllowFailure(t, slug, p.getWorstP99() >= maxP99, "worst p99 of a second = %v, expected under %v", p.getWorstP99(), maxP99)
 }
 
 func (p *population) expectGoodput(t *testing.T, minGoodput float64) {
