@@ -26,6 +26,7 @@ func startProcessCluster(t *testing.T, options localcluster.Options) *processClu
 	c.Cluster, err = localcluster.Start(c.newContext(), options)
 	c.requireNoError(err)
 	t.Cleanup(func() { c.requireNoError(c.Stop()) })
+	t.Cleanup(c.printLogsAfterFailure)
 	c.environment = append(c.environment, "FAIRLOG_CLUSTER_FILE="+c.GetDirectory())
 	c.connectSDK()
 	return c
@@ -53,6 +54,17 @@ func (c *processCluster) readNodeLog(nodeID uint32) string {
 	content, err := os.ReadFile(c.describeNode(nodeID).LogFile)
 	c.requireNoError(err)
 	return string(content)
+}
+
+func (c *processCluster) printLogsAfterFailure() {
+	const maxLogBytes = 8 << 10
+	if !c.t.Failed() {
+		return
+	}
+	for _, node := range c.GetDescription().Nodes {
+		content, _ := os.ReadFile(node.LogFile) // A test may have deleted it.
+		c.t.Logf("the log of node %d, with PID %d, ends with:\n%s", node.ID, node.PID, content[max(len(content)-maxLogBytes, 0):])
+	}
 }
 
 func (c *processCluster) waitForLog(nodeID uint32, text string) {
