@@ -169,15 +169,16 @@ func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)
 }
 
 // PrepareExport calls done with the confirmed state of record's log, which is nil if the log has been dropped.
-// With seal it first ends the log, and refuses the tenant's requests from then on.
-func (term *Term) PrepareExport(record *metadatapb.Tenant, seal bool, done func(*groupstate.Log, *fairlogv1.Failure)) {
+// With seal it first ends the log, and refuses the tenant's requests from then on. survivingVersion is that of the
+// tenant at the caller: a request from before a recovery says nothing about its target, which may be active since.
+func (term *Term) PrepareExport(record *metadatapb.Tenant, seal bool, survivingVersion uint64, done func(*groupstate.Log, *fairlogv1.Failure)) {
 	if failure := term.CheckCommitting(); failure != nil {
 		done(nil, failure)
 		return
 	}
 	if record.SurvivingVersion != 0 {
-		if term.awaitsTarget(record) {
-			term.unfinishedTargetIDs = append(term.unfinishedTargetIDs, record.TargetLogId)
+		if survivingVersion == record.SurvivingVersion {
+			term.inactiveTargets[record.TargetLogId] = survivingVersion
 		}
 		done(nil, refuseAsUnverified(record.Id))
 		return

@@ -59,14 +59,14 @@ type Term struct {
 	spaceLevel storage.SpaceLevel
 	pointRate  admission.Rate
 
-	unfinishedTargetIDs []uint64 // Log IDs; see awaitsTarget.
+	inactiveTargets map[uint64]uint64 // By log ID, the SurvivingVersion at which a target was not active; see awaitsTarget.
 }
 
 // StartTerm begins to serve a group. Its leader must have applied every entry of earlier terms to state.
 func (s *Set) StartTerm(groupID uint32, log Log, group Group, state *groupstate.State) *Term {
 	term := &Term{
 		set: s, groupID: groupID, log: log, group: group, state: state,
-		tenantsByLog: map[uint64]*tenant{}, locks: newLockTable(), startedAt: s.loop.Now(),
+		tenantsByLog: map[uint64]*tenant{}, inactiveTargets: map[uint64]uint64{}, locks: newLockTable(), startedAt: s.loop.Now(),
 	}
 	term.startClock()
 	term.next.proposal = s.allocateProposal()

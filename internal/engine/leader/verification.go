@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"slices"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -24,11 +22,11 @@ func (term *Term) mayHaveEnded(record *metadatapb.Tenant) bool {
 	return term.state.MetadataVersion > record.SurvivingVersion // Every drop requires its metadata.
 }
 
-// awaitsTarget reports whether the ended log of record may have been dropped after a move that the metadata still lists.
-// The target's leader then completes that move again, or shows by PrepareExport that it lacks the tenant.
+// awaitsTarget reports whether the ended log of record may continue in the target of a move that the metadata lists.
+// The target's leader then completes that move, or shows by PrepareExport that the target is not active.
 func (term *Term) awaitsTarget(record *metadatapb.Tenant) bool {
 	isCommitted := record.Move != nil && !record.Move.Cancelable
-	return isCommitted && term.state.Logs[record.LogId] == nil && !slices.Contains(term.unfinishedTargetIDs, record.TargetLogId)
+	return isCommitted && term.inactiveTargets[record.TargetLogId] != record.SurvivingVersion
 }
 
 // VerifyLogs compares the group's logs with recovered metadata. isNeeded is false if no tenant needs that, and request is

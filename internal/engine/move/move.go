@@ -120,14 +120,18 @@ func (m *move) runRound() {
 		m.proposeCompletion()
 		return
 	}
-	if metadata.IsRedirected(m.set.metadata.GetTenant(m.source.Id)) {
+	current := m.set.metadata.GetTenant(m.source.Id)
+	if metadata.IsRedirected(current) {
 		if m.set.metadata.GetGroup(m.source.GroupId).Recovery != nil {
 			m.endRedirection()
 			return
 		}
 		m.seal = true
 	}
-	request := &peerpb.Request{Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal}
+	request := &peerpb.Request{
+		Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal,
+		Version: current.SurvivingVersion,
+	}
 	host.CallLeader(request, loop.Now()+prepareTimeout, func(_ uint32, response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
 		source := groupstate.DecodePeerLog(&reader)

@@ -25,7 +25,7 @@ func (l *leadership) servePrepareMove(request *peerpb.Request, respond peers.Res
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d does not know log %d in group %d", n.id, request.LogId, g.id))
 		return
 	}
-	l.PrepareExport(record, request.Seal, func(log *groupstate.Log, failure *fairlogv1.Failure) {
+	l.PrepareExport(record, request.Seal, request.Version, func(log *groupstate.Log, failure *fairlogv1.Failure) {
 		if failure != nil || log == nil {
 			respond(nil, failure)
 			return

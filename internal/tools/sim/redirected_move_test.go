@@ -57,6 +57,11 @@ func (s *script) proposeDeletion() *answer {
 	return result
 }
 
+func (s *script) waitForSeal() {
+	logID := s.getRecord(s.tenant).LogId
+	s.waitFor("the seal", func() bool { return s.findLeader(moveSourceID).findLog(moveSourceID, logID).Phase == groupstate.Sealed })
+}
+
 func (s *script) waitForCompletion() {
 	s.waitFor("the end of the move", func() bool { return s.getRecord(s.tenant).GroupId == moveTargetID })
 }
@@ -154,6 +159,58 @@ func TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends(t *testing.T) {
 			})
 		})
 	}
+}
+
+// recoverMetadataGroup loses the quorum of the metadata group, and recovers it from its leader.
+func (s *script) recoverMetadataGroup() {
+	s.stopMembers(metadata.GroupID, s.findLeader(metadata.GroupID))
+	s.advance(3 * time.Second)
+	s.recoverLostGroups()
+	s.advance(5 * time.Second)
+}
+
+// The source's leader can reach the recovered metadata group long before the target's.
+func TestMetadataRecoveryStartsNoEpochBelowTheAppendsOfATarget(t *testing.T) {
+	for _, hasDelayedRequest := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasDelayedRequest=", hasDelayedRequest), func(t *testing.T) {
+			runLastRound(t, func(s *script) {
+				s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
+				s.appendRecords(2)
+				s.recoverMetadataGroup()
+				if hasDelayedRequest { // The target sent it before its activation.
+					source, record := s.findLeader(moveSourceID), s.getRecord(s.tenant)
+					request := &peerpb.Request{
+						Method: peerpb.Request_PREPARE_MOVE, GroupId: moveSourceID, TenantId: record.Id, LogId: record.LogId, Seal: true,
+					}
+					p := s.findLeader(moveTargetID).process
+					p.Post(func() {
+						p.engine.CallLeader(request, p.Now()+time.Second, func(nodeID uint32, _ *peerpb.Response) {
+							s.assertTrue(nodeID == source.id, "node %d has answered, expected %d", nodeID, source.id)
+						})
+					})
+					s.advance(3 * time.Second)
+				}
+				s.healNetwork()
+				s.waitForCompletion()
+				s.appendRecords(1)
+				epochs := s.getRecord(s.tenant).Epochs
+				s.assertTrue(len(epochs) == 0, "epochs = %v, expected none", epochs)
+			})
+		})
+	}
+}
+
+func TestMetadataRecoveryContinuesASealedSourceWithAnInactiveTarget(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		s.waitForSeal()
+		s.dropTargetRequests(peerpb.Request_PREPARE_MOVE)
+		s.findLeader(moveTargetID).process.crash(false)
+		s.recoverMetadataGroup()
+		s.healNetwork()
+		s.waitForCompletion()
+		s.expectEpochStart(1)
+		s.appendRecords(1)
+	})
 }
 
 func TestTenantWritesWithoutAQuorumOfItsTargetInItsLastRound(t *testing.T) {

@@ -33,6 +33,7 @@ const (
 	// Asks the metadata leader to commit the command in data.
 	Request_CHANGE_METADATA Request_Method = 3
 	// Asks the leader of group_id to make log_id ready to be copied, and to seal it if seal is set.
+	// version is the tenant's surviving_version at the caller.
 	Request_PREPARE_MOVE Request_Method = 4
 	// Asks replica_id for the stored appends of log_id in [offset, end_offset).
 	// With log_id 0, data lists ranges of several logs instead.
