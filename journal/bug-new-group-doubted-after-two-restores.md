@@ -7,9 +7,17 @@ Each called its replica of the new, empty group an old copy, so the group never 
 
 **Cause.** A restored node trusts the replicas that are allocated after its first metadata sync. A refutation from a witness that answers late ends that trust until the next sync.
 
-Seed 2480006 at 2f3cc90 had the same result without a late witness: the addition was still uncommitted when both nodes were restored, so neither could know that its lost state lacked the replica.
+Seed 2480006 has the same result without a late witness: the metadata group had no leader from the restores until it committed the addition, so neither node could know that its lost state lacked the replica.
 
-**Not fixed.** Keeping the trust was rejected on paper: the late witness can describe a copy of the disk that ran during this boot, and that copy can have had the new replica.
-The refutation does not say when its boot ended.
+**Fixed in part.** A late refutation keeps the trust if another witness had named the same boot, at that position or a later one, before the sync began.
+The lost boot had then reached that position before the new replica existed, and a vote in the new group would have taken a later one to the witness.
 
-**Expected to fail.** `TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica`.
+**Not fixed:** a late witness with a later position or another boot, and seed 2480006. These options were rejected on paper.
+
+| Option | Why |
+|---|---|
+| Always keep the trust | The late witness can describe a copy of the disk that ran during this boot, and that copy can have had the new replica |
+| Trust a group whose third replica is empty | The two restored replicas are a quorum. They can have acknowledged appends without it, and their own testimony about each other is rolled back |
+| Start a group that has no tenants | It loses no append, but the two can have changed the group's voters. It also stops helping once a tenant is placed in the group |
+
+**Tests.** `TestLateRefutationDoubtsNewReplicasUnlessItIsKnownFromBeforeTheSync`. `TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica`, whose late witness has a later position, is expected to fail.

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -82,6 +83,8 @@ type Set struct {
 	// lostMarks has the last refutation by each node. It stays in the testimony when that node's disk is replaced,
 	// but says nothing about the replicas that were allocated after it.
 	lostMarks map[uint32]witness.Mark
+	// lostMarksBeforeSync has those that preceded the last successful call of SyncMetadata.
+	lostMarksBeforeSync []witness.Mark
 
 	mayStartNewReplicas, haveEarlierReplicasWitnesses bool // See hasWitnesses.
 }
@@ -156,6 +159,7 @@ func (s *Set) coverNewReplicas() {
 		return
 	}
 	s.isSyncingMetadata = true
+	lostMarks := slices.Collect(maps.Values(s.lostMarks))
 	s.Host.SyncMetadata(func(failure *fairlogv1.Failure) {
 		if s.isSyncingMetadata = false; failure != nil {
 			return
@@ -165,6 +169,7 @@ func (s *Set) coverNewReplicas() {
 			lastReplicaID = max(lastReplicaID, slices.Max(group.MemberReplicas))
 		}
 		s.setFirstNewReplica(lastReplicaID + 1)
+		s.lostMarksBeforeSync = lostMarks
 	})
 }
 
@@ -189,11 +194,8 @@ func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) error {
 		s.lostMarks[nodeID] = testimony.LostMark
 		s.Logger.Error("the data directory is an old copy, or has lost synced writes",
 			"witness", nodeID, "boot", testimony.LostMark.BootNumber, "position", testimony.LostMark.Position)
-		s.Mark.ForgetOrigin()
-		for _, m := range s.members {
-			if (m.stage == waiting || m.reliesOnMark) && s.getVerdict(m) == continuity.Current {
-				s.setVerdict(m, continuity.Unknown)
-			}
+		if !s.precedesNewReplicas(testimony.LostMark) {
+			s.revokeMark()
 		}
 		if slices.ContainsFunc(s.members, func(m *member) bool { return m.reliesOnMark }) {
 			return fmt.Errorf("%w: node %d has witnessed its boot %d", witness.ErrSuperseded, nodeID, testimony.LostMark.BootNumber)
@@ -201,6 +203,24 @@ func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) error {
 	}
 	s.AdvanceReplicas(now)
 	return nil
+}
+
+// precedesNewReplicas reports whether the boot of lostMark had reached its position before the replicas that the mark
+// covers were allocated. A vote or acknowledgment of one of them would have taken a later position to its witness.
+func (s *Set) precedesNewReplicas(lostMark witness.Mark) bool {
+	return slices.ContainsFunc(s.lostMarksBeforeSync, func(known witness.Mark) bool {
+		return known.BootID == lostMark.BootID && known.Position >= lostMark.Position
+	})
+}
+
+// revokeMark ends the trust in the replicas that have not been cleared by the answers of their groups.
+func (s *Set) revokeMark() {
+	s.Mark.ForgetOrigin()
+	for _, m := range s.members {
+		if (m.stage == waiting || m.reliesOnMark) && s.getVerdict(m) == continuity.Current {
+			s.setVerdict(m, continuity.Unknown)
+		}
+	}
 }
 
 // DissolveReplica removes the replica of a group that this node rebuilds. If the disk was not known to be current, the

@@ -36,6 +36,7 @@ type fixture struct {
 	testimonies         map[uint32]witness.Testimony
 	peerMetadataVersion uint64
 	durableWaiters      []func()
+	finishSync          func(*fairlogv1.Failure) // Of the last SyncMetadata.
 	sentAnswerCount     int
 	lastQuestionNumber  uint64
 	// peerStates has the state with which each replica answers the questions of expectStarted.
@@ -69,7 +70,7 @@ func (f *fixture) SendEnvelope(_ uint32, envelope *peerpb.Envelope) {
 func (f *fixture) AppendRecord(_, _ []byte, _ *bufferpool.Buffer) wal.Location { return wal.Location{} }
 func (f *fixture) GetPeerMetadataVersion(uint32) uint64                        { return f.peerMetadataVersion }
 func (f *fixture) IsMetadataCurrent() bool                                     { return true }
-func (f *fixture) SyncMetadata(func(*fairlogv1.Failure))                       {}
+func (f *fixture) SyncMetadata(done func(*fairlogv1.Failure))                  { f.finishSync = done }
 func (f *fixture) WaitUntilDurable(done func())                                { f.durableWaiters = append(f.durableWaiters, done) }
 func (f *fixture) DismissEarlierBoots()                                        {}
 func (f *fixture) HandleStart(uint32)                                          {}

@@ -23,22 +23,16 @@ func TestDelayedAnswerWithoutANumberDoesNotClearAReplica(t *testing.T) {
 		"IsStarted = %t with floor %v, expected a wait for a newer answer of replica 2", f.replica.IsStarted(), f.replica.GetFloor())
 }
 
-// Node 3 answers late, and repeats what node 2 has said about the same lost boot. A group is added before the next metadata sync.
+// Node 3 answers late, and has seen more of the lost boot than node 2. A group is added before the next metadata sync.
 func TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica(t *testing.T) {
-	const newReplicaID = 1 << 16
 	f := newFixture(t, 1, 2, 3)
-	refute := func(nodeID uint32) {
-		f.testimonies[nodeID] = witness.Testimony{DiskID: 1, LostMark: witness.Mark{BootID: 15}}
-		if err := f.set.HandleTestimony(0, nodeID); err != nil {
-			t.Fatal(err)
-		}
-	}
-	refute(2)
-	f.set.setFirstNewReplica(newReplicaID)
+	f.receiveRefutation(2, witness.Mark{BootID: 15, Position: 100})
+	f.set.Tick(0)
+	f.finishSync(nil)
 	if actual := f.set.Mark.GetVerdict(1, newReplicaID); actual != continuity.Current {
 		t.Fatalf("verdict after the metadata sync = %v, expected Current", actual)
 	}
-	refute(3)
+	f.receiveRefutation(3, witness.Mark{BootID: 15, Position: 101})
 	actual := f.set.Mark.GetVerdict(1, newReplicaID)
 	knownissue.ExpectFailure(t, "new-group-doubted-after-two-restores", actual != continuity.Current, "verdict of the new replica = %v, expected Current", actual)
 }
