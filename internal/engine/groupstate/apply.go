@@ -175,6 +175,11 @@ func (x *Indexes) PutKey(logID uint64, key keyindex.Key, envelope *record.Append
 	})
 }
 
+// skipsDeletion is false for an import, which only repeats the deletions of its source.
+func (s *State) skipsDeletion(log *Log) bool {
+	return s.MayForbidDeletion != nil && log.Phase != Importing && s.MayForbidDeletion(log.TenantID, s.MetadataVersion)
+}
+
 func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *codec.Reader) {
 	log := s.getLog(logID)
 	switch kind {
@@ -192,13 +197,15 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 	case commandSetKeyHasher:
 		log.KeyHasher = keyindex.DecodeTenantHasher(reader)
 	case commandTrim:
-		if start := readBoundary(reader); start.Offset > log.Start.Offset {
+		if start := readBoundary(reader); start.Offset > log.Start.Offset && (start.Offset > log.EndOffset || !s.skipsDeletion(log)) {
 			log.Start, log.EndOffset, log.EndByte = start, max(log.EndOffset, start.Offset), max(log.EndByte, start.Byte)
 			indexes.Logs.Trim(logID, start.Offset)
 		}
 	case commandSetHorizon:
-		log.KeyHorizon = max(log.KeyHorizon, int64(reader.ReadUvarint()))
-		indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+		if horizon := int64(reader.ReadUvarint()); !s.skipsDeletion(log) {
+			log.KeyHorizon = max(log.KeyHorizon, horizon)
+			indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+		}
 	case commandDateHorizon:
 		if horizon, date := int64(reader.ReadUvarint()), int64(reader.ReadUvarint()); horizon == log.KeyHorizon {
 			log.KeyHorizonDate = date

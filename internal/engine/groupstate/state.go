@@ -99,6 +99,9 @@ type State struct {
 	// DeferredFences, by log ID. Neither is encoded.
 	KeepsLogs      bool
 	DeferredFences map[uint64][]DeferredFence
+	// MayForbidDeletion is set with KeepsLogs. If it returns true, Apply skips a trim or a key horizon of the tenant,
+	// which a leader proposed with metadataVersion or a later one, and which may never have been committed.
+	MayForbidDeletion func(tenantID, metadataVersion uint64) bool
 
 	// Not encoded. See TrackElapsed.
 	trackedElapsed int64

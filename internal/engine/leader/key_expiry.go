@@ -74,7 +74,7 @@ func (t *tenant) proposeKeyHorizon(horizon int64) {
 		if failure != nil {
 			return
 		}
-		commands := groupstate.Batch{}.SetHorizon(t.logID, horizon)
+		commands := t.newDeletionBatch().SetHorizon(t.logID, horizon)
 		if t.term.clock.origin != 0 {
 			commands = commands.DateHorizon(t.logID, horizon, date)
 		}

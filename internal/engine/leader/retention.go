@@ -47,7 +47,7 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 				done(failure)
 				return
 			}
-			term.AddCommands(groupstate.Batch{}.Trim(t.logID, start), done)
+			term.AddCommands(t.newDeletionBatch().Trim(t.logID, start), done)
 		}
 		if failure == nil && settings != nil && start.Offset > t.getApplied().Start.Offset {
 			t.confirmSettings(settings, proposeTrim)
@@ -55,6 +55,15 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 			proposeTrim(failure)
 		}
 	})
+}
+
+// newDeletionBatch returns the commands that precede a trim or a key horizon. They show a recovery that its proposer
+// knew the tenant's settings.
+func (t *tenant) newDeletionBatch() groupstate.Batch {
+	if version := t.set.metadata.GetTenant(t.record.Id).GetRetentionVersion(); version > t.term.state.MetadataVersion {
+		return groupstate.Batch{}.RequireMetadata(version)
+	}
+	return nil
 }
 
 // confirmSettings calls done with nil once settings is known to have been the tenant's record at some time after

@@ -162,7 +162,7 @@ func (s *State) updateRestoredSettings(tenant, previous, archived *metadatapb.Te
 		RetentionAge:   selectDurationIfChanged(previous.RetentionAgeNs, archived.RetentionAgeNs),
 		KeyRetention:   selectDurationIfChanged(previous.KeyRetentionNs, archived.KeyRetentionNs),
 		MaxKeyAge:      selectDurationIfChanged(previous.MaxKeyAgeNs, archived.MaxKeyAgeNs),
-	}); failure != nil {
+	}, tenant.RetentionVersion); failure != nil {
 		return failure
 	}
 	current := s.tenantsByID[tenant.Id]

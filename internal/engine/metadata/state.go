@@ -148,7 +148,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_CreateTenants:
 		return s.createTenantsAfterSkip(operation.CreateTenants.Tenants, 0, s.getIDSkip(command))
 	case *metadatapb.Command_UpdateTenant:
-		return s.updateTenant(operation.UpdateTenant)
+		return s.updateTenant(operation.UpdateTenant, version)
 	case *metadatapb.Command_DeleteTenant:
 		return s.deleteTenant(operation.DeleteTenant, version, command.Time)
 	case *metadatapb.Command_CompleteDeletions:

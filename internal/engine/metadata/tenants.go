@@ -43,6 +43,17 @@ func CheckHold(tenant *metadatapb.Tenant) *fairlogv1.Failure {
 	return newPreconditionFailure("tenant %q has a hold, so its records cannot be deleted", tenant.Name)
 }
 
+// AffectsRetention reports whether request, which may be nil, can forbid a deletion that the previous settings allowed.
+func AffectsRetention(request *fairlogv1.UpdateTenantRequest) bool {
+	return request != nil && (request.GetHold() || request.RetentionAge != nil || request.RetentionBytes != nil ||
+		request.KeyRetention != nil || request.MaxKeyAge != nil)
+}
+
+// MayForbidDeletion reports whether a hold or a setting of tenant can forbid a deletion that metadataVersion allowed.
+func MayForbidDeletion(tenant *metadatapb.Tenant, metadataVersion uint64) bool {
+	return tenant.GetHold() || tenant.GetRetentionVersion() > metadataVersion
+}
+
 func (s *State) insertTenant(tenant *metadatapb.Tenant) {
 	s.orderedTenants.ReplaceOrInsert(tenant)
 	s.tenantsByGroup.ReplaceOrInsert(tenant)
@@ -160,7 +171,7 @@ func assignIfSet[T any](field, value *T) {
 	}
 }
 
-func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.Failure {
+func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest, version uint64) *fairlogv1.Failure {
 	tenant, failure := s.findTenant(request.Name)
 	if failure != nil {
 		return failure
@@ -183,6 +194,9 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest) *fairlogv1.
 	}
 	if request.KeyRetention != nil {
 		updated.KeyRetentionNs = int64(max(request.KeyRetention.AsDuration(), MinKeyRetention))
+	}
+	if AffectsRetention(request) && s.HasFormatVersion(FormatVersion3) {
+		updated.RetentionVersion = version
 	}
 	extraRate := updated.ReservedRate - min(tenant.ReservedRate, updated.ReservedRate)
 	if failure := cmp.Or(validateRates(updated.ReservedRate, updated.LimitRate),

@@ -235,7 +235,7 @@ func (c *Cache) proposeUntil(command *metadatapb.Command, deadline time.Duration
 			done(failure)
 		case command.GetDeleteTenant() != nil:
 			c.waitForDeletion(command.GetDeleteTenant().Name, deadline, done)
-		case affectsRetention(command.GetUpdateTenant()) && c.state.HasFormatVersion(metadata.FormatVersion2):
+		case metadata.AffectsRetention(command.GetUpdateTenant()) && c.state.HasFormatVersion(metadata.FormatVersion2):
 			c.waitForSettings(command.GetUpdateTenant().Name, deadline, done)
 		default:
 			done(nil)

@@ -10,12 +10,6 @@ import (
 // A group's leader deletes records and keys by its own copy of the metadata, and its proposal can commit much later.
 // So a change that can forbid a deletion is confirmed only once the tenant's group has committed that metadata.
 
-// affectsRetention reports whether request, which may be nil, can forbid a deletion that the previous settings allowed.
-func affectsRetention(request *fairlogv1.UpdateTenantRequest) bool {
-	return request != nil && (request.GetHold() || request.RetentionAge != nil || request.RetentionBytes != nil ||
-		request.KeyRetention != nil || request.MaxKeyAge != nil)
-}
-
 // waitForSettings calls done once the group of the tenant with name can delete nothing more by its earlier settings.
 func (c *Cache) waitForSettings(name string, deadline time.Duration, done func(*fairlogv1.Failure)) {
 	tenant := c.state.GetTenantByName(name)

@@ -112,9 +112,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		n.clearance.DissolveReplica(g.id)
 		g.replica.Dissolve()
 		if g.copies.AbandonSnapshot(); g.replica.EndsInCurrentTerm() || !g.hasSnapshotData() {
-			g.state.KeepsLogs = true
-			g.replica.ApplyWholeLog()
-			g.state.KeepsLogs = false
+			g.applyWholeLog()
 		}
 		for _, logID := range g.copies.ListFreedLogs() {
 			delete(g.state.Logs, logID)
@@ -129,6 +127,14 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		})
 	}
 	g.recoveredReplicaID = replicaID
+}
+
+func (g *group) applyWholeLog() {
+	g.state.KeepsLogs, g.state.MayForbidDeletion = true, func(tenantID, metadataVersion uint64) bool {
+		return metadata.MayForbidDeletion(g.node.metadata.GetTenant(tenantID), metadataVersion)
+	}
+	g.replica.ApplyWholeLog()
+	g.state.KeepsLogs, g.state.MayForbidDeletion = false, nil
 }
 
 // hasSnapshotData reports whether an uninstalled snapshot has taken a log beyond the applied state. What it has

@@ -709,6 +709,8 @@ type Tenant struct {
 	Epochs []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record may be deleted.
 	Hold bool `protobuf:"varint,21,opt,name=hold,proto3" json:"hold,omitempty"`
+	// The metadata version of the last change that can forbid a deletion of records or keys. 0 before format version 3.
+	RetentionVersion uint64 `protobuf:"varint,22,opt,name=retention_version,json=retentionVersion,proto3" json:"retention_version,omitempty"`
 	// From a recovery of the metadata group until the tenant's log is verified: the last version that survived.
 	SurvivingVersion uint64 `protobuf:"varint,60,opt,name=surviving_version,json=survivingVersion,proto3" json:"surviving_version,omitempty"`
 	MaxKeyAgeNs      int64  `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
@@ -857,6 +859,13 @@ func (x *Tenant) GetHold() bool {
 		return x.Hold
 	}
 	return false
+}
+
+func (x *Tenant) GetRetentionVersion() uint64 {
+	if x != nil {
+		return x.RetentionVersion
+	}
+	return 0
 }
 
 func (x *Tenant) GetSurvivingVersion() uint64 {
@@ -3717,7 +3726,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ecommitted_ends\x18< \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\"7\n" +
 	"\x06LogEnd\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x83\x06\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xb0\x06\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3736,6 +3745,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
 	"\x04hold\x18\x15 \x01(\bR\x04hold\x12+\n" +
+	"\x11retention_version\x18\x16 \x01(\x04R\x10retentionVersion\x12+\n" +
 	"\x11surviving_version\x18< \x01(\x04R\x10survivingVersion\x12#\n" +
 	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +

@@ -245,6 +245,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.TargetGroupId = m.TargetGroupId
 	r.TargetLogId = m.TargetLogId
 	r.Hold = m.Hold
+	r.RetentionVersion = m.RetentionVersion
 	r.SurvivingVersion = m.SurvivingVersion
 	r.MaxKeyAgeNs = m.MaxKeyAgeNs
 	r.AmbiguousEndOffset = m.AmbiguousEndOffset
@@ -2135,6 +2136,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.RetentionVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Hold {
 		i--
@@ -5324,6 +5332,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.Hold {
 		n += 3
+	}
+	if m.RetentionVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionVersion))
 	}
 	if m.MaxKeyAgeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxKeyAgeNs))
@@ -8624,6 +8635,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Hold = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionVersion", wireType)
+			}
+			m.RetentionVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxKeyAgeNs", wireType)
@@ -17121,6 +17151,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Hold = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionVersion", wireType)
+			}
+			m.RetentionVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxKeyAgeNs", wireType)

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
+)
+
+// dropSelectedMessagesOfC drops the frames between c and the other nodes that have a raft message of the script's group for
+// which isSelected returns true.
+func (s *script) dropSelectedMessagesOfC(isSelected func(*replica.Message) bool) {
+	dropsFrame := func(_ transport.Class, frame []byte) (isDropped bool) {
+		visitRaftMessages(frame, &replica.Message{}, func(message *replica.Message) {
+			isDropped = isDropped || message.GroupID == scriptGroupID && isSelected(message)
+		})
+		return isDropped
+	}
+	for _, other := range []*machine{s.a, s.b} {
+		s.getLink(s.c.id, other.id).dropsFrame, s.getLink(other.id, s.c.id).dropsFrame = dropsFrame, dropsFrame
+	}
+}
+
+// c proposes a trim that reaches no follower. Its successor confirms the change, of which c learns through the metadata.
+func TestRecoveryOmitsAnUncommittedTrimThatALaterSettingForbids(t *testing.T) {
+	for name, request := range map[string]*fairlogv1.UpdateTenantRequest{
+		"hold": {Hold: new(true)}, "retention_bytes": {RetentionBytes: new(uint64(1 << 30))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.moveLeader(s.c)
+				s.advance(time.Second)
+				s.dropSelectedMessagesOfC(func(message *replica.Message) bool { return len(message.Entries) > 0 })
+				s.trimAt(s.c, 3)
+				s.advance(100 * time.Millisecond)
+				s.dropSelectedMessagesOfC(func(*replica.Message) bool { return true })
+				s.updateTenantAt(s.waitForLeader(s.c), request).expectSuccess()
+				s.advance(2 * time.Second)
+				report := s.c.getReplicaReport()
+				s.assertTrue(report.LastIndex > report.AppliedIndex, "node C has no unapplied trim")
+				s.c.setIsolated(true)
+				s.dropSelectedMessagesOfC(func(*replica.Message) bool { return false })
+				s.loseAllButC()
+				s.expectStartOffset(0)
+				s.expectReadable(0, 3)
+			})
+		})
+	}
+}
+
+// The commit index of the trim is not in c's WAL. Another group has confirmed the setting, before a move.
+func TestRecoveryKeepsAnUnappliedTrimThatFollowsASetting(t *testing.T) {
+	runTwoGroupScript(t, func(s *script) {
+		s.moveTenantTo(targetGroupID)
+		s.advance(2 * time.Second)
+		s.updateTenantAt(s.a, &fairlogv1.UpdateTenantRequest{RetentionBytes: new(uint64(1 << 30))}).expectSuccess()
+		s.moveTenantTo(scriptGroupID)
+		s.advance(2 * time.Second)
+		s.b.stopForGood()
+		s.trimAt(s.waitForLeader(), 3).expectSuccess()
+		s.a.stopForGood()
+		s.c.stopNode(false)
+		s.c.restartNode()
+		s.advance(2 * time.Second)
+		report := s.c.getReplicaReport()
+		s.assertTrue(report.LastIndex > report.AppliedIndex, "node C has applied the trim")
+		s.metadata = s.c.process.metadata
+		s.recoverLostGroups()
+		s.advance(time.Second)
+		s.expectStartOffset(3)
+	})
+}
