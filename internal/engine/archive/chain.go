@@ -165,12 +165,12 @@ func (c Chain) findFirstUnexpired(chained groupstate.Progress) (segment, error) 
 	return c.findFirstNeeded(&groupstate.Log{Start: logstore.Boundary{Offset: chained.StartOffset}, KeyHorizon: chained.KeyHorizon})
 }
 
-// CheckComplete returns objectstore.ErrNotFound if the bucket lacks a segment that has not expired at chained.
-func (c Chain) CheckComplete(chained groupstate.Progress) error {
+// CheckComplete returns objectstore.ErrNotFound if the bucket lacks a segment with a record or a key that log retains.
+func (c Chain) CheckComplete(log *groupstate.Log) error {
 	if c.Head.Sequence == 0 {
 		return nil
 	}
-	first, err := c.findFirstUnexpired(chained)
+	first, err := c.findFirstNeeded(log)
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func (c Chain) checkNoDeletionBegan(first segment, log *groupstate.Log) error {
 	if err != nil || !slices.ContainsFunc(newest, func(s segment) bool { return !isNeeded(first.getLink(), s.DecodeLog()) }) {
 		return err
 	}
-	return c.CheckComplete(groupstate.Progress{StartOffset: log.Start.Offset, KeyHorizon: log.KeyHorizon})
+	return c.CheckComplete(log)
 }
 
 // SegmentKeys has the keys of one segment.

@@ -164,12 +164,11 @@ func (u *upload) storeObject() {
 	id := groupstate.SegmentID{
 		LogEpoch: first.manifest.LogEpoch, Sequence: chain.Head.Sequence + 1, Term: g.termNumber, Nonce: u.config.Random.Uint64(),
 	}
-	state := first.tracker.log.GetArchive()
 	verifiesChain := u.kind == kindSegment && u.markLocation(&id, first)
 	var sizeBytes int
 	u.runJob(func() (err error) {
 		if verifiesChain {
-			if err := chain.CheckComplete(state.Chained); err != nil {
+			if err := chain.CheckComplete(&first.log); err != nil {
 				return fmt.Errorf("copy the objects of the earlier --archive-url again: %w", err)
 			}
 		}

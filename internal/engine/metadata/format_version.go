@@ -81,6 +81,9 @@ func (s *State) raiseFormatVersion(request *metadatapb.RaiseFormatVersion) *fair
 	s.formatVersion.Store(max(s.formatVersion.Load(), request.FormatVersion))
 	if reachesVersion3 {
 		s.coverUnrecordedDeletions()
+		if s.archiveID != "" { // Its URL is unknown, so the first one that a node announces counts as a change.
+			s.archiveLocation = &metadatapb.ArchiveLocation{}
+		}
 		layout := s.buildLayout()
 		layout.SpreadGroups()
 		s.setGroups(s.buildGroups(layout))

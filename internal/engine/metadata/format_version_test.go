@@ -94,3 +94,18 @@ func TestGroupThatWasAddedBesideLostNodesGetsAllReplicas(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstLocationOfAnArchiveCountsAsChangedOnlyAfterAnUpgrade(t *testing.T) {
+	newStart := func(nodeID uint32, location *metadatapb.ArchiveLocation) *metadatapb.Command {
+		request := &metadatapb.StartArchive{ArchiveId: "archive", NodeId: nodeID, Location: location}
+		return &metadatapb.Command{Operation: &metadatapb.Command_StartArchive{StartArchive: request}}
+	}
+	for formatVersion, expected := range map[uint32]bool{FormatVersion2: true, FormatVersion3: false} {
+		s := newStateOfVersion(t, formatVersion)
+		applyAndReload(t, s, newCreate(&tenantRequest{Name: "a"}), newStart(1, nil), newStart(2, nil), newFormatRaise(FormatVersion3))
+		applyAndReload(t, s, newStart(1, &metadatapb.ArchiveLocation{UrlHash: 7, Nonce: 9}))
+		if location := s.GetArchiveLocation(); location.GetNonce() != 9 || (location.NextId > s.GetTenantByName("a").Id) != expected {
+			t.Errorf("location of an archive of format version %d = {%v}, expected nonce 9 and a verification: %t", formatVersion, location, expected)
+		}
+	}
+}

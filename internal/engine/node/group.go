@@ -34,6 +34,7 @@ type group struct {
 	copies *logcopy.Group
 	// recoveredReplicaID is that of the last recovery that this boot has worked on.
 	recoveredReplicaID uint64
+	filledReplicaID    uint64            // That of the last recovery that has ended copyMovedLogs.
 	committedOffsets   map[uint64]uint64 // Of that recovery, by log ID.
 	recoveryError      error             // Of the step that it repeats.
 }

@@ -122,6 +122,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		g.copies.SetFreedLogs(nil)
 		g.awaitRedirections(func() {
 			g.copyMovedLogs(func() {
+				g.filledReplicaID = replicaID
 				n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
 			})
 		})
@@ -147,13 +148,21 @@ func (g *group) hasSnapshotData() bool {
 	})
 }
 
-// adoptLogs calls done once the metadata names the best log that this node has of each tenant that it rebuilds.
-func (n *Node) adoptLogs(done func()) {
+// adoptLogs calls done once the metadata names the best log that this node has of each tenant with a log in groupID.
+func (n *Node) adoptLogs(groupID uint32, done func()) {
 	survivor := recovery.Survivor{Metadata: n.metadata, States: map[uint32]*groupstate.State{}, Logs: n.store.Logs}
 	for _, g := range n.groups {
-		if isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(g.id)) {
+		if record := n.metadata.GetGroup(g.id); isRecoveredHere(n.metadata.GetNode(n.id), record) {
 			survivor.States[g.id] = g.state
+			if g.replica.GetID() != record.Recovery.ReplicaId && g.filledReplicaID != record.Recovery.ReplicaId {
+				survivor.CopyingGroupIDs = append(survivor.CopyingGroupIDs, g.id)
+			}
 		}
+	}
+	retry := func() { n.loop.After(recoveryRetryDelay, func() { n.adoptLogs(groupID, done) }) }
+	if survivor.AwaitsCopy(groupID) {
+		retry()
+		return
 	}
 	request := &metadatapb.AdoptLogs{Adoptions: survivor.ListAdoptions()}
 	if len(request.Adoptions) == 0 {
@@ -161,9 +170,7 @@ func (n *Node) adoptLogs(done func()) {
 		return
 	}
 	command := &metadatapb.Command{Operation: &metadatapb.Command_AdoptLogs{AdoptLogs: request}}
-	n.ProposeMetadata(command, func(*fairlogv1.Failure) {
-		n.loop.After(recoveryRetryDelay, func() { n.adoptLogs(done) })
-	})
+	n.ProposeMetadata(command, func(*fairlogv1.Failure) { retry() })
 }
 
 // awaitAdoptions calls done once the group's tenants are final. The metadata group cannot wait for its own command.
@@ -171,7 +178,7 @@ func (g *group) awaitAdoptions(done func()) {
 	if g.id == metadata.GroupID {
 		done()
 	} else {
-		g.node.adoptLogs(done)
+		g.node.adoptLogs(g.id, done)
 	}
 }
 

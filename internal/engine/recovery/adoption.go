@@ -15,6 +15,17 @@ type Survivor struct {
 	Metadata *metadata.State
 	States   map[uint32]*groupstate.State // By group ID.
 	Logs     *logstore.Store
+	// CopyingGroupIDs are the groups whose logs a SourceCopy or a TargetCopy can still extend.
+	CopyingGroupIDs []uint32
+}
+
+// AwaitsCopy reports whether a group has a log that cannot yet be compared with its tenant's current one.
+func (s *Survivor) AwaitsCopy(groupID uint32) bool {
+	state := s.States[groupID]
+	return state != nil && slices.ContainsFunc(state.ListLogIDs(), func(logID uint64) bool {
+		tenant := s.Metadata.GetTenant(state.Logs[logID].TenantID)
+		return tenant != nil && slices.Contains(s.CopyingGroupIDs, tenant.GroupId)
+	})
 }
 
 // ListAdoptions returns the tenants of which a move has left a better log on the survivor than the current one.
@@ -24,7 +35,7 @@ func (s *Survivor) ListAdoptions() (adoptions []*metadatapb.AdoptLogs_Adoption) 
 		for _, logID := range s.States[groupID].ListLogIDs() {
 			tenant := s.Metadata.GetTenant(s.States[groupID].Logs[logID].TenantID)
 			isRebuilt := tenant != nil && s.States[tenant.GroupId] != nil && !metadata.IsRestoring(tenant)
-			if !isRebuilt || !isInCurrentEpoch(tenant, logID) || !s.hasRecords(groupID, logID) {
+			if !isRebuilt || slices.Contains(s.CopyingGroupIDs, tenant.GroupId) || !isInCurrentEpoch(tenant, logID) || !s.hasRecords(groupID, logID) {
 				continue
 			}
 			best, isListed := byTenantID[tenant.Id]

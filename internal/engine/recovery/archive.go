@@ -66,7 +66,7 @@ func (l *logSalvage) adoptLaterSegments() {
 		case err != nil:
 			l.done(err)
 		case chained == nil || chained.EndOffset < l.log.GetArchive().Chained.End.Offset,
-			!l.lacksChain && chained.EndOffset <= committedOffset:
+			!l.lacksChain && chained.EndOffset <= committedOffset && !l.lacksDeletions(chained):
 			l.adoptPacks()
 		case min(chained.EndOffset, l.log.EndOffset) > committedOffset:
 			l.verifyAgainstChain(chained)
@@ -74,6 +74,11 @@ func (l *logSalvage) adoptLaterSegments() {
 			l.importMissingKeys(chained)
 		}
 	})
+}
+
+// lacksDeletions reports whether chained has a later trim or key horizon, by which the lost members can have redacted it.
+func (l *logSalvage) lacksDeletions(chained *groupstate.Log) bool {
+	return chained.Start.Offset > l.log.Start.Offset || chained.KeyHorizon > l.log.KeyHorizon
 }
 
 // getCommittedOffset returns the offset below which the log's records are known to be committed.

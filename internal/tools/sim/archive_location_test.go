@@ -67,3 +67,18 @@ func TestSegmentThatACopyOfTheBucketLacksCountsAsLag(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentThatACopyOfTheBucketLacksStopsUploadsOnlyUntilItsExpiry(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		oldestNames := s.listSegments(s.tenant)
+		s.skipIdleTime(2 * time.Hour)
+		s.archiveSegments(2)
+		s.waitForArchive()
+		s.continueInCopy(fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, oldestNames[0]))
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.skipIdleTime(26 * time.Hour)
+		s.appendRecords(1)
+		s.expectCompleteRestore()
+	})
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// c retains the source of a first move, lacks its target, and has a part of the target of a second move.
+func TestRecoveryAdoptsNoTargetBeforeItHasCopiedALongerSource(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 3
+	runScriptWith(t, sizes, func(s *script) {
+		for range 16 {
+			s.store(s.newWrite(s.tenant, 12, 60000))
+		}
+		endOffset := s.tenant.endOffset
+		for index, leader := range []*machine{s.b, s.a, s.b} { // Groups with one leader share their frames.
+			groupID := scriptGroupID + uint32(index)
+			s.transferLeader(s.findLeader(groupID), groupID, leader.id)
+			s.waitFor("the transfer", func() bool { return s.findLeader(groupID) == leader })
+		}
+		s.dropGroupMessages(s.c, targetGroupID)
+		s.advance(3 * time.Second)
+		s.moveToTargetGroup()
+		s.advance(time.Second)
+		s.waitFor("the start of the second move", func() bool {
+			s.moveTenant(s.tenant, targetGroupID+1)
+			return s.metadata.GetTenant(s.tenant.id).TargetLogId != 0
+		})
+		getCopiedOffset := func() uint64 {
+			return s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).TargetLogId)
+		}
+		s.waitFor("a part of the copy", func() bool { return getCopiedOffset() > endOffset/4 })
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.advance(3 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.assertTrue(getCopiedOffset() < endOffset, "the second move has copied all %d records", endOffset)
+		s.assertTrue(len(s.c.process.engine.GetRetainedLogs()) == 1, "node C has not retained the source")
+		s.c.disk.isReadStalled = true // The copy of the source then outlasts the recovery of the other groups.
+		s.recoverLostGroups()
+		s.advance(4 * time.Second)
+		s.c.disk.isReadStalled = false
+		s.appendRecords(1)
+		s.expectEpochStart(endOffset)
+		s.expectReadable(0, endOffset+1)
+	})
+}
