@@ -24,4 +24,4 @@ A model that listed the known limits showed the same for a revocation within the
 
 **Rejected.** Confirming a revocation only once the catalog has it: no commit may wait for the bucket. Suspending only for the restored tenants: a revoked admin token could create a new one.
 
-**Expected to fail.** `TestRestoreKeepsARevocationWithinTheArchiveLag`.
+**What went wrong first.** A model that tested this fix found that the command did not mention the suspension, even when it then failed. It now prints it, from `tokens_suspended` in the status.

@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
 	"github.com/hollowmere/fairlog/internal/serving/restore"
@@ -51,6 +52,10 @@ If the archived cluster had this cluster's key, earlier tokens are suspended unt
 		})
 		results, err := run.Run(command.Context())
 		stopProgress()
+		// The suspension precedes the first tenant, so it also follows a failure. The status reports it later too.
+		if status, _ := connection.Cluster().GetStatus(command.Context(), &fairlogv1.GetStatusRequest{}); status.GetTokensSuspended() {
+			fmt.Fprintln(command.ErrOrStderr(), "Every earlier token is suspended: repeat the last revocations, then run 'fairlog token accept-earlier'.")
+		}
 		if err != nil {
 			return err
 		}

@@ -322,7 +322,7 @@ func TestRestoreUnderTheSameKeySuspendsTheEarlierTokens(t *testing.T) {
 	c.applyToNodes(c.Restart, 1)
 	c.requireNoError(c.WaitUntilReady(c.newContext()))
 	time.Sleep(time.Second) // An issue time has whole seconds.
-	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "")
+	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "token accept-earlier")
 	c.checkCommand(commandLine+" --timeout 1s", "", exitFailure, "is suspended")
 	c.checkCommand("token accept-earlier", "", 0, "")
 	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "")

@@ -1790,7 +1790,9 @@ type GetStatusResponse struct {
 	FormatVersion   uint32  `protobuf:"varint,20,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	PointCapacity   uint64  `protobuf:"varint,21,opt,name=point_capacity,json=pointCapacity,proto3" json:"point_capacity,omitempty"`
 	LatencyTargetMs float64 `protobuf:"fixed64,22,opt,name=latency_target_ms,json=latencyTargetMs,proto3" json:"latency_target_ms,omitempty"`
-	BalancingPaused bool    `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	// A recovery or a restore has suspended the earlier tokens, and they have not been accepted.
+	TokensSuspended bool `protobuf:"varint,23,opt,name=tokens_suspended,json=tokensSuspended,proto3" json:"tokens_suspended,omitempty"`
+	BalancingPaused bool `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
 	// Unset until the leader of the metadata group has measured the nodes.
 	BalancePlan   *BalancePlan  `protobuf:"bytes,111,opt,name=balance_plan,json=balancePlan,proto3" json:"balance_plan,omitempty"`
 	RunningMoves  []*TenantMove `protobuf:"bytes,112,rep,name=running_moves,json=runningMoves,proto3" json:"running_moves,omitempty"`
@@ -1882,6 +1884,13 @@ func (x *GetStatusResponse) GetLatencyTargetMs() float64 {
 		return x.LatencyTargetMs
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetTokensSuspended() bool {
+	if x != nil {
+		return x.TokensSuspended
+	}
+	return false
 }
 
 func (x *GetStatusResponse) GetBalancingPaused() bool {
@@ -2273,7 +2282,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x11outstanding_bytes\x18\x04 \x01(\x04R\x10outstandingBytes\x12(\n" +
 	"\x10lagging_node_ids\x18\x05 \x03(\rR\x0elaggingNodeIds\x12$\n" +
 	"\rreconfiguring\x18\x06 \x01(\bR\rreconfiguring\"\x12\n" +
-	"\x10GetStatusRequest\"\xaa\x04\n" +
+	"\x10GetStatusRequest\"\xd5\x04\n" +
 	"\x11GetStatusResponse\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.fairlog.v1.NodeStatusR\x05nodes\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.fairlog.v1.GroupStatusR\x06groups\x12>\n" +
@@ -2283,6 +2292,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x14 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0epoint_capacity\x18\x15 \x01(\x04R\rpointCapacity\x12*\n" +
 	"\x11latency_target_ms\x18\x16 \x01(\x01R\x0flatencyTargetMs\x12)\n" +
+	"\x10tokens_suspended\x18\x17 \x01(\bR\x0ftokensSuspended\x12)\n" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\x12:\n" +
 	"\fbalance_plan\x18o \x01(\v2\x17.fairlog.v1.BalancePlanR\vbalancePlan\x12;\n" +
 	"\rrunning_moves\x18p \x03(\v2\x16.fairlog.v1.TenantMoveR\frunningMoves\"S\n" +

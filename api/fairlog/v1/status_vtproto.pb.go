@@ -554,6 +554,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.FormatVersion = m.FormatVersion
 	r.PointCapacity = m.PointCapacity
 	r.LatencyTargetMs = m.LatencyTargetMs
+	r.TokensSuspended = m.TokensSuspended
 	r.BalancingPaused = m.BalancingPaused
 	r.BalancePlan = m.BalancePlan.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
@@ -2392,6 +2393,18 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.TokensSuspended {
+		i--
+		if m.TokensSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.LatencyTargetMs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LatencyTargetMs))))
@@ -3283,6 +3296,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	}
 	if m.LatencyTargetMs != 0 {
 		n += 10
+	}
+	if m.TokensSuspended {
+		n += 3
 	}
 	if m.BalancingPaused {
 		n += 3
@@ -8071,6 +8087,26 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.LatencyTargetMs = float64(math.Float64frombits(v))
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokensSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokensSuspended = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
@@ -13183,6 +13219,26 @@ func (m *GetStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.LatencyTargetMs = float64(math.Float64frombits(v))
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokensSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokensSuspended = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)

@@ -29,6 +29,9 @@ func (s *State) IsTokenSuspended(tokenID string, issueTime time.Time) bool {
 	return suspension != nil && issueTime.Unix() < suspension.IssuedBefore && tokenID != suspension.ExemptTokenId
 }
 
+// HasTokenSuspension reports whether IsTokenSuspended can be true.
+func (s *State) HasTokenSuspension() bool { return s.tokenSuspension.Load() != nil }
+
 func validateRecoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
 	return cmp.Or(validateNodeID(request.GetNodeId()), validateRange("group count", len(request.GetGroups()), 1, MaxGroupCount+1))
 }
