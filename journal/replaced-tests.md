@@ -125,19 +125,20 @@ A model that had written none of these changes read them. The verdicts are model
 | `TestReadsDoNotWaitForABucketThatHasStoppedAnswering` | The bucket's random delay was short, so it answered | A fixed delay |
 | `TestFollowerGetsASnapshotInsteadOfSmallEntriesFromDisk` | The replay had left 3,746 entries, below the threshold of 4,096 | A longer outage |
 | `TestWrongCommitTimesDoNotSpreadToOtherLogs` | It appended before the nodes had exchanged their corrected clocks | It waits 200 ms |
-| `TestMoveDoesNotDelayAnErasure` | At seed 7 no pack has both tenants, which it asserts as its precondition | None |
+| `TestMoveDoesNotDelayAnErasure` | At seed 7 no pack had both tenants, which it asserts as its precondition | It sends both appends at once |
 
 `TestImportsThatSaturateALinkCauseNoElection` passes at all of these seeds. `TestThousandLeaderChangesLeaveNoCreditAndFullCapacity` has the default compaction again.
 Its capacity after the changes is within 1.1% of that before at seeds 1 to 8, and with that compaction at seeds 1 to 4. Its window of 20 s stays: one step of the count exceeded the limit of 5% in a window of 3 s.
 
-Seeds 9 to 26, with `-short`, then failed one more precondition: at seed 13, no move of `TestMembershipChangesAndMovesSurviveKillsAndPartitions` ends.
-Three scripts that were added later fail at some of seeds 2 to 8.
+Seeds 9 to 26, with `-short`, then failed one more precondition, and three scripts that were added later failed at some of seeds 2 to 14.
+Each cause was in the script or the model. With all their assertions, these scripts and `TestMoveDoesNotDelayAnErasure` now pass at seeds 1 to 24.
 
-| Script | Cause |
-|---|---|
-| `TestRecoveryCopiesTheUnflushedKeysOfTheTargetOfAMove` | Its one move request goes to the isolated node |
-| `TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends` | The source stores one more append before the seal, which the recovery rightly keeps |
-| `TestRecoveryReplacesTheErasedChainOfARevivedTenant` | A pack is uploaded after the script's erasure, and the model cannot read the chain. What the product does then was not checked |
+| Script | Cause | Change |
+|---|---|---|
+| `TestMembershipChangesAndMovesSurviveKillsAndPartitions` | At seed 13 no move ended. Later changes of the schedule hid that, and seeds 2 to 60 passed. The faults can fail each of its requests for a move, but that this happened is an inference | The faults continue until a move has started |
+| `TestRecoveryCopiesTheUnflushedKeysOfTheTargetOfAMove` | Its one move request went to the isolated node | It repeats the request |
+| `TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends` | The source stored one more append before the seal, which the recovery rightly kept | It waits for the seal |
+| `TestRecoveryReplacesTheErasedChainOfARevivedTenant` | A pack outlived the script's erasure, and the model could not read the chain. A real erasure deletes the segments first too. The product ignores that pack, and the restore from its new chain is complete | The model accepts that gap in a tenant that is marked as deleted. The script runs with and without the pack |
 
 ### Earlier changes
 

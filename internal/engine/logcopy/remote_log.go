@@ -5,7 +5,6 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
@@ -14,12 +13,18 @@ import (
 
 var errCopyFailed = errors.New("the source has not answered, or the disk is full")
 
-// DescribeTarget passes done the longest target that replicaID has of the moves of tenant, as in a DESCRIBE_TARGET.
+// LogQuery selects logs of a tenant in a group: LogID, and the unfinished targets of its moves from MinLogID on.
+type LogQuery struct {
+	GroupID                   uint32
+	TenantID, LogID, MinLogID uint64
+}
+
+// DescribeTarget passes done the longest of the logs of query that replicaID has, as in a DESCRIBE_TARGET.
 // The Target of the result is nil if there is none.
-func (g *Group) DescribeTarget(tenant *metadatapb.Tenant, replicaID, minLogID uint64, done func(Copy, error)) {
+func (g *Group) DescribeTarget(query LogQuery, replicaID uint64, done func(Copy, error)) {
 	request := &peerpb.Request{
-		Method: peerpb.Request_DESCRIBE_TARGET, GroupId: tenant.TargetGroupId, ReplicaId: replicaID,
-		TenantId: tenant.Id, LogId: tenant.TargetLogId, MinLogId: minLogID,
+		Method: peerpb.Request_DESCRIBE_TARGET, GroupId: query.GroupID, ReplicaId: replicaID,
+		TenantId: query.TenantID, LogId: query.LogID, MinLogId: query.MinLogID,
 	}
 	g.Caller.Call(metadata.GetNodeID(replicaID), request, fetchTimeout, func(response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)
@@ -30,7 +35,7 @@ func (g *Group) DescribeTarget(tenant *metadatapb.Tenant, replicaID, minLogID ui
 			done(Copy{}, errCopyFailed)
 		default:
 			done(Copy{
-				GroupID: tenant.TargetGroupId, ReplicaID: replicaID, BootID: response.BootId, LogID: response.LogId, Target: log, IsRecovery: true,
+				GroupID: query.GroupID, ReplicaID: replicaID, BootID: response.BootId, LogID: response.LogId, Target: log, IsRecovery: true,
 			}, nil)
 		}
 	})

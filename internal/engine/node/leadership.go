@@ -30,7 +30,7 @@ type leadership struct {
 	// verifiedTopologyVersion is the last one for which verifyLogs has found nothing to do.
 	verifiedTopologyVersion uint64
 	nextVerificationAt      time.Duration
-	// sealedAt has, by log ID, when this leadership first saw the sealed source of each running move.
+	// sealedAt has, by log ID, when this leadership first saw the sealed or redirected source of each running move.
 	sealedAt map[uint64]time.Duration
 	// proposedTenantCounts has, by node ID, the most tenants that the unapplied commands add.
 	proposedTenantCounts map[uint32]int

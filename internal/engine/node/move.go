@@ -8,6 +8,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 )
@@ -44,7 +45,8 @@ func (l *leadership) trackSealedLogs(now time.Duration) {
 	previous := l.sealedAt
 	l.sealedAt = nil
 	for _, record := range l.node.metadata.GetMovingTenants() {
-		if log := l.group.state.Logs[record.LogId]; log != nil && log.Phase == groupstate.Sealed {
+		log := l.group.state.Logs[record.LogId]
+		if log != nil && log.Phase == groupstate.Sealed || record.GroupId == l.group.id && metadata.IsRedirected(record) {
 			if l.sealedAt == nil {
 				l.sealedAt = map[uint64]time.Duration{}
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
 )
 
-// serveDescribeTarget answers the recovery of a move's source, once a checkpoint holds the keys of the described log.
+// serveDescribeTarget answers the recovery of a move's other group, once a checkpoint holds the keys of the described log.
 func (n *Node) serveDescribeTarget(request *peerpb.Request, respond peers.Responder) {
 	g := n.groupsByID[request.GroupId]
 	if g == nil || !g.IsStartedAs(request.ReplicaId) && !g.IsRecoveredAs(request.ReplicaId) {

@@ -66,7 +66,8 @@ func (c *TargetCopy) extendLogs(tenants []*metadatapb.Tenant, done func(error)) 
 			c.extendLogs(tenants[1:], done)
 		}
 	}
-	c.findLongestTarget(tenant, func(source logcopy.Copy, err error) {
+	query := logcopy.LogQuery{GroupID: tenant.TargetGroupId, TenantID: tenant.Id, LogID: tenant.TargetLogId, MinLogID: getMinTargetLogID(tenant)}
+	findLongestLog(c.Metadata, c.Copies, query, func(source logcopy.Copy, err error) {
 		if err != nil || source.Target.EndOffset <= c.CommittedOffsets[tenant.LogId] && !c.lacksCommittedRecords(tenant.LogId) {
 			finish(err)
 		} else {
@@ -79,12 +80,12 @@ func (c *TargetCopy) lacksCommittedRecords(logID uint64) bool {
 	return c.Indexes.Logs.GetEndOffset(logID) < c.CommittedOffsets[logID]
 }
 
-// findLongestTarget asks the members of the target group, which needs no leader. It fails unless one has a target, or
-// knows that there is none.
-func (c *TargetCopy) findLongestTarget(tenant *metadatapb.Tenant, done func(logcopy.Copy, error)) {
-	group := c.Metadata.GetGroup(tenant.TargetGroupId)
+// findLongestLog asks the members of the group of query, which needs no leader. It fails unless one has such a log, or
+// knows that there is none. Of equally long logs it prefers a sealed one.
+func findLongestLog(state *metadata.State, copies *logcopy.Group, query logcopy.LogQuery, done func(logcopy.Copy, error)) {
+	group := state.GetGroup(query.GroupID)
 	members := slices.DeleteFunc(slices.Clone(group.MemberReplicas), func(replicaID uint64) bool {
-		return metadata.IsReplicaLost(c.Metadata.GetNode(metadata.GetNodeID(replicaID)), replicaID)
+		return metadata.IsReplicaLost(state.GetNode(metadata.GetNodeID(replicaID)), replicaID)
 	})
 	if group.Recovery != nil {
 		members = []uint64{group.Recovery.ReplicaId}
@@ -95,8 +96,9 @@ func (c *TargetCopy) findLongestTarget(tenant *metadatapb.Tenant, done func(logc
 		done(longest, failure)
 	}
 	for _, replicaID := range members {
-		c.Copies.DescribeTarget(tenant, replicaID, getMinTargetLogID(tenant), func(source logcopy.Copy, err error) {
-			if source.Target != nil && source.Target.EndOffset > longest.Target.EndOffset {
+		copies.DescribeTarget(query, replicaID, func(source logcopy.Copy, err error) {
+			if log := source.Target; log != nil &&
+				(log.EndOffset > longest.Target.EndOffset || log.EndOffset == longest.Target.EndOffset && log.Phase == groupstate.Sealed) {
 				longest = source
 			}
 			if err == nil {

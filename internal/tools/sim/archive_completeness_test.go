@@ -65,8 +65,10 @@ func TestMoveDoesNotDelayAnErasure(t *testing.T) {
 				s.store(s.newWrite(deleted, 1, 10))
 				s.waitForArchive()
 				s.bucket.isDown = true // So that one pack has both tenants.
-				s.store(s.newWrite(deleted, 1, 10))
-				s.appendRecords(1)
+				leader := s.waitForLeader()
+				for _, result := range []*answer{s.submitTo(leader, s.newWrite(deleted, 1, 10)), s.submitTo(leader, s.newPayment())} {
+					result.expectSuccess() // Both appends become due in the same round.
+				}
 				s.advance(time.Second)
 				s.bucket.isDown = false
 				s.waitForArchive()
@@ -164,24 +166,33 @@ func TestUploadKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
 	})
 }
 
+// An erasure deletes the segments first, so a pack can remain that continues nothing.
 func TestRecoveryReplacesTheErasedChainOfARevivedTenant(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.archiveSegments(2)
-		s.waitForArchive()
-		s.bucket.isDown = true
-		s.appendRecords(1)
-		s.waitForRest()
-		s.c.setIsolated(true)
-		a := s.openBucketView().archive // As the lost members do after a deletion:
-		mustSucceed(a.MarkDeleted(s.tenant.id))
-		mustSucceed(a.EraseDeleted(func(uint64) bool { return false }))
-		s.tenant.hasLostAppends, s.tenant.requestedStart, s.bucket.isDown = true, s.tenant.endOffset-1, false
-		s.recoverFromC()
-		s.waitForArchive()
-		restored, _ := s.openBucketView().restoreTenant(s.tenant)
-		s.assertTrue(restored.EndOffset == s.tenant.endOffset && restored.Start.Offset == s.tenant.endOffset-2,
-			"a restore gives %+v, expected the last 2 of %d records", restored, s.tenant.endOffset)
-	})
+	for _, hasPack := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasPack=", hasPack), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(2)
+				s.waitForArchive()
+				s.bucket.isDown = !hasPack
+				s.appendRecords(1)
+				s.waitForRest()
+				if hasPack {
+					s.waitForArchive()
+				}
+				s.c.setIsolated(true)
+				a := s.openBucketView().archive // As the lost members do after a deletion:
+				mustSucceed(a.MarkDeleted(s.tenant.id))
+				mustSucceed(a.EraseDeleted(func(uint64) bool { return false }))
+				s.tenant.hasLostAppends, s.tenant.requestedStart = true, s.tenant.endOffset-1
+				s.after(time.Second, func() { s.bucket.isDown = false }) // The lost members have stopped by then.
+				s.recoverFromC()
+				s.waitForArchive()
+				restored, _ := s.openBucketView().restoreTenant(s.tenant)
+				s.assertTrue(restored.EndOffset == s.tenant.endOffset && restored.Start.Offset == s.tenant.endOffset-2,
+					"a restore gives %+v, expected the last 2 of %d records", restored, s.tenant.endOffset)
+			})
+		})
+	}
 }
 
 // archiveAppendsOfTwoAges archives one segment with a fence. It returns an offset after the first of its newer appends.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
@@ -19,13 +21,20 @@ func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uin
 			endOffset = max(endOffset, p.store.Logs.GetEndOffset(logID))
 		}
 	}
+	return max(endOffset, s.findArchivedEnd(record))
+}
+
+func (s *simulation) findArchivedEnd(record *metadatapb.Tenant) uint64 {
 	if s.metadata.GetArchiveID() == "" {
-		return endOffset
+		return 0
 	}
 	v := s.openBucketView()
 	history, err := v.archive.FindHistory(record, v.packed[record.Id])
+	if isDeleted, _ := v.archive.IsMarkedDeleted(record.Id); isDeleted && errors.Is(err, archive.ErrCorrupt) {
+		return 0 // An erasure deletes the segments before the packs that continue them.
+	}
 	mustSucceed(err)
-	return max(endOffset, history.Log.EndOffset)
+	return history.Log.EndOffset
 }
 
 // recoverFromC loses the disks of the other nodes, and then appends a record.

@@ -137,7 +137,11 @@ func TestMembershipChangesAndMovesSurviveKillsAndPartitions(t *testing.T) {
 	runScriptWith(t, sizes, func(s *script) {
 		s.startWorkload()
 		added := s.addNode(s.a.zone)
-		for step := range 24 {
+		hasMoveStarted := func() bool {
+			record := s.metadata.GetTenant(s.tenant.id)
+			return record.TargetGroupId != 0 || record.LogId > s.tenant.id+1
+		}
+		for step := 0; step < 24 || step < 96 && !hasMoveStarted(); step++ { // The faults can fail every request for a move.
 			if m := s.machines[step%len(s.machines)]; step%3 == 0 {
 				s.isolateNode(m)
 			} else if m.process != nil {

@@ -106,7 +106,11 @@ func TestRecoveryCopiesTheUnflushedKeysOfTheTargetOfAMove(t *testing.T) {
 		s.trimAt(s.waitForLeader(survivor), s.tenant.endOffset).expectSuccess()
 		trimmed := s.tenant.appends[len(s.tenant.appends)-1].attempt.write
 		s.dropRequests(targets, peerpb.Request_PREPARE_MOVE)
-		s.moveTenant(s.tenant, targetGroupID)
+		s.waitFor("the start of the move", func() bool {
+			s.moveTenant(s.tenant, targetGroupID) // The request can go to the isolated survivor.
+			s.advance(100 * time.Millisecond)
+			return s.metadata.GetTenant(s.tenant.id).TargetGroupId != 0
+		})
 		s.advance(5 * time.Second) // Each change of the metadata causes a checkpoint.
 		s.dropRequests(targets, peerpb.Request_CHANGE_METADATA, peerpb.Request_GET_METADATA)
 		record := s.metadata.GetTenant(s.tenant.id)

@@ -9,8 +9,8 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
-	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -19,7 +19,10 @@ const moveSourceID, moveTargetID = 3, 2
 // runLastRound runs body at the start of the last round of a move. The metadata group, the source and the target have
 // separate nodes, and the tenant has one record.
 func runLastRound(t *testing.T, body func(s *script)) {
-	sizes := makeScriptSettings()
+	runLastRoundWith(t, makeScriptSettings(), body)
+}
+
+func runLastRoundWith(t *testing.T, sizes settings, body func(s *script)) {
 	sizes.nodeCount, sizes.groupCount = 9, 3
 	runScriptWith(t, sizes, func(s *script) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: moveSourceID})
@@ -32,14 +35,7 @@ func runLastRound(t *testing.T, body func(s *script)) {
 
 // dropTargetRequests loses the requests with method from the nodes of the target group.
 func (s *script) dropTargetRequests(method peerpb.Request_Method) {
-	for _, m := range s.listMemberMachines(moveTargetID) {
-		for _, other := range s.machines {
-			s.getLink(m.id, other.id).dropsFrame = func(_ transport.Class, frame []byte) bool {
-				envelope := &peerpb.Envelope{}
-				return frame[0] != raftFrameKind && envelope.UnmarshalVT(frame[1:]) == nil && envelope.Request.GetMethod() == method
-			}
-		}
-	}
+	s.dropRequests(s.listMemberMachines(moveTargetID), method)
 }
 
 // stopMembers stops the nodes of groupID for good, except survivor.
@@ -145,6 +141,7 @@ func TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends(t *testing.T) {
 				}
 				keptOffset, firstEpochID := s.tenant.endOffset, s.metadata.GetNextID()
 				survivor.setIsolated(true)
+				s.waitForSeal() // Otherwise the source can store the next append.
 				s.appendRecords(2)
 				s.stopMembers(moveTargetID, survivor)
 				s.advance(time.Second)
@@ -159,6 +156,20 @@ func TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStatusReportsARedirectionWithoutASeal(t *testing.T) {
+	runTwoCellScript(t, func(s *script) {
+		s.dropTargetRequests(peerpb.Request_PREPARE_MOVE)
+		s.moveTenant(s.tenant, moveTargetID)
+		s.waitFor("the move", func() bool { return s.getRecord(s.tenant).Move != nil })
+		commit := &metadatapb.UpdateMove{TargetLogId: s.getRecord(s.tenant).TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
+		s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: commit}}, nil)
+		s.advance(4 * time.Second)
+		source := s.waitForLeader()
+		s.assertTrue(source.findLog(scriptGroupID, s.getRecord(s.tenant).LogId).Phase == groupstate.Active, "the source is sealed")
+		s.expectProblem(source, "move_stalled", "last round")
+	})
 }
 
 // recoverMetadataGroup loses the quorum of the metadata group, and recovers it from its leader.
