@@ -41,6 +41,8 @@ type Options struct {
 	// OnFatal is called once on the loop, for a failed write or sync or for damage, which wraps
 	// vfs.ErrCorrupt.
 	OnFatal func(error)
+	// Interrupt may be nil. Once it is closed, Open returns the error of an unreadable index without a wait or a quarantine.
+	Interrupt <-chan struct{}
 
 	// SegmentBytes is the WAL segment size of a new directory. Default 32 MiB, at least 16 KiB. The
 	// reserve and the WAL's buffers scale with it.

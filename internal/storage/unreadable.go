@@ -78,8 +78,12 @@ func (s *Store) checkFailedOpen() error {
 		return nil
 	}
 	s.options.Logger.Warn("cannot read an index; the directory is quarantined if that lasts", "path", failed.path, "delay", s.getUnreadableDelay())
-	time.Sleep(s.getUnreadableDelay())
-	return s.repeatFailedRead(failed)
+	select {
+	case <-s.options.Interrupt:
+		return nil
+	case <-time.After(s.getUnreadableDelay()):
+		return s.repeatFailedRead(failed)
+	}
 }
 
 func (s *Store) getUnreadableDelay() time.Duration {

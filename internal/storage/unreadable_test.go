@@ -95,3 +95,27 @@ func TestOnlyALastingReadErrorOfBackgroundWorkStopsTheStore(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedOpenDoesNotQuarantineAnUnreadableIndex(t *testing.T) {
+	f := startFixture(t)
+	f.writeAppends(1000)
+	f.loop.Advance(10 * time.Second)
+	f.restartStore()
+	f.disk.KillProcess()
+	f.disk.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRead && strings.HasSuffix(path, ".run") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	options, interrupt := f.makeOptions(), make(chan struct{})
+	options.Interrupt = interrupt
+	close(interrupt)
+	if _, err := Open(options); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("error of Open = %v, expected EIO", err)
+	}
+	f.disk.SetHook(nil)
+	if store, err := Open(options); err != nil || store.HasQuarantined() {
+		t.Fatalf("error of the second Open = %v, expected none, and no quarantine", err)
+	}
+}

@@ -97,7 +97,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		}
 	}
 	startTime := time.Now()
-	if err := d.openStore(); err != nil {
+	if err := d.openStore(ctx); err != nil {
 		return err
 	}
 	if d.certificates != nil {
@@ -149,7 +149,7 @@ func newRandom() *rand.Rand {
 	return rand.New(rand.NewChaCha8(seed))
 }
 
-func (d *daemon) openStore() (err error) {
+func (d *daemon) openStore(ctx context.Context) (err error) {
 	filesystem := vfs.NewOS()
 	if d.config.EnableFaultInjection {
 		d.faulty = vfs.NewFaulty(filesystem, d.config.DiskModel)
@@ -157,7 +157,7 @@ func (d *daemon) openStore() (err error) {
 	}
 	options := storage.Options{
 		Loop: d.loop, FS: filesystem, Directory: d.config.DataDirectory, ClusterID: d.key.GetClusterID(), NodeID: d.config.NodeID,
-		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, ScrubPeriod: d.config.ScrubPeriod,
+		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, Interrupt: ctx.Done(), ScrubPeriod: d.config.ScrubPeriod,
 		Keys: keyindex.Options{MemoryBudgetBytes: uint64(d.config.PlanMemory().KeyIndexBytes)},
 	}
 	options.Logs.CacheBytes = d.config.PlanMemory().CacheBytes
