@@ -13,7 +13,7 @@ Only a sealed source is activated, so the two groups never both accept appends. 
 |---|---|
 | Deletion, trim | Refused with `TENANT_MOVING`, because only the source's group would confirm a deletion or a hold. A node repeats the deletion for half of its timeout |
 | Recovery of the source | It waits for the target's leader. That completes an active target. Otherwise it commits the new metadata in its group, so that no leader activates the target, and ends the redirection |
-| Recovery of the target | The survivor completes the move if its log is active, and the tenant gets the group's new epoch. Otherwise the move starts again, and a sealed source gets a new epoch from its own leader |
+| Recovery of the target | The survivor completes the move if its log is active or [the archive is longer than the source](bug-target-recovery-ignores-archive.md), and the tenant gets the group's new epoch. Otherwise the move starts again, and a sealed source gets a new epoch from its own leader |
 | Recovery of the metadata group | The target serves only after the verification, for which a sealed source [waits until the target has completed the move or is known to be inactive](bug-metadata-recovery-discards-served-target.md). A lost redirection is a lost `CompleteMove` |
 
 | Rejected option | Why |

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -183,27 +184,45 @@ func (g *group) awaitAdoptions(done func()) {
 }
 
 // awaitRedirections calls done once no tenant is redirected from or to the group. Such a target can have acknowledged
-// appends, so its group decides: it completes the move if the target is active, and otherwise ends the redirection.
+// appends, so its group decides: it completes the move if the target was activated, and otherwise ends the redirection.
 func (g *group) awaitRedirections(done func()) {
 	n := g.node
-	var err error
+	var waitError, choiceError error
+	pendingCount := 1
+	endStep := func() {
+		if pendingCount--; pendingCount == 0 && !g.retryRecoveryStep(cmp.Or(choiceError, waitError), func() { g.awaitRedirections(done) }) {
+			done()
+		}
+	}
 	for _, record := range n.metadata.GetMovingTenants() {
 		if !metadata.IsRedirected(record) || record.GroupId != g.id && record.TargetGroupId != g.id {
 			continue
 		}
-		err = fmt.Errorf("group %d has not ended the last round of a move from group %d: start its nodes, or recover it",
+		waitError = fmt.Errorf("group %d has not ended the last round of a move from group %d: start its nodes, or recover it",
 			record.TargetGroupId, record.GroupId)
-		if record.TargetGroupId == g.id {
-			command := metadata.NewRedirectionEnd(record)
-			if log := g.state.Logs[record.TargetLogId]; log != nil && log.Phase != groupstate.Importing {
-				command = metadata.NewMoveCompletion(record)
-			}
-			n.ProposeMetadata(command, func(*fairlogv1.Failure) {})
+		if record.TargetGroupId != g.id {
+			continue
 		}
+		pendingCount++
+		redirection := recovery.Redirection{
+			Metadata: n.metadata, Copies: g.copies, Archive: n.getRecoveryArchive(), Tenant: record, Target: g.state.Logs[record.TargetLogId],
+		}
+		redirection.ChooseCommand(func(command *metadatapb.Command, err error) {
+			if choiceError = cmp.Or(choiceError, err); err == nil {
+				n.ProposeMetadata(command, func(*fairlogv1.Failure) {})
+			}
+			endStep()
+		})
 	}
-	if !g.retryRecoveryStep(err, func() { g.awaitRedirections(done) }) {
-		done()
+	endStep()
+}
+
+// getRecoveryArchive returns nil if the cluster has no archive.
+func (n *Node) getRecoveryArchive() recovery.Archive {
+	if n.metadata.GetArchiveID() == "" {
+		return nil
 	}
+	return n.archiver
 }
 
 // copyMoveTargets calls done once the group's logs have all that the targets of their moves have.
@@ -243,13 +262,10 @@ func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 	n := g.node
 	salvage := recovery.Salvage{
 		Indexes: &n.indexes, State: g.state, Tenants: n.metadata.ListGroupTenants(g.id), CopiedLogIDs: g.copies.ListCopiedLogs(),
-		CommittedOffsets: g.committedOffsets,
+		Archive: n.getRecoveryArchive(), CommittedOffsets: g.committedOffsets,
 		GetKeyExpiryTime: func(tenantID uint64) int64 {
 			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(n.metadata.GetTenant(tenantID))
 		},
-	}
-	if n.metadata.GetArchiveID() != "" {
-		salvage.Archive = n.archiver
 	}
 	salvage.Run(func(err error) {
 		if g.retryRecoveryStep(err, func() { g.salvageLogs(replicaID, metadataVersion) }) {

@@ -75,9 +75,9 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 	}
 }
 
-// discardRedirectedAppends keeps the source of record's move, and what the survivor m has indexed of its target.
+// discardRedirectedAppends keeps the source of record's move, its archive, and what the survivor m has indexed of its target.
 func (s *simulation) discardRedirectedAppends(m *machine, record *metadatapb.Tenant) {
-	endOffset := m.process.store.Logs.GetEndOffset(record.TargetLogId)
+	endOffset := max(m.process.store.Logs.GetEndOffset(record.TargetLogId), s.findArchivedEnd(record))
 	for _, member := range s.machines {
 		if log := member.findLog(record.GroupId, record.LogId); log != nil {
 			endOffset = max(endOffset, log.EndOffset)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -156,6 +157,61 @@ func TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runTargetRecovery runs write at a redirected target, and then recovers its group from a node that has not seen its activation.
+func runTargetRecovery(t *testing.T, write, check func(s *script)) {
+	sizes := makeScriptSettings()
+	sizes.archive = archiver.Options{Interval: archiveInterval, MemoryBytes: 8 * objectBytes}
+	runLastRoundWith(t, sizes, func(s *script) {
+		targetLogID, leader := s.getRecord(s.tenant).TargetLogId, s.findLeader(moveTargetID)
+		survivor := slices.DeleteFunc(s.listMemberMachines(moveTargetID), func(m *machine) bool { return m == leader })[0]
+		s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
+		survivor.setIsolated(true)
+		s.waitForSeal()
+		s.advance(time.Second)
+		write(s)
+		s.advance(2 * time.Second)
+		log := survivor.findLog(moveTargetID, targetLogID)
+		s.assertTrue(log == nil || log.Phase == groupstate.Importing, "the survivor's target is active")
+		s.stopMembers(moveTargetID, survivor)
+		s.advance(time.Second)
+		s.healNetwork()
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+		s.waitForCompletion()
+		check(s)
+	})
+}
+
+func TestRecoveryOfARedirectedTargetKeepsItsArchivedAppends(t *testing.T) {
+	for _, test := range []struct{ appendCount, recordBytes int }{{0, 0}, {3, 10}, {3, objectBytes}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runTargetRecovery(t, func(s *script) {
+				for range test.appendCount {
+					s.store(s.newWrite(s.tenant, 1, test.recordBytes))
+				}
+			}, func(s *script) {
+				s.repeatAppends([]*write{s.newPayment()})
+				s.expectEpochStart(uint64(1 + test.appendCount))
+				s.expectReadable(0, uint64(2+test.appendCount))
+			})
+		})
+	}
+}
+
+func TestRecoveryOfARedirectedTargetKeepsItsArchivedFence(t *testing.T) {
+	var fenced *write
+	runTargetRecovery(t, func(s *script) {
+		result := &answer{script: s}
+		fenced = s.newPayment()
+		s.sendKeyQuery(routeTo(s.findLeader(moveTargetID)), s.tenant, fenced.key, true,
+			func(_ *fairlogv1.KeyResponse, failure *fairlogv1.Failure) { result.setResult(failure) })
+		result.expectSuccess()
+	}, func(s *script) {
+		s.appendRecords(1)
+		s.submitTo(s.findLeader(moveTargetID), fenced).expectReason(fairlogv1.Reason_KEY_FENCED)
+	})
 }
 
 func TestStatusReportsARedirectionWithoutASeal(t *testing.T) {
