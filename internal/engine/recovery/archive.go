@@ -112,11 +112,11 @@ func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 			return
 		}
 		committed := findAppendBelow(keys.Appends, offset)
-		verifyPrefix(l.Indexes.Logs, l.id, committed, func(isPrefix bool, err error) {
+		verifyPrefix(l.Indexes.Logs, l.id, committed, chained.GetLocalStart(), func(isPrefix bool, err error) {
 			switch {
 			case err != nil:
 				l.done(err)
-			case isPrefix || committed == nil && chained.EndOffset < l.log.EndOffset:
+			case isPrefix:
 				l.importMissingKeys(chained)
 			default:
 				l.replaceLog()

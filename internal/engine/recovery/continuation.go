@@ -10,8 +10,15 @@ import (
 
 // verifyPrefix passes done whether the stored log has the append committed, and thus the same appends before it. The
 // survivor's last appends can be from a deposed leader, and a committed copy of the log then has others.
-func verifyPrefix(logs *logstore.Store, logID uint64, committed *record.Append, done func(isPrefix bool, err error)) {
-	if committed == nil || committed.FirstOffset < logs.GetStartOffset(logID) || committed.GetEndOffset() > logs.GetEndOffset(logID) {
+// If the copy has no append to compare, committed is nil, and the log must have the boundary start, below which the copy has none.
+func verifyPrefix(logs *logstore.Store, logID uint64, committed *record.Append, start logstore.Boundary, done func(isPrefix bool, err error)) {
+	if committed == nil {
+		logs.FindBoundary(logID, logstore.BoundaryLimit{Offset: start.Offset}, func(stored logstore.Boundary, err error) {
+			done(stored == start, err)
+		})
+		return
+	}
+	if committed.FirstOffset < logs.GetStartOffset(logID) || committed.GetEndOffset() > logs.GetEndOffset(logID) {
 		done(false, nil)
 		return
 	}

@@ -126,7 +126,8 @@ func (c *TargetCopy) extendLog(logID uint64, source logcopy.Copy, done func(erro
 			finish(nil)
 		}
 	}
-	if log == nil || log.EndOffset <= c.CommittedOffsets[logID] || logs.GetEndOffset(logID) > log.EndOffset {
+	committedOffset := max(c.CommittedOffsets[logID], logs.GetStartOffset(logID)) // A trim passes only committed appends.
+	if log == nil || min(log.EndOffset, endOffset) <= committedOffset || logs.GetEndOffset(logID) > log.EndOffset {
 		copyRest()
 		return
 	}
@@ -135,12 +136,12 @@ func (c *TargetCopy) extendLog(logID uint64, source logcopy.Copy, done func(erro
 			done(errors.Join(err, errors.New("the replica no longer serves the log")))
 			return
 		}
-		verifyPrefix(logs, logID, committed, func(isPrefix bool, err error) {
+		verifyPrefix(logs, logID, committed, target.GetLocalStart(), func(isPrefix bool, err error) {
 			if err != nil {
 				done(err)
 				return
 			}
-			if !isPrefix && (committed != nil || endOffset >= log.EndOffset) {
+			if !isPrefix {
 				clearLog(c.Indexes, logID, log)
 			}
 			copyRest()

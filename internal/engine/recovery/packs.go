@@ -52,14 +52,12 @@ func (l *logSalvage) verifyAgainstPacks(packed *archive.PackedLog, offset uint64
 			return
 		}
 		committed := findAppendBelow(content.Appends, offset)
-		verifyPrefix(l.Indexes.Logs, l.id, committed, func(isPrefix bool, err error) {
+		verifyPrefix(l.Indexes.Logs, l.id, committed, packed.Log.Start, func(isPrefix bool, err error) {
 			switch {
 			case err != nil:
 				l.done(err)
 			case isPrefix:
 				l.importPacks(packed)
-			case committed == nil && packed.Log.EndOffset < l.log.EndOffset:
-				l.adoptTrim()
 			default:
 				replace()
 			}
