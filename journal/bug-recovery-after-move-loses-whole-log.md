@@ -17,6 +17,6 @@ From format version 3, a replica that has a part of a log that is dropped during
 **What remains.** A node that is in the target group alone has only what it has received of the target. The source's nodes free their copies when the move ends. To keep them, they would have to track the other group, and a recovery would have to find them.
 `TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes` is expected to fail.
 
-**Cost.** A lagging node keeps both logs. Its recovery takes one local copy of the tenant, and the space for it. A damaged append in a retained log cannot be repaired, and ends that copy.
+**Cost.** A lagging node keeps both logs. Its recovery takes one local copy of the tenant, [in steps](bug-recovery-frees-source-on-full-disk.md) if space is short. A damaged append in a retained log cannot be repaired, and ends that copy.
 
 **Tests.** `TestRecoveryKeepsTheRecordsThatTheSurvivorHadBeforeAMove`, `TestRecoveryKeepsTheSourceOfAMoveThatASnapshotHasDropped`, `TestRetainedSourceOfAMoveIsFreed`.

@@ -31,7 +31,7 @@ func (n *Node) keepsRetainedLog(logID uint64, isMetadataStale bool) bool {
 		return level == storage.SpaceAvailable && isMetadataStale && tenantID >= n.metadata.GetNextID()
 	}
 	isRecovering := isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(tenant.GroupId))
-	if level == storage.SpaceFull || level != storage.SpaceAvailable && !isRecovering {
+	if level != storage.SpaceAvailable && !isRecovering { // A recovery frees what it has copied, and otherwise waits for space.
 		return false
 	}
 	if n.indexes.Retained[logID].Phase == groupstate.Importing {

@@ -95,9 +95,18 @@ func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 		case c.ListSources()[source.logID] == nil:
 			done(fmt.Errorf("log %d of tenant %q was freed during its copy", source.logID, source.tenant.Name))
 		case err != nil && !errors.Is(err, logstore.ErrDamaged): // No replica is left to repair the source.
+			c.trimCopiedRecords(source.logID, logID)
 			done(fmt.Errorf("copy tenant %q from log %d, the source of its move: %w", source.tenant.Name, source.logID, err))
 		default:
 			finish()
 		}
 	})
+}
+
+// trimCopiedRecords gives the next attempt the disk space of the records that logID has from a retained source.
+// Every checkpoint with the trim has their copies.
+func (c *SourceCopy) trimCopiedRecords(sourceLogID, logID uint64) {
+	if logs := c.Indexes.Logs; c.Indexes.Retained[sourceLogID] != nil { // Any other source is in the state of a replica.
+		logs.Trim(sourceLogID, logs.GetEndOffset(logID))
+	}
 }

@@ -164,3 +164,41 @@ func TestRecoveryReportsALogThatASnapshotHasSkipped(t *testing.T) {
 		s.readFrom(s.c, discarded).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
 	})
 }
+
+// The disk of c is not low on space, but has no room for a second copy of the source.
+func TestRecoveryKeepsASourceThatExceedsTheFreeSpace(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRestarted=%t", isRestarted), func(t *testing.T) {
+			runTwoGroupScript(t, func(s *script) {
+				for range 40 {
+					s.store(s.newWrite(s.tenant, 12, 60000))
+				}
+				endOffset := s.tenant.endOffset
+				s.dropGroupMessages(s.c, targetGroupID)
+				s.advance(3 * time.Second)
+				sourceLogID := s.moveToTargetGroup()
+				s.advance(time.Minute) // The WAL frees its spare segments.
+				s.a.stopForGood()
+				s.b.stopForGood()
+				s.advance(time.Second)
+				s.healNetwork()
+				s.c.disk.setFreeBytes(12 << 20)
+				s.advance(time.Second)
+				s.assertTrue(s.c.process.engine.GetRetainedLogs()[sourceLogID] != nil, "node C has freed the source")
+				s.metadata = s.c.process.metadata
+				s.recoverLostGroups()
+				if isRestarted {
+					s.waitFor("the trim of the source", func() bool { return s.c.process.store.Logs.GetStartOffset(sourceLogID) > 0 })
+					s.c.process.crash(true)
+					s.advance(3 * time.Second)
+					s.assertTrue(s.confirmDisk(s.c), "node C has not restarted")
+				}
+				s.waitFor("the end of the recovery", func() bool { return s.metadata.GetGroup(targetGroupID).Recovery == nil })
+				s.c.disk.repairDisk()
+				s.expectEpochStart(endOffset)
+				s.expectReadable(0, endOffset)
+				s.repeatAppends(nil)
+			})
+		})
+	}
+}
