@@ -79,6 +79,13 @@ func (a *Archive) withoutCachedManifests() *Archive {
 	return &uncached
 }
 
+// WithRetries returns a view that makes up to attemptCount attempts at each read.
+func (a *Archive) WithRetries(attemptCount int) *Archive {
+	retrying := *a
+	retrying.bucket = objectstore.RetryReads(a.bucket, attemptCount)
+	return &retrying
+}
+
 // GetID returns the archive's ID.
 func (a *Archive) GetID() string { return strings.TrimSuffix(a.root, "/") }
 

@@ -43,7 +43,7 @@ func (s *Service) ListPackedParts(tenants []*metadatapb.Tenant, done func(map[ui
 func (l *packListing) listPacks() {
 	var names []string
 	l.service.runJob(func() (err error) {
-		names, err = l.service.archive.ListAllPacks()
+		names, err = l.service.archive.WithRetries(recoveryAttemptCount).ListAllPacks()
 		return err
 	}, func(err error) {
 		l.unreadNames = slices.DeleteFunc(names, func(name string) bool { return l.readNames[name] })
@@ -63,7 +63,7 @@ func (l *packListing) readNextPack() {
 	l.unreadNames, l.readNames[name] = l.unreadNames[1:], true
 	var parts []archive.Part
 	l.service.runJob(func() (err error) {
-		parts, err = l.service.archive.ReadParts(name)
+		parts, err = l.service.archive.WithRetries(recoveryAttemptCount).ReadParts(name)
 		return err
 	}, func(err error) {
 		if !errors.Is(err, archive.ErrCorrupt) {

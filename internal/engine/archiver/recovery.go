@@ -7,6 +7,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 )
 
+// recoveryAttemptCount makes a failed read rare. One starts the salvage of a group again, which can need thousands.
+const recoveryAttemptCount = 8
+
 // FindChainedLog implements recovery.Archive.
 func (s *Service) FindChainedLog(tenantID uint64, knownHead groupstate.SegmentID, done func(*groupstate.Log, error)) {
 	var chained *groupstate.Log
@@ -17,7 +20,7 @@ func (s *Service) FindChainedLog(tenantID uint64, knownHead groupstate.SegmentID
 		done(nil, errNoBucket)
 	default:
 		s.runJob(func() (err error) {
-			if chained, err = a.FindChainedLog(tenant); errors.Is(err, archive.ErrCorrupt) {
+			if chained, err = a.WithRetries(recoveryAttemptCount).FindChainedLog(tenant); errors.Is(err, archive.ErrCorrupt) {
 				if isNewest, listErr := a.IsNewestSegment(tenantID, knownHead); isNewest || listErr != nil {
 					return listErr
 				}
@@ -35,7 +38,7 @@ func (s *Service) InspectChain(log groupstate.Log, done func(archive.ChainCondit
 		return
 	}
 	s.runJob(func() (err error) {
-		condition, err = a.InspectChain(&log)
+		condition, err = a.WithRetries(recoveryAttemptCount).InspectChain(&log)
 		return err
 	}, func(err error) { done(condition, err) })
 }
@@ -50,7 +53,7 @@ func (s *Service) ReadSegmentKeys(
 	}
 	var keys archive.SegmentKeys
 	s.runJob(func() (err error) {
-		keys, err = s.archive.ReadSegmentKeys(chained, offset, afterSequence)
+		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(chained, offset, afterSequence)
 		return err
 	}, func(err error) { done(keys, err) })
 }
@@ -64,7 +67,7 @@ func (s *Service) FindPackedLog(tenantID uint64, parts []archive.Part, known gro
 	}
 	var packed *archive.PackedLog
 	s.runJob(func() (err error) {
-		packed, err = s.archive.FindPackedLog(tenant, parts, known)
+		packed, err = s.archive.WithRetries(recoveryAttemptCount).FindPackedLog(tenant, parts, known)
 		return err
 	}, func(err error) {
 		if errors.Is(err, archive.ErrCorrupt) {
@@ -83,7 +86,7 @@ func (s *Service) ReadContent(block archive.Block, done func(archive.BlockConten
 	}
 	var content archive.BlockContent
 	s.runJob(func() (err error) {
-		content, err = s.archive.ReadContent(block)
+		content, err = s.archive.WithRetries(recoveryAttemptCount).ReadContent(block)
 		return err
 	}, func(err error) { done(content, err) })
 }

@@ -26,6 +26,7 @@ type bucket struct {
 type bucketFaults struct {
 	isDown      bool
 	faultChance float64
+	lossChance  float64       // Of a request, without any other fault.
 	extraDelay  time.Duration // Each step is delayed by up to this.
 	fixedDelay  time.Duration // And by all of this.
 	// trigger, if set, is called with the machine that takes step number triggerStep.
@@ -80,7 +81,7 @@ func (b *bucket) drawFault() objectstore.Fault {
 	switch s := b.simulation; {
 	case !b.takeStep():
 		return drawElement(s.random, objectstore.LostRequest, objectstore.LostResponse)
-	case b.isDown:
+	case b.isDown || b.lossChance > 0 && s.drawChance(b.lossChance):
 		return objectstore.LostRequest
 	case s.drawChance(b.faultChance):
 		return objectstore.Fault(s.random.IntN(int(objectstore.FaultCount)))
