@@ -19,8 +19,7 @@ const (
 type keyExport struct {
 	from   groupstate.Progress
 	log    groupstate.Log // The later state.
-	ages   []byte
-	readAt int64 // The elapsed clock at that state.
+	readAt int64          // The elapsed clock at that state.
 	// isFlushed is set once a checkpoint has the keys of that state. An export has only flushed keys.
 	isFlushed bool
 	cursor    []byte

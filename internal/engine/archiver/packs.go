@@ -24,6 +24,8 @@ type packCollector struct {
 	keepers map[string]archive.Part
 	// tenantIDs has the tenants of the known packs.
 	tenantIDs map[uint64]bool
+	// committed has, by tenant ID, what the leaders of other groups reported of their chains after the last pass.
+	committed map[uint64]committedChain
 	// damagedAt has the elapsed clock at which each damaged pack was found.
 	damagedAt map[string]int64
 
@@ -58,11 +60,14 @@ func (g *Group) collectPacks(now time.Duration) {
 		if pass.isRedacting && pass.isComplete {
 			c.nextRedactionAt = now + maxSegmentDelayIntervals*s.config.Interval
 		}
-		c.isRunning, c.mayExist = false, c.mayExist || err != nil || len(pass.keepers) > 0 || pass.hasCopied
+		c.mayExist = c.mayExist || err != nil || len(pass.keepers) > 0 || pass.hasCopied
 		if pass.isComplete {
 			c.keepers, c.tenantIDs = pass.keepers, pass.tenantIDs
 			g.recordDamagedPacks(pass.damagedNames)
 		}
+		g.fetchCommittedChains(slices.Sorted(maps.Keys(pass.moved)), func(committed map[uint64]committedChain) {
+			c.isRunning, c.committed = false, committed
+		})
 	})
 }
 
@@ -71,7 +76,7 @@ func (g *Group) newCollectionPass(readsAllPacks bool) *collectionPass {
 	pass := &collectionPass{
 		archive: s.archive, metadata: s.config.Metadata, local: map[uint64]groupstate.Progress{}, moved: map[uint64]groupstate.Progress{},
 		isDeleted: map[uint64]bool{}, keepers: map[string]archive.Part{}, tenantIDs: map[uint64]bool{},
-		groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
+		committed: c.committed, groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
 	}
 	if !readsAllPacks {
 		pass.knownKeepers = c.keepers
@@ -125,6 +130,7 @@ type collectionPass struct {
 	// By tenant ID: what the chains of this group's and of other tenants have, and whether an unknown tenant is marked.
 	local, moved map[uint64]groupstate.Progress
 	isDeleted    map[uint64]bool
+	committed    map[uint64]committedChain
 
 	knownKeepers, keepers              map[string]archive.Part // Before and after the pass.
 	tenantIDs                          map[uint64]bool
@@ -263,7 +269,7 @@ func (p *collectionPass) findChained(tenant *metadatapb.Tenant) (groupstate.Prog
 		if err != nil {
 			return groupstate.Progress{}, err
 		}
-		p.moved[tenant.Id] = head.GetProgress()
+		p.moved[tenant.Id] = p.committed[tenant.Id].limitProgress(tenant, head.GetProgress())
 	}
 	return p.moved[tenant.Id], nil
 }

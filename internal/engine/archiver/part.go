@@ -35,7 +35,7 @@ func (u *upload) newPart(t *tracker) *part {
 	if unfinished := t.exports[u.kind]; unfinished != nil && unfinished.from == from {
 		p.keyExport = *unfinished
 	} else {
-		p.keyExport = keyExport{from: from, log: *t.log, ages: u.group.term.EncodeAges(t.log), readAt: u.startedAt}
+		p.keyExport = keyExport{from: from, log: *t.log, readAt: u.startedAt}
 		if _, hasKeys := p.findSinceTime(); hasKeys {
 			t.exports[u.kind] = new(p.keyExport)
 			u.exports.unflushed = append(u.exports.unflushed, t.exports[u.kind])
@@ -43,7 +43,7 @@ func (u *upload) newPart(t *tracker) *part {
 	}
 	p.manifest = &archivepb.Part{
 		TenantId: p.log.TenantID, LogEpoch: metadata.GetLogEpoch(u.config.Metadata.GetTenant(p.log.TenantID)),
-		Ages: p.ages, PreviousOffset: from.End.Offset,
+		PreviousOffset: from.End.Offset,
 	}
 	_, p.manifest.LacksKeys = p.findSinceTime()
 	return p
@@ -129,7 +129,9 @@ func (p *part) finish(err error) {
 	if u.config.Host.CheckStorageError(err) != nil && !errors.Is(err, logstore.ErrTrimmed) {
 		u.recordError(fmt.Errorf("read tenant %d for its upload: %w", p.log.TenantID, err))
 	}
-	p.log.KeyHorizon = p.tracker.log.KeyHorizon // The export lacks the keys that have expired meanwhile.
+	// The export lacks the keys that have expired meanwhile.
+	p.log.KeyHorizon, p.log.KeyHorizonDate = p.tracker.log.KeyHorizon, p.tracker.log.KeyHorizonDate
+	p.manifest.Ages = u.group.term.EncodeAges(&p.log)
 	if !p.manifest.LacksKeys {
 		p.progress.KeyHorizon = p.log.KeyHorizon
 	}

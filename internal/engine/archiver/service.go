@@ -22,6 +22,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
@@ -67,6 +68,7 @@ type Options struct {
 // Host is what a Service needs from its node.
 type Host interface {
 	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
+	CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response))
 	// GetClusterUnixNano returns the cluster's time.
 	GetClusterUnixNano() int64
 	// CheckStorageError stops the node if err reports damage, and returns err.

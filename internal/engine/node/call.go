@@ -42,6 +42,12 @@ func (n *Node) handleLeaderRequest(callerID uint32, request *peerpb.Request, res
 		n.metadataCache.ServeChange(g.leadership, request, respond)
 	case peerpb.Request_COMMIT_METADATA:
 		n.metadataCache.ServeCommit(g.leadership, callerID, request, respond)
+	case peerpb.Request_DESCRIBE_LOG:
+		response := &peerpb.Response{}
+		if log := g.state.Logs[request.LogId]; log != nil {
+			response.Log = log.EncodeForPeer()
+		}
+		respond(response, nil)
 	case peerpb.Request_PREPARE_MOVE:
 		g.leadership.servePrepareMove(request, respond)
 	default:

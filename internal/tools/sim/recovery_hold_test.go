@@ -9,17 +9,17 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 )
 
-// dropSelectedMessagesOfC drops the frames between c and the other nodes that have a raft message of the script's group for
+// dropSelectedMessages drops the frames between m and the other nodes that have a raft message of groupID for
 // which isSelected returns true.
-func (s *script) dropSelectedMessagesOfC(isSelected func(*replica.Message) bool) {
+func (s *script) dropSelectedMessages(m *machine, groupID uint32, isSelected func(*replica.Message) bool) {
 	dropsFrame := func(_ transport.Class, frame []byte) (isDropped bool) {
 		visitRaftMessages(frame, &replica.Message{}, func(message *replica.Message) {
-			isDropped = isDropped || message.GroupID == scriptGroupID && isSelected(message)
+			isDropped = isDropped || message.GroupID == groupID && isSelected(message)
 		})
 		return isDropped
 	}
-	for _, other := range []*machine{s.a, s.b} {
-		s.getLink(s.c.id, other.id).dropsFrame, s.getLink(other.id, s.c.id).dropsFrame = dropsFrame, dropsFrame
+	for _, other := range s.machines {
+		s.getLink(m.id, other.id).dropsFrame, s.getLink(other.id, m.id).dropsFrame = dropsFrame, dropsFrame
 	}
 }
 
@@ -32,16 +32,16 @@ func TestRecoveryOmitsAnUncommittedTrimThatALaterSettingForbids(t *testing.T) {
 			runScript(t, func(s *script) {
 				s.moveLeader(s.c)
 				s.advance(time.Second)
-				s.dropSelectedMessagesOfC(func(message *replica.Message) bool { return len(message.Entries) > 0 })
+				s.dropSelectedMessages(s.c, scriptGroupID, func(message *replica.Message) bool { return len(message.Entries) > 0 })
 				s.trimAt(s.c, 3)
 				s.advance(100 * time.Millisecond)
-				s.dropSelectedMessagesOfC(func(*replica.Message) bool { return true })
+				s.dropSelectedMessages(s.c, scriptGroupID, func(*replica.Message) bool { return true })
 				s.updateTenantAt(s.waitForLeader(s.c), request).expectSuccess()
 				s.advance(2 * time.Second)
 				report := s.c.getReplicaReport()
 				s.assertTrue(report.LastIndex > report.AppliedIndex, "node C has no unapplied trim")
 				s.c.setIsolated(true)
-				s.dropSelectedMessagesOfC(func(*replica.Message) bool { return false })
+				s.dropSelectedMessages(s.c, scriptGroupID, func(*replica.Message) bool { return false })
 				s.loseAllButC()
 				s.expectStartOffset(0)
 				s.expectReadable(0, 3)

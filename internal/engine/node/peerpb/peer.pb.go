@@ -51,6 +51,8 @@ const (
 	// Asks replica_id for the longest target of a move of tenant_id: log_id, or an unfinished one from min_log_id on.
 	// Earlier releases refuse it.
 	Request_DESCRIBE_TARGET Request_Method = 20
+	// Asks the leader of group_id for the applied state of log_id. Earlier releases refuse it.
+	Request_DESCRIBE_LOG Request_Method = 21
 )
 
 // Enum value maps for Request_Method.
@@ -68,6 +70,7 @@ var (
 		111: "GET_LOAD",
 		8:   "COMMIT_METADATA",
 		20:  "DESCRIBE_TARGET",
+		21:  "DESCRIBE_LOG",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -82,6 +85,7 @@ var (
 		"GET_LOAD":             111,
 		"COMMIT_METADATA":      8,
 		"DESCRIBE_TARGET":      20,
+		"DESCRIBE_LOG":         21,
 	}
 )
 
@@ -1401,7 +1405,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xb2\x06\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xc4\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1427,7 +1431,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
 	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xea\x01\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xfc\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1441,7 +1445,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x04PING\x10n\x12\f\n" +
 	"\bGET_LOAD\x10o\x12\x13\n" +
 	"\x0fCOMMIT_METADATA\x10\b\x12\x13\n" +
-	"\x0fDESCRIBE_TARGET\x10\x14\"\xd3\x03\n" +
+	"\x0fDESCRIBE_TARGET\x10\x14\x12\x10\n" +
+	"\fDESCRIBE_LOG\x10\x15\"\xd3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +

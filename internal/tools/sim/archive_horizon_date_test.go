@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
+)
+
+// The export of a fence starts before an outage of the bucket, during which keys expire. With the earlier date, a
+// restored tenant would store their retries again.
+func TestPartHasTheDateOfItsKeyHorizon(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.skipIdleTime(26 * time.Hour)
+		s.appendRecords(1)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.waitForArchive()
+		previous := *s.getAppliedLog()
+		s.bucket.isDown = true
+		s.sendKeyQuery(routeTo(s.waitForLeader()), s.tenant, s.newPayment().key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+		s.advance(2 * time.Second)
+		s.skipIdleTime(26 * time.Hour)
+		expected := *s.getAppliedLog()
+		s.assertTrue(previous.KeyHorizonDate != 0 && expected.KeyHorizon > previous.KeyHorizon, "the keys have not expired twice")
+		s.bucket.isDown = false
+		s.waitFor("a pack with the key horizon", func() bool {
+			return slices.ContainsFunc(s.openBucketView().packed[s.tenant.id], func(part archive.Part) bool {
+				if part.DecodeLog().KeyHorizon != expected.KeyHorizon {
+					return false
+				}
+				actual, _ := binary.Uvarint(part.Ages)
+				s.assertTrue(int64(actual) == expected.KeyHorizonDate, "KeyHorizonDate = %d, expected %d", actual, expected.KeyHorizonDate)
+				return true
+			})
+		})
+	})
+}
