@@ -25,7 +25,7 @@ Only a sealed source is activated, so the two groups never both accept appends. 
 
 **Cost.** The first two rules. A recovery that meets a last round reports `recovery_waiting` for at least a second.
 
-**Tests.** `TestTenantWritesWithoutAMetadataQuorumInItsLastRound` and the others in `redirected_move_test.go`. A redirection lasts milliseconds in random runs, so they were also run on a build
+**Tests.** `TestTenantWritesWithoutAMetadataQuorumInItsLastRound` and the others in `redirected_move_test.go` and `move/redirection_test.go`. A redirection lasts milliseconds in random runs, so they were also run on a build
 that delays `CompleteMove` by up to 7 s: 1,000 seeds of the simulator and 1,500 of `TestRecoveryUnderLoad`.
 
 **Open, and inherent.** If the target group loses its quorum in the last round, the tenant waits for it. At some commit the target may start to serve. A source that cannot reach the target

@@ -244,7 +244,8 @@ func TestMetadataRecoveryStartsNoEpochBelowTheAppendsOfATarget(t *testing.T) {
 				s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
 				s.appendRecords(2)
 				s.recoverMetadataGroup()
-				if hasDelayedRequest { // The target sent it before its activation.
+				s.submitTo(s.findLeader(moveTargetID), s.newPayment()).expectReason(fairlogv1.Reason_UNAVAILABLE) // The log is unverified.
+				if hasDelayedRequest {                                                                            // The target sent it before its activation.
 					source, record := s.findLeader(moveSourceID), s.getRecord(s.tenant)
 					request := &peerpb.Request{
 						Method: peerpb.Request_PREPARE_MOVE, GroupId: moveSourceID, TenantId: record.Id, LogId: record.LogId, Seal: true,
