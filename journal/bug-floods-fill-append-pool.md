@@ -16,16 +16,19 @@ Counting the new append against the 250 ms did not help. Now a tenant that the e
 Floods that the engine had not yet reported could still fill the pool with their first appends. And a model that reviewed isolation traced the remaining refusals to leader transfers:
 a new leader's gate knew a share only from the tenant's first result, so it held the appends of the handoff to the guaranteed rate.
 
-**Fix.** The gate also reads the share that the previous leader announced. In the last sixteenth, a first append must fit the burst too, and the burst shrinks with what is free.
+**Fix.** The gate also reads the share that the previous leader announced. In the last sixteenth, the burst and the 64 KiB that a first append may have both shrink with what is free.
 
 The second rule had been tried alone, and removed when two of four runs refused payments. Shrinking over the whole last eighth had refused three in one run.
 With both rules, five of five runs on real processes refused nothing, at 256 MiB and 1 GiB. With six transfers of the payers' groups at 256 MiB, three of three runs refused payments before, and none of three now.
 
+The first version held a first append to the shrinking burst. A model that tested it found that 1,500 floods then had 8 to 19% of the appends of quiet payers refused, whose 250 ms were about one payment,
+while 1 MB of the pool was free. Now a first append that is smaller than the floods' always fits.
+
 ## Tests
 
 `TestFirstAppendsOfFloodsLeaveMemoryForATenantWithinItsShare`, `TestManyFloodsLeaveMemoryForABurstOfAnEstablishedShare`, `TestWindowFitsWhatAScarcePoolAdmits`, `TestLongWaitInTheInboxDoesNotThrottleATenantWithinItsShare`,
-`TestNewFloodsLeaveMemoryForATenantWithinItsShare`, `TestNewLeaderAdmitsABurstOfTheAnnouncedShare` and `TestFollowerKnowsTheShareOfASteadyPayer`.
+`TestNewFloodsLeaveMemoryForATenantWithinItsShare`, `TestNewFloodsLeaveMemoryForASmallerFirstAppend`, `TestNewLeaderAdmitsABurstOfTheAnnouncedShare` and `TestFollowerKnowsTheShareOfASteadyPayer`.
 
 ## Cost
 
-Beside a scarce pool, a client more than about 100 ms away gets less than its share. In the last sixteenth, an append above 250 ms of its tenant's share is refused even if it is the only one.
+Beside a scarce pool, a client more than about 100 ms away gets less than its share. In the last sixteenth, a first append that is as large as the floods' can be refused while it would still fit.

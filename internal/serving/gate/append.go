@@ -108,16 +108,19 @@ func (a *Account) reserveAppend(sizeBytes int, now time.Duration) *fairlogv1.Fai
 // floods reduce to a few appends.
 //
 // A tenant may hold one append, or a burst of its share. The last eighth is not for tenants over their shares.
-// New floods are not yet known as such, so in the last sixteenth a first append must fit the burst too, and the burst
-// shrinks with what is free. No number of tenants can then exhaust the pool.
+// New floods are not yet known as such, so in the last sixteenth both bounds shrink with what is free. Any number of
+// floods then leaves room for an append that is smaller than theirs.
 func (a *Account) mayUseScarcePool(sizeBytes int, now time.Duration) bool {
 	pool, heldBytes := &a.gate.pools[AppendBytes], a.holders[AppendBytes].GetUsed()
 	freeSixteenths := 16 * (1 - float64(pool.GetUsed())/float64(pool.GetCapacity()))
 	if freeSixteenths < 2 && int64(now) < a.overShareDeadline.Load() {
 		return false
 	}
-	burstBytes := a.getShareBytes(shareBurstTime) * min(freeSixteenths, 1)
-	return heldBytes == 0 && freeSixteenths >= 1 || float64(heldBytes+sizeBytes) <= burstBytes
+	scale := min(freeSixteenths, 1)
+	if heldBytes == 0 && float64(min(sizeBytes, fairlogv1.MaxPointCost)) <= scale*fairlogv1.MaxPointCost {
+		return true
+	}
+	return float64(heldBytes+sizeBytes) <= scale*a.getShareBytes(shareBurstTime)
 }
 
 // getShareBytes returns the cost that the tenant's share covers in duration. A new leader has had no result of

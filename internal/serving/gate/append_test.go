@@ -26,3 +26,18 @@ func TestNewLeaderAdmitsABurstOfTheAnnouncedShare(t *testing.T) {
 		t.Error("a burst of 300 ms at the announced share was admitted, expected a refusal")
 	}
 }
+
+// The payer's append exceeds 250 ms of its guaranteed rate.
+func TestNewFloodsLeaveMemoryForASmallerFirstAppend(t *testing.T) {
+	for _, floodBytes := range []int{60_000, 8000, 2000} {
+		g := startScarceGate(0)
+		g.pruneCount = math.MaxInt // The metadata has none of the tenants.
+		floodID := uint64(2000)
+		for request := new(Append); request.Refusal == nil; floodID++ {
+			g.GetAccount(floodID).AdmitAppend(request, floodBytes, 0)
+		}
+		if refusal := submitAppends(g, 1, 1, 0).Refusal; refusal != nil {
+			t.Errorf("refusal of a first append of 1000 bytes beside floods of %d bytes = %v, expected none", floodBytes, refusal)
+		}
+	}
+}
