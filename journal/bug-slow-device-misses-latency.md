@@ -24,6 +24,8 @@ The admission model's worst p99 of a second in ms, with 7.6 MB/s of payments on 
 **Cost.** Floods and imports get 16 to 21 of the spare 22 MB/s there. Cleaner probes also lower the baseline of a noisy path: under jitter and steal time, imports get about 71 MB/s instead of 83.
 The fix was not measured on a real device.
 
+On real processes with modelled disks of 30 MB/s, beside 60 floods of 60 KB, three alternating runs gave a median p99 per second of 31, 30 and 28 ms before, and 17.8, 18.0 and 17.5 after. The floods lost 8%.
+
 ## Failed attempts
 
 | Attempt | Result |
@@ -41,6 +43,7 @@ The fix was not measured on a real device.
 |---|---|---|
 | The first 3 s of floods at 30 MB/s | 20 to 47, and 160 when 1,000 tenants start together | The least sizes need several probes. The in-share band keeps a third of `point_capacity`; with 15 MB/s as that, the worst is about 25 |
 | 15 MB/s | 15 to 1,000, with refusals | The floods' appends within their shares exceed the disk, and no probe holds those back |
+| 600 floods on those processes, whose guaranteed rates add up to 48 MB/s | About 4,000, with refusals, before and after | Not traced. The default `point_capacity` guarantees more than the disk has |
 | Flushes of 9 ms or more | 21 to 28 | The last failed attempt |
 | In the simulator at 30 MB/s, a leader that turns slow in the floods' first second, or a catch-up | 31 to 35 | Not traced |
 
