@@ -26,8 +26,9 @@ A survivor that was copying a later leader's snapshot dropped its unapplied entr
 applies the entries that match before the copy begins. The others were never committed, unless over 256 terms have passed.
 Test: `TestRecoveryKeepsTheUnappliedEntriesOfASurvivorThatCopiesASnapshot`.
 
-Entries that arrive after an abandoned copy are still dropped if the node meets yet another term before it has caught up, or before the checkpoint after that.
-Storing the sender's term would cover this, but no test reached it.
+Entries that arrived after an abandoned copy were still dropped if the node met yet another term before it had caught up, or before the checkpoint after that.
+The checkpoint now has the term of the last offer, and the last entry is compared with that instead of the current term.
+Test: `TestRecoveryKeepsTheEntriesBetweenAnAbandonedSnapshotAndAnotherTerm`.
 
 ## What remains
 

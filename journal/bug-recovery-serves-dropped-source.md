@@ -12,5 +12,6 @@ The target's leader then completed the move again, which discarded them.
 **Cost.** While such a target group has no leader, the tenant is unavailable, and the other tenants of the source group cannot move.
 
 **What remains.** A tenant that never had an append or a fence has no log, like one whose log was dropped. A recovery of the metadata group can list it from offset 0, which is its end.
+To tell the two apart, a group would have to create the log of every idle tenant, or remember each log that it has dropped. `TestRecoveryOfTheMetadataListsNoTenantThatWasNeverWritten` is expected to fail.
 
 **Test.** `TestRecoveryLosesNothingOfAMoveWhoseCompletionIsLostWithTheMetadata`.

@@ -14,4 +14,6 @@
 
 **Failed attempt.** A backup with its own name in its manifest. It is listed first, so by its code the restore of release 77f9a9b would take it for the head and restore a short log.
 
+**Open.** A block that fits no encoding keeps its expired appends. Its size cannot change, because cached manifests have the positions. Removing one small append frees less than the 16 bytes of the header, as `TestRedactionRemovesAnExpiredAppendThatFreesNoSpace` shows.
+
 **Left.** A deposed leader's late upload can bring back expired appends until the next leader's first expiry. It has every retained one.

@@ -32,6 +32,8 @@ type group struct {
 	stallTimer stallTimer
 
 	copies *logcopy.Group
+	// offeredTerm is the replica's term when it last accepted the offer of a snapshot, or 0 if that is unknown.
+	offeredTerm uint64
 	// recoveredReplicaID is that of the last recovery that this boot has worked on.
 	recoveredReplicaID uint64
 	filledReplicaID    uint64            // That of the last recovery that has ended copyMovedLogs.

@@ -77,6 +77,9 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups {
 		state = g.state.EncodeDeferredFences(state)
 	}
+	for _, g := range n.groups {
+		state = codec.AppendUvarints(state, g.offeredTerm)
+	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -191,6 +194,11 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 		n.indexes.Retained.Decode(&reader)
 		for _, g := range n.groups {
 			g.state.DecodeDeferredFences(&reader)
+		}
+	}
+	if reader.Len() > 0 {
+		for _, g := range n.groups {
+			g.offeredTerm = reader.ReadUvarint()
 		}
 	}
 	if err := reader.Err(); err != nil {

@@ -112,7 +112,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		n.membership.requiredVersion = metadataVersion
 		n.clearance.DissolveReplica(g.id)
 		g.replica.Dissolve()
-		if g.copies.AbandonSnapshot(); g.replica.EndsInCurrentTerm() || !g.hasSnapshotData() {
+		if g.copies.AbandonSnapshot(); g.followsSnapshots() || !g.hasSnapshotData() {
 			g.applyWholeLog()
 		}
 		for _, logID := range g.copies.ListFreedLogs() {
@@ -137,6 +137,11 @@ func (g *group) applyWholeLog() {
 	}
 	g.replica.ApplyWholeLog()
 	g.state.KeepsLogs, g.state.MayForbidDeletion = false, nil
+}
+
+// followsSnapshots reports whether the last entry is from the sender of the last accepted snapshot, or a later leader.
+func (g *group) followsSnapshots() bool {
+	return g.replica.GetLastPosition().Term >= cmp.Or(g.offeredTerm, g.replica.GetTerm())
 }
 
 // hasSnapshotData reports whether an uninstalled snapshot has taken a log beyond the applied state. What it has

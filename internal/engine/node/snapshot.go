@@ -33,7 +33,7 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 		}
 		bootID := g.node.marks.GetAdmittedBootID(metadata.GetNodeID(message.From))
 		if g.copies.OfferSnapshot(snapshot, state, message.From, bootID) {
-			g.leaderCommit = max(g.leaderCommit, snapshot.Index)
+			g.leaderCommit, g.offeredTerm = max(g.leaderCommit, snapshot.Index), g.replica.GetTerm()
 		}
 	}
 }
