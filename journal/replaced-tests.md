@@ -140,6 +140,10 @@ Each cause was in the script or the model. With all their assertions, these scri
 | `TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends` | The source stored one more append before the seal, which the recovery rightly kept | It waits for the seal |
 | `TestRecoveryReplacesTheErasedChainOfARevivedTenant` | A pack outlived the script's erasure, and the model could not read the chain. A real erasure deletes the segments first too. The product ignores that pack, and the restore from its new chain is complete | The model accepts that gap in a tenant that is marked as deleted. The script runs with and without the pack |
 
+The scripts of recoveries, moves, restores and the archive then ran at seeds 2 to 11. Three more sent their one move request to an isolated node, and now repeat it.
+`TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks` needs a leader that stays, but its disks of 5 MB/s make leaders hand off. It now follows the leader until a chunk is staged,
+and still misses its precondition at 4 of seeds 1 to 24. Without the deletion, that move ends in 6 to 25 s at seeds 1 to 16.
+
 ### Earlier changes
 
 | Changed | Verdict |

@@ -41,9 +41,12 @@ func TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks(t *testing.T) {
 		s.submit(route{machine: s.a, timeout: stepTimeout}, s.newWrite(s.tenant, 200, 60000), attemptOptions{}).expectSuccess()
 		s.advance(stepTimeout) // The append's background work makes these disks slow, and their leaders hand off meanwhile.
 		s.moveTenant(s.tenant, targetGroupID)
-		leader := s.findLeader(targetGroupID)
+		var leader *machine
+		s.waitFor("a staged chunk", func() bool {
+			leader = s.findLeader(targetGroupID)
+			return leader != nil && leader.process.engine.GetGroupState(targetGroupID).HasStagedChunks()
+		})
 		state := leader.process.engine.GetGroupState(targetGroupID)
-		s.waitFor("a staged chunk", state.HasStagedChunks)
 		s.deleteTenant(s.tenant, nil)
 		s.waitFor("the removal of the target log", func() bool { return len(state.Logs) == 0 })
 		s.advance(time.Second)

@@ -38,7 +38,7 @@ func TestRecoveryLosesNothingOfAMoveWhoseCompletionIsLostWithTheMetadata(t *test
 		followers := slices.DeleteFunc(s.listMemberMachines(sourceGroupID), func(m *machine) bool { return m == source })
 		s.c.setIsolated(true)
 		sourceLogID := s.metadata.GetTenant(s.tenant.id).LogId
-		s.moveTenant(s.tenant, thirdGroupID)
+		s.startMove(thirdGroupID)
 		s.waitFor("the last round", func() bool {
 			move := s.findLeader(thirdGroupID).process.metadata.GetTenant(s.tenant.id).Move
 			return move != nil && !move.Cancelable

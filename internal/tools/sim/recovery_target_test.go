@@ -20,6 +20,18 @@ func runTargetScript(t *testing.T, body func(s *script, survivor *machine, targe
 	})
 }
 
+// startMove repeats its request until the tenant moves to groupID, because the request can go to an isolated node.
+func (s *script) startMove(groupID uint32) {
+	var nextRequestAt time.Duration
+	s.waitFor("the start of the move", func() bool {
+		if s.now >= nextRequestAt {
+			nextRequestAt = s.now + operatorRetryDelay
+			s.moveTenant(s.tenant, groupID)
+		}
+		return s.getRecord(s.tenant).TargetGroupId == groupID
+	})
+}
+
 // recoverGroupOn rebuilds only groupID on m.
 func (s *script) recoverGroupOn(m *machine, groupID uint32) {
 	plan, failure := s.surveyCluster().PlanRecovery(m.id)
@@ -106,11 +118,7 @@ func TestRecoveryCopiesTheUnflushedKeysOfTheTargetOfAMove(t *testing.T) {
 		s.trimAt(s.waitForLeader(survivor), s.tenant.endOffset).expectSuccess()
 		trimmed := s.tenant.appends[len(s.tenant.appends)-1].attempt.write
 		s.dropRequests(targets, peerpb.Request_PREPARE_MOVE)
-		s.waitFor("the start of the move", func() bool {
-			s.moveTenant(s.tenant, targetGroupID) // The request can go to the isolated survivor.
-			s.advance(100 * time.Millisecond)
-			return s.metadata.GetTenant(s.tenant.id).TargetGroupId != 0
-		})
+		s.startMove(targetGroupID)
 		s.advance(5 * time.Second) // Each change of the metadata causes a checkpoint.
 		s.dropRequests(targets, peerpb.Request_CHANGE_METADATA, peerpb.Request_GET_METADATA)
 		record := s.metadata.GetTenant(s.tenant.id)

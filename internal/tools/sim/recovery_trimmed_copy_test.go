@@ -56,7 +56,7 @@ func TestRecoveryReplacesAppendsThatAnArchivedTrimContradicts(t *testing.T) {
 // copyUntilOffset starts a move, whose target then ends at endOffset. It copies keys and trims, but no record.
 func (s *script) copyUntilOffset(targets []*machine, endOffset uint64) {
 	s.dropRequests(targets, peerpb.Request_PREPARE_MOVE)
-	s.moveTenant(s.tenant, targetGroupID)
+	s.startMove(targetGroupID)
 	s.advance(5 * time.Second)
 	s.dropRequests(targets, peerpb.Request_CHANGE_METADATA, peerpb.Request_GET_METADATA, peerpb.Request_FETCH_RECORDS)
 	record := s.metadata.GetTenant(s.tenant.id)
