@@ -166,6 +166,8 @@ func TestVersion2DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/versi
 // The release 77f9a9b wrote this one. An earlier commit of format version 2 wrote the previous one.
 func TestReleasedVersion2DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-2-77f9a9b") }
 
+func TestVersion3DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-3") }
+
 func TestNewDirectoryOpens(t *testing.T) {
 	directory := *fixtureOutput
 	if directory == "" {
