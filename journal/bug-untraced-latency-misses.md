@@ -4,8 +4,8 @@
 
 | Workload | Symptom | Record |
 |---|---|---|
-| `failover` | The capacity returns to 89%, where 95% is the limit. No credit leaks in the simulator | [Performance](../docs/performance.md#one-host) |
-| `steady-state`, `refill`, `capped-tenant` | The worst window's p99 is 40.4, 49.7 and 38.9 ms. The generator is suspected in the last | The same |
+| `failover` | The capacity returned to 89%, where 95% is the limit. It now passes three of three runs, but from a lower start, and the cause was not found | [cost-of-fixes.md](cost-of-fixes.md) |
+| `steady-state`, `refill`, `capped-tenant` | The worst window's p99 is 40.4, 49.7 and 38.9 ms. The generator is suspected in the last | [Performance](../docs/performance.md#one-host) |
 | `--memory-limit 256MiB --archive-interval 1s` | A p99 of 22 to 30 ms beside floods | [history-checks.md](history-checks.md) |
 | Demand beyond a disk of 20 MB/s | Goodput falls by 7 to 12% | The same |
 | A cancellation on a busy machine | 235 ms, where the SDK checks every 100 | The same |
@@ -15,6 +15,6 @@
 Two small ones have a known cause. Creating 1,000 tenants or restoring the metadata [holds the event loop](placement.md) for 5 to 31 ms.
 A `Writer` whose keys repeat in flight at 10% [sends each append about 100 times](pipelines.md).
 
-**Fix.** None was tried, and no run was repeated.
+**Fix.** None was tried, and only `failover` was repeated.
 
 **Tests.** None. [Performance](../docs/performance.md) has the commands of the first two rows.

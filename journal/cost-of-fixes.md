@@ -1,0 +1,29 @@
+# What the fixes after 77f9a9b cost in speed
+
+**Problem.** Several fixes add work to common paths: a read barrier before duplicates and refusals, token checks where a call takes effect, and credits that follow flushes.
+
+**Method.** `fairlog bench workloads/NAME.yaml` on an otherwise idle machine with 32 AMD EPYC vCPUs. The release and the new code ran alternately, three times each. Each cell lists its three runs in order, and times are in ms.
+
+| Workload | Figure | 77f9a9b | New | Commit |
+|---|---|---|---|---|
+| `hollowmere-modelled` | p99 | 30.8, 16.0, 17.0 | 15.9, 16.1, 15.3 | 6d369ef |
+| | µs of CPU per write | 65.7, 62.6, 63.2 | 63.7, 63.6, 63.1 | |
+| `imports`, on a slow virtual disk | p99 | 305, 150, 258 | 118, 266, 285 | 6d369ef |
+| | Refused payments | 0, 0, 0 | 0, 219, 0 | |
+| | Imports, MB/s | 95, 139, 86 | 58, 79, 99 | |
+| `failover` | Capacity afterwards, of that before | 1.02, 0.96, 0.90 | 1.01, 1.04, 1.19 | 1a95e4c |
+| | Capacity before, 1,000/s | 154, 179, 177 | 142, 141, 135 | |
+| | Capacity afterwards, 1,000/s | 156, 172, 159 | 143, 147, 160 | |
+| | p99 | 17.7, 14.1, 14.8 | 16.3, 15.8, 16.9 | |
+| `bursts`, on tmpfs | p99 | 172, 212, 146 | 80, 31, 46 | 1a95e4c |
+
+**Conclusions.**
+
+- The brief's load costs the same processor time and latency.
+- Tenants above their share get less: about 20% before the failovers, and 8% afterwards. **So `failover` passes mostly because its first measurement has fallen,** not because its second has risen.
+  At 3a5f18c it had 1.11, 0.89 and 0.99, and 1.15 without any fault, so the ratio also measures how fast admission probes for capacity.
+- Both versions miss the limits of `imports` on that disk, and the new one gives imports less of it. Steal time reached 9% and 11% in two of the release's runs.
+- `bursts` still misses its limit. On the virtual disk, 3a5f18c had 307, 236 and 408 against 293, 473 and 487, and 6.1 without the imports.
+- `slow-disk` ran once at full scale, at 3a5f18c on the virtual disk: a p99 of 1,327 with 121,230 payments refused, and at most 832 MiB per node. `flood` had 483 there. Neither has a run of the release beside it.
+
+Later commits changed admission for nearly full pools, and were not measured.
