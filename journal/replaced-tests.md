@@ -160,6 +160,8 @@ and still misses its precondition at 4 of seeds 1 to 24. Without the deletion, t
 
 ## A move on disks of 5 MB/s
 
-`TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks` started its move while the background work of a 12 MB append made the leaders hand off every second or two, and each handoff restarts the copy.
-A change of 3 ms in the append's end moved the first staged chunk from 11 to 25 s, beyond the timeout of the setup. The test now lets that work end first. Its assertions are the same, and it still fails without its fix.
-Only the model that made this change has read it.
+`TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks` started its move after a 12 MB append. The leaders handed off every second or two, and each handoff restarts the copy.
+A change of 3 ms in the append's end moved the first staged chunk from 11 to 25 s, beyond the timeout of the setup. 9697ac2 added a wait of 20 s before the move, and blamed the append's background work.
+
+Another model reviewed 9697ac2. **Verdict: the wait hid a regression.** On real processes an import alone moved no leader, and the move's own reads
+[caused the handoffs](bug-move-on-slow-disks-moves-leaders.md). That bug is fixed, and the wait is removed.

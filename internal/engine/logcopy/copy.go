@@ -37,6 +37,7 @@ type Copy struct {
 	ReplicaID uint64
 	BootID    uint64 // Of the source when it described Target.
 	LogID     uint64
+	TenantID  uint64          // Set only by a move, so that the source can tell it from a snapshot.
 	Target    *groupstate.Log // The copy ends when the sink has all that this names.
 	Offset    uint64          // The sink's end offset.
 	SinceTime int64           // The sink has the keys up to this commit time.
@@ -69,7 +70,7 @@ type logCopy struct {
 }
 
 func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.Log, response *peerpb.Response)) {
-	request.GroupId, request.ReplicaId, request.LogId = c.GroupID, c.ReplicaID, c.LogID
+	request.GroupId, request.ReplicaId, request.LogId, request.TenantId = c.GroupID, c.ReplicaID, c.LogID, c.TenantID
 	request.BootId, request.IsRecovery, request.RenewsSnapshot = c.Copy.BootID, c.IsRecovery, c.RenewsSnapshot
 	handleResponse := func(response *peerpb.Response) {
 		reader := codec.NewReader(response.Log)

@@ -144,7 +144,7 @@ func (m *move) runRound() {
 		m.roundBytes = 0
 		round := logcopy.Copy{
 			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, BootID: response.BootId, LogID: m.source.LogId,
-			Target: source, Offset: m.target.GetEndOffset(), SinceTime: m.findCopiedTime(),
+			TenantID: m.source.Id, Target: source, Offset: m.target.GetEndOffset(), SinceTime: m.findCopiedTime(),
 		}
 		copiedTime, isResumed := m.resumeKeys(&round)
 		host.CopyLog(round, m, func(ok bool) {

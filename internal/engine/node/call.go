@@ -11,7 +11,7 @@ import (
 func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {
 	n := h.Node
 	if isLeaderCopy(request) {
-		respond = n.limitWaitAtFormerLeader(request.GroupId, respond)
+		respond = n.limitWaitAtFormerLeader(request, respond)
 	}
 	switch request.Method {
 	case peerpb.Request_PING:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 )
@@ -17,10 +18,17 @@ func isLeaderCopy(request *peerpb.Request) bool {
 	return request.Method == peerpb.Request_PREPARE_MOVE || request.BootId != 0 && !request.IsRecovery
 }
 
+// isEarlyMoveRound reports whether request belongs to a round of a move during which the tenant is served.
+func (g *group) isEarlyMoveRound(request *peerpb.Request) bool {
+	log := g.state.Logs[request.LogId]
+	return request.TenantId != 0 && !request.Seal && log != nil && log.Phase != groupstate.Sealed
+}
+
 // limitWaitAtFormerLeader returns a Responder that passes its answer to respond. It refuses the request instead if
-// the node does not lead groupID at a multiple of formerLeaderTimeout before that.
-func (n *Node) limitWaitAtFormerLeader(groupID uint32, respond peers.Responder) peers.Responder {
-	isAnswered := false
+// the node does not lead request.GroupId at a multiple of formerLeaderTimeout before that. An early round of a move
+// stays here: its reads may be why this node handed off, and would make each successor hand off in turn.
+func (n *Node) limitWaitAtFormerLeader(request *peerpb.Request, respond peers.Responder) peers.Responder {
+	groupID, isAnswered := request.GroupId, false
 	respondOnce := func(response *peerpb.Response, failure *fairlogv1.Failure) {
 		if !isAnswered {
 			isAnswered = true
@@ -31,7 +39,7 @@ func (n *Node) limitWaitAtFormerLeader(groupID uint32, respond peers.Responder) 
 	checkLeadership = func() {
 		switch g := n.groupsByID[groupID]; {
 		case isAnswered:
-		case g != nil && g.replica.IsLeader():
+		case g != nil && (g.replica.IsLeader() || g.isEarlyMoveRound(request)):
 			n.loop.After(formerLeaderTimeout, checkLeadership)
 		default:
 			respondOnce(nil, n.RefuseAsNotLeader(groupID))

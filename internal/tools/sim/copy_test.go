@@ -39,7 +39,6 @@ func TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks(t *testing.T) {
 	sizes.groupCount, sizes.diskBandwidth = 2, 5e6
 	runScriptWith(t, sizes, func(s *script) {
 		s.submit(route{machine: s.a, timeout: stepTimeout}, s.newWrite(s.tenant, 200, 60000), attemptOptions{}).expectSuccess()
-		s.advance(stepTimeout) // The append's background work makes these disks slow, and their leaders hand off meanwhile.
 		s.moveTenant(s.tenant, targetGroupID)
 		var leader *machine
 		s.waitFor("a staged chunk", func() bool {

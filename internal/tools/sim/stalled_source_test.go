@@ -38,3 +38,48 @@ func TestSnapshotContinuesAtTheSuccessorOfAStalledSource(t *testing.T) {
 		s.assertTrue(s.now-stalledAt < 6*time.Second, "the outage lasted %v, expected less than 6s", s.now-stalledAt)
 	})
 }
+
+// The move's reads make the source's leader slow once. They must not follow the leadership to its successors.
+func TestMoveOnEquallySlowDisksCausesOneHandoff(t *testing.T) {
+	const targetGroupID = 2
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.diskBandwidth = 2, 5e6
+	runScriptWith(t, sizes, func(s *script) {
+		for range 40 {
+			s.store(s.newWrite(s.tenant, 16, 60000))
+		}
+		s.advance(stepTimeout) // Only the move's handoffs count.
+		s.startPayments(50 * time.Millisecond)
+		firstTerm := s.a.getReplicaReport().Term
+		s.moveTenant(s.tenant, targetGroupID)
+		s.advance(stepTimeout)
+		s.waitFor("the move", func() bool { return s.metadata.GetTenant(s.tenant.id).GroupId == targetGroupID })
+		handoffCount := s.a.getReplicaReport().Term - firstTerm
+		s.assertTrue(handoffCount <= 1, "handoffCount = %d, expected at most 1", handoffCount)
+	})
+}
+
+func TestEarlyRoundAtAStalledSourceBlocksNeitherTheTenantNorTheMove(t *testing.T) {
+	const targetGroupID = 2
+	sizes := makeScriptSettings()
+	sizes.groupCount = 2
+	runScriptWith(t, sizes, func(s *script) {
+		for range 20 {
+			s.store(s.newWrite(s.tenant, 16, 60000))
+		}
+		s.advance(5 * time.Second)
+		source, targetLeader := s.waitForLeader(), s.findLeader(targetGroupID)
+		s.assertTrue(source != targetLeader, "node %d leads both groups", source.id)
+		s.moveTenant(s.tenant, targetGroupID)
+		s.waitFor("the first records", func() bool {
+			log := targetLeader.findLog(targetGroupID, s.getRecord(s.tenant).TargetLogId)
+			return log != nil && log.EndOffset > 0
+		})
+		source.disk.isStalled = true
+		stalledAt := s.now
+		s.waitForLeader(source)
+		s.appendRecords(1)
+		s.assertTrue(s.now-stalledAt < 4*time.Second, "the outage lasted %v, expected less than 4s", s.now-stalledAt)
+		s.waitFor("the move", func() bool { return s.metadata.GetTenant(s.tenant.id).GroupId == targetGroupID })
+	})
+}
