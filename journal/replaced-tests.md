@@ -165,3 +165,10 @@ A change of 3 ms in the append's end moved the first staged chunk from 11 to 25 
 
 Another model reviewed 9697ac2. **Verdict: the wait hid a regression.** On real processes an import alone moved no leader, and the move's own reads
 [caused the handoffs](bug-move-on-slow-disks-moves-leaders.md). That bug is fixed, and the wait is removed.
+
+## Two changes to the recovery model that are slightly looser
+
+A model that wrote neither read them, without mutations.
+
+- The model follows the start offset of a recovered source, without checking that the trim came from the move's target. It still keeps only committed appends.
+- For a tenant that is marked as deleted, `findArchivedEnd` takes any damage of the chain for an erasure in progress. A recovery that keeps too little of such a tenant could pass.

@@ -239,7 +239,7 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport) {
 		if s.config.Metadata.IsArchiveProvisional() {
 			remark = "Uploads start once a majority of the nodes has found the archive at its --archive-url"
 		} else if slices.ContainsFunc(s.groups, (*Group).hasLogAtEarlierLocation) {
-			remark = "The --archive-url has changed: keep the earlier bucket until this problem has ended"
+			remark = "An upgrade or a new --archive-url is being verified: keep any earlier bucket until this problem has ended"
 		}
 		addProblem("archive_lagging", "critical", "leads groups whose last %v are not archived. %s", lag.Round(time.Second), remark)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -144,7 +145,7 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 	}
 	l.Archive.ReadSegmentKeys(chained, 0, afterSequence, func(keys archive.SegmentKeys, err error) {
 		for _, page := range keys.Pages {
-			err = errors.Join(err, l.Indexes.Keys.Import(l.id, page))
+			err = errors.Join(err, l.importKeyPage(page, chained))
 		}
 		if err != nil {
 			l.done(err)
@@ -153,6 +154,19 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 		l.putKeys(keys.Appends)
 		l.importKeys(chained, keys.Sequence)
 	})
+}
+
+// importKeyPage omits the later fences if the log keeps appends beyond chained that may be uncommitted. A fence would hide their keys.
+func (l *logSalvage) importKeyPage(page []byte, chained *groupstate.Log) (err error) {
+	if l.log.EndOffset > max(chained.EndOffset, l.getCommittedOffset()) {
+		page, _, err = keyindex.FilterPage(page, func(_ keyindex.Hash, value keyindex.Value) bool {
+			return !value.IsFence() || value.CommitTime <= l.localStart.PreviousCommitTime
+		})
+	}
+	if page == nil {
+		return err
+	}
+	return l.Indexes.Keys.Import(l.id, page)
 }
 
 func (l *logSalvage) putKeys(appends []record.Append) {

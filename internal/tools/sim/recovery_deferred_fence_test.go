@@ -54,3 +54,21 @@ func TestRecoveryKeepsAnUnappliedFence(t *testing.T) {
 		s.submitTo(s.getTenantLeader(), fenced).expectReason(fairlogv1.Reason_KEY_FENCED)
 	})
 }
+
+// The successor of c fences the key of an uncommitted append, and stores that fence and a trim in a segment.
+func TestRecoveryOmitsAnArchivedFenceOfAKeptAppend(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.appendRecords(3)
+		s.archiveSegments(1)
+		kept := s.isolateWithUncommittedAppends(s.c, 1)[0]
+		leader, segmentCount := s.waitForLeader(s.c), len(s.listSegments(s.tenant))
+		s.sendKeyQuery(routeTo(leader), s.tenant, kept.key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+		s.waitFor("the fence", func() bool { return kept.key.fenceToken != 0 })
+		s.trimAt(leader, 1).expectSuccess()
+		for len(s.listSegments(s.tenant)) == segmentCount {
+			s.advance(10 * time.Second)
+		}
+		s.loseAllButC()
+		s.submitTo(s.getTenantLeader(), kept).expectSuccess()
+	})
+}
