@@ -150,10 +150,11 @@ func (a *Archive) readFrame(block Block) (data []byte, redactedTime int64, err e
 	frame := bufferpool.Allocate(int(min(block.SizeBytes, maxFrameBytes)))
 	defer frame.Release()
 	if err := readObjectOrBackup(block.ObjectName, func(name string) (err error) {
-		if err := a.bucket.Get(a.root+name, int64(block.Position), frame.Data); err != nil {
+		encoded, err := a.downloadBlock(name, block.Position, frame.Data)
+		if err != nil {
 			return err
 		}
-		if data, err = getDecoder().DecodeAll(frame.Data, nil); err != nil {
+		if data, err = getDecoder().DecodeAll(encoded, nil); err != nil {
 			return newCorruptError(name, "has an invalid block at position %d: %v", block.Position, err)
 		}
 		return nil

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,7 +27,7 @@ const (
 )
 
 // errBlockOverflow reports an intact block whose unexpired appends no encoding fits into its size.
-var errBlockOverflow = errors.New("the block keeps its expired appends until more have expired")
+var errBlockOverflow = errors.New("the unexpired appends do not fit into their block")
 
 // Redaction describes the last append that a block lacks. It is the zero value for a complete block.
 type Redaction struct {
@@ -43,7 +42,10 @@ func (r Redaction) IsPermittedBy(log *groupstate.Log) bool {
 
 // decodeRedactedTime returns Redaction.LastTime.
 func decodeRedactedTime(frame []byte) int64 {
-	if len(frame) < redactionHeaderBytes || binary.LittleEndian.Uint32(frame) != skippableFrameMagic {
+	if len(frame) < redactionHeaderBytes {
+		return 0
+	}
+	if frameMagic := binary.LittleEndian.Uint32(frame); frameMagic != skippableFrameMagic && frameMagic != relocationMagic {
 		return 0
 	}
 	return int64(binary.LittleEndian.Uint64(frame[skippableFrameHeaderBytes:]))
@@ -73,15 +75,12 @@ func (c Chain) RedactExpired(chained, previous groupstate.Progress) error {
 		}
 		names = append(names, page...)
 	}
-	var overflow error
 	for _, name := range slices.Backward(names) {
-		if err := c.Archive.redactSegment(directory+name, chained, previous); errors.Is(err, errBlockOverflow) {
-			overflow = err // No later append of the log has expired, but another upload can have the earlier ones.
-		} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		if err := c.Archive.redactSegment(directory+name, chained, previous); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}
 	}
-	return overflow
+	return nil
 }
 
 func (a *Archive) redactSegment(name string, chained, previous groupstate.Progress) error {
@@ -93,8 +92,6 @@ func (a *Archive) redactSegment(name string, chained, previous groupstate.Progre
 		return !mayHaveExpiredAppends(b, chained) || isExpired(b.End.GetOffset(), b.End.GetPreviousCommitTime(), previous)
 	})
 	var object []byte
-	var isChanged bool
-	var blockErr error
 	for _, block := range blocks {
 		data, appends, err := a.ReadAppends(block)
 		if err != nil {
@@ -109,16 +106,21 @@ func (a *Archive) redactSegment(name string, chained, previous groupstate.Progre
 				return err
 			}
 		}
-		if err := redactBlock(object[block.Position:][:block.SizeBytes], data[expiredBytes:], lastTime); err != nil {
-			blockErr = fmt.Errorf("redact object %s at position %d: %w", name, block.Position, err)
-			break
+		err = redactBlock(object[block.Position:][:block.SizeBytes], data[expiredBytes:], lastTime)
+		if errors.Is(err, errBlockOverflow) {
+			object, err = appendRelocatedFrame(object, block, getEncoder().EncodeAll(data[expiredBytes:], nil), lastTime)
 		}
-		isChanged = true
+		if err != nil {
+			return err
+		}
 	}
-	if !isChanged {
-		return blockErr
+	if object == nil {
+		return nil
 	}
-	return cmp.Or(a.replaceBlocks(s, object), blockErr)
+	if object, err = removeUnreferencedFrames(s, object); err != nil {
+		return err
+	}
+	return a.replaceBlocks(s, object)
 }
 
 func countExpiredBytes(appends []record.Append, chained groupstate.Progress) (sizeBytes int, lastTime int64) {
@@ -158,7 +160,7 @@ func redactBlock(frame, remaining []byte, lastTime int64) error {
 		encoded = encoder.EncodeAll(remaining, nil)
 	}
 	if len(encoded)+redactionHeaderBytes > len(frame) {
-		return fmt.Errorf("%w: the others need %d bytes, and the block has %d", errBlockOverflow, len(encoded)+redactionHeaderBytes, len(frame))
+		return fmt.Errorf("%w: they need %d bytes, and the block has %d", errBlockOverflow, len(encoded)+redactionHeaderBytes, len(frame))
 	}
 	writeSkippableFrame(frame[:len(frame)-len(encoded)], lastTime)
 	copy(frame[len(frame)-len(encoded):], encoded)

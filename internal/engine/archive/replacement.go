@@ -36,12 +36,16 @@ func readObjectOrBackup(name string, read func(name string) error) error {
 	return err
 }
 
-// readVerifiedBlocks returns all of a segment but its manifest and footer. A damaged download is ErrCorrupt.
-func (a *Archive) readVerifiedBlocks(s segment) ([]byte, error) {
-	blocks, sizeBytes := slices.Concat(s.KeyBlocks, s.AppendBlocks), 0
-	for _, block := range blocks {
+func (s segment) sumBlockSizes() (sizeBytes int) {
+	for _, block := range slices.Concat(s.KeyBlocks, s.AppendBlocks) {
 		sizeBytes += int(block.SizeBytes)
 	}
+	return sizeBytes
+}
+
+// readVerifiedBlocks returns all of a segment but its manifest and footer. A damaged download is ErrCorrupt.
+func (a *Archive) readVerifiedBlocks(s segment) ([]byte, error) {
+	blocks, sizeBytes := slices.Concat(s.KeyBlocks, s.AppendBlocks), s.sumBlockSizes()
 	data := make([]byte, sizeBytes, sizeBytes+suffixBytes)
 	if err := a.bucket.Get(a.root+s.ObjectName, 0, data); err != nil {
 		return nil, err
@@ -52,7 +56,17 @@ func (a *Archive) readVerifiedBlocks(s segment) ([]byte, error) {
 			return nil, newCorruptError(s.ObjectName, "has a block at position %d, after a gap", block.Position)
 		}
 		var err error
-		if content, err = getDecoder().DecodeAll(data[block.Position:][:block.SizeBytes], content[:0]); err != nil {
+		frame := data[block.Position:][:block.SizeBytes]
+		if r, isRelocated := decodeRelocation(frame); isRelocated {
+			if int(r.position) != len(data) {
+				return nil, newCorruptError(s.ObjectName, "has a relocated frame at position %d, expected %d", r.position, len(data))
+			}
+			if frame, err = a.downloadRelocatedFrame(s.ObjectName, r); err != nil {
+				return nil, err
+			}
+			data = append(data, frame...)
+		}
+		if content, err = getDecoder().DecodeAll(frame, content[:0]); err != nil {
 			return nil, newCorruptError(s.ObjectName, "has an invalid block at position %d: %v", block.Position, err)
 		}
 	}
