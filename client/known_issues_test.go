@@ -35,20 +35,3 @@ func TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage(t *testing
 	requireEqual(t, "error of Tail", err, errTailDone)
 	knownissue.ExpectFailure(t, "read-in-tail-handler", readErr != nil, "error of Read = %v, expected none", readErr)
 }
-
-// The mock stores every later attempt, as a node does once limit_rate is lifted.
-func TestLongRetryHintDoesNotOutlastTheLimit(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	cluster.injectFaults(refuseWith(fairlogv1.Reason_THROTTLED, time.Hour))
-	c := cluster.newClient(client.Config{Retry: oneAttempt})
-	_, err := c.Append(newContext(t), newRequest("a", "first"))
-	requireEqual(t, "reason", client.GetFailure(err).GetReason(), fairlogv1.Reason_THROTTLED)
-	_, err = cluster.newClient(client.Config{}).Append(newContext(t), newRequest("a", "other client"))
-	requireNoError(t, err)
-	time.Sleep(time.Second)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err = c.Append(ctx, newRequest("a", "second"))
-	knownissue.ExpectFailure(t, "lifted-limit-still-throttles", err != nil, "error of a later append = %v, expected none", err)
-}

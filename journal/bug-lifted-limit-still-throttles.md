@@ -9,6 +9,14 @@ The reverse change had a like fault: lowering the limit turned the burst that th
 
 **Tests.** `TestCachedRefusalEndsAtAMetadataChangeOrAfterMaxThrottleTime`, `TestLoweredLimitDoesNotTurnAnAllowedBurstIntoDebt`.
 
-**Cost.** The engine sees a throttled tenant four times a second. A client that was given a long hint before the change still obeys it, the SDK for up to a minute.
+**Cost.** The engine sees a throttled tenant four times a second.
 
-**Expected to fail.** `TestLongRetryHintDoesNotOutlastTheLimit`.
+## The SDK obeyed an outdated hint for up to a minute
+
+**Fix.** A hold of throttled appends sends one of them each second, and ends when that is stored. A refused probe uses no attempt, and stays first. A duplicate does not end the hold, because a throttled tenant gets those too.
+
+**Rejected.** Capping the hold at a second. Every held append would be resent each second, and a call with three attempts would fail after 2 s where it had waited for the hint and succeeded.
+
+**Tests.** `TestLongRetryHintDoesNotOutlastTheLimit`, and the others in `client/hold_test.go`.
+
+**Cost.** One refused append a second for each held tenant of a client.

@@ -44,6 +44,14 @@ func (l *List[Element]) PushElement(element *Element, link *Link[Element], sizeB
 	l.addBytes(sizeBytes)
 }
 
+// MoveToFront makes the element with link, which is in the list, the first one.
+func (l *List[Element]) MoveToFront(link *Link[Element]) {
+	if first := l.first; first != link {
+		l.RemoveElement(link, 0)
+		l.first, link.next, first.previous = link, first, link
+	}
+}
+
 // RemoveElement removes the element that was pushed with link and sizeBytes.
 func (l *List[Element]) RemoveElement(link *Link[Element], sizeBytes int) {
 	if link.previous == nil {

@@ -69,6 +69,7 @@ type call struct {
 	isBehindWindow bool // Its last dispatch found the window full.
 	isBorrowed     bool // While isInWindow: it counts in Client.borrowedBytes.
 	isInWindow     bool
+	isHoldProbe    bool // It is exempt from its tenant's hold until its next failure.
 
 	done           func(AppendResult, error)
 	finishedSignal chan struct{} // Closed when a blocking call finishes.

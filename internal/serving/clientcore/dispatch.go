@@ -101,7 +101,7 @@ func (c *Client) dispatchCall(call *call) {
 		call.attemptDeadline = addTimeout(c.now, call.policy.Timeout)
 	}
 	c.scheduleCheck(call)
-	if hold := getHold(call); hold != nil {
+	if hold := getHold(call); hold != nil && !hold.tryStartProbe(call, c.now) {
 		c.holdCall(call, hold)
 		return
 	}
@@ -213,6 +213,8 @@ func (c *Client) finishCall(call *call, failure *fairlogv1.Failure, cause error)
 		if plain, ok := call.err.(*Error); ok { //nolint:errorlint // Typed errors are refusals.
 			plain.isReadOnly = call.isReadOnly
 		}
+	} else if call.isHoldProbe {
+		c.endProbedHold(call)
 	}
 	call.result.Key, call.result.FirstSentTime = call.request.Key, call.request.FirstSentTime
 	call.result.TenantID, call.result.AttemptCount = call.tenantID, call.attemptCount

@@ -13,6 +13,9 @@ const (
 	totalHoldDivisor  = 2
 
 	maxHoldDuration = time.Minute
+	// A retry hint is outdated once limit_rate is raised. So a hold of throttled appends sends one of them in each
+	// holdProbeInterval, and ends if that is stored.
+	holdProbeInterval = time.Second
 )
 
 // hold keeps the calls of one tenant and class in the client until a retry hint has passed.
@@ -21,12 +24,14 @@ type hold struct {
 	failure *fairlogv1.Failure
 	calls   callList
 	timer   *time.Timer
+
+	probeTime time.Duration // The earliest time of the next probe.
 }
 
 // getHold returns the hold that applies to call, or nil.
 func getHold(call *call) *hold {
 	hold := call.tenant.holds[call.class]
-	if hold == nil || (call.policy.IgnoreRetryAfter && hold.failure.Reason == fairlogv1.Reason_THROTTLED) {
+	if hold == nil || (call.policy.IgnoreRetryAfter || call.isHoldProbe) && hold.failure.Reason == fairlogv1.Reason_THROTTLED {
 		return nil
 	}
 	return hold
@@ -44,7 +49,7 @@ func (c *Client) startHold(call *call, failure *fairlogv1.Failure) {
 	call.tenant.lastStream.Store(nil)
 	slot := &call.tenant.holds[call.class]
 	if *slot == nil {
-		*slot = &hold{timer: time.AfterFunc(delay, func() { c.releaseHold(slot) })}
+		*slot = &hold{timer: time.AfterFunc(min(delay, holdProbeInterval), func() { c.releaseHold(slot) }), probeTime: c.now + holdProbeInterval}
 		if call.class == classPoint {
 			(*slot).calls.TotalBytes = &c.heldBytes
 		}
@@ -59,11 +64,52 @@ func (c *Client) releaseHold(slot **hold) {
 	defer c.unlockAndDeliver()
 	hold := *slot
 	if c.now < hold.endTime && !c.isClosed {
-		hold.timer.Reset(hold.endTime - c.now)
+		if first := hold.calls.GetFirst(); first != nil && hold.tryStartProbe(first, c.now) {
+			first.detach()
+			c.dispatchCall(first)
+		}
+		hold.timer.Reset(min(hold.endTime-c.now, holdProbeInterval))
 		return
 	}
 	*slot = nil
 	hold.calls.drainCalls(c.dispatchCall)
+}
+
+// tryStartProbe exempts call from h if a probe is due. It overtakes the first held call only if that is about to expire.
+func (h *hold) tryStartProbe(call *call, now time.Duration) bool {
+	isAppend := call.class == classPoint || call.class == classBulk
+	if !isAppend || h.failure.Reason != fairlogv1.Reason_THROTTLED || now < h.probeTime || !call.hasTimeForProbe(now) {
+		return false
+	}
+	if first := h.calls.GetFirst(); first != nil && first != call && first.hasTimeForProbe(now) {
+		return false
+	}
+	h.probeTime, call.isHoldProbe = now+holdProbeInterval, true
+	return true
+}
+
+// hasTimeForProbe is false near the deadline of a held call, where a send could end with an unknown outcome.
+func (c *call) hasTimeForProbe(now time.Duration) bool {
+	return c.getDeadline()-now >= min(now-c.dispatchTime, holdProbeInterval)
+}
+
+// returnProbeToHold puts a throttled probe back at the front of its hold, within the same attempt.
+func (c *Client) returnProbeToHold(probe *call) {
+	c.continueAttempt(probe)
+	if hold := getHold(probe); hold != nil && probe.list == &hold.calls {
+		hold.calls.MoveToFront(&probe.link)
+	}
+}
+
+// endProbedHold ends the hold of a probe that has succeeded. A node also answers the duplicates of a throttled tenant.
+func (c *Client) endProbedHold(probe *call) {
+	hold := probe.tenant.holds[probe.class]
+	if hold == nil || hold.failure.Reason != fairlogv1.Reason_THROTTLED || probe.result.Duplicate {
+		return
+	}
+	if hold.endTime = c.now; hold.timer.Stop() { // Otherwise releaseHold is waiting for the mutex.
+		hold.timer.Reset(0)
+	}
 }
 
 // holdCall adds a detached call to hold, or refuses it.

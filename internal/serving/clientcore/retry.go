@@ -19,6 +19,8 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 	hasNoEffect := failure.Outcome == fairlogv1.Outcome_NOT_STORED || call.isReadOnly
 	call.isUnknown = call.isUnknown || !hasNoEffect
 	call.lastFailure = failure
+	isRefusedProbe := call.isHoldProbe && failure.Reason == fairlogv1.Reason_THROTTLED
+	call.isHoldProbe = false
 
 	isRedirect := false
 	switch failure.Reason {
@@ -54,6 +56,8 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 		c.finishCall(call, failure, nil)
 	} else if cause := c.getEndCause(call); cause != nil {
 		c.finishEndedCall(call, cause)
+	} else if isRefusedProbe {
+		c.returnProbeToHold(call)
 	} else if isRedirect && hasNoEffect {
 		if call.redirectCount++; call.redirectCount == 1 {
 			call.redirectTime = c.now
