@@ -815,6 +815,8 @@ type ReadRequest struct {
 	// Set by a node that forwards the read: the memory that it has for the response. Ignored from other callers.
 	// A record of the response then has only its offset and data if its other fields equal those of the previous one.
 	ReservedBytes uint32 `protobuf:"varint,7,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// Set by a node that forwards a read of a Tail, which must not wait for the archive. Ignored from other callers.
+	SkipsArchive  bool `protobuf:"varint,8,opt,name=skips_archive,json=skipsArchive,proto3" json:"skips_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +900,13 @@ func (x *ReadRequest) GetReservedBytes() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetSkipsArchive() bool {
+	if x != nil {
+		return x.SkipsArchive
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Records     []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -909,8 +918,10 @@ type ReadResponse struct {
 	LogEpoch uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// Set instead of every other field if the response needs more than the request's reserved_bytes.
 	RequiredBytes *uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3,oneof" json:"required_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set instead of every other field if the request has skips_archive, and only the archive has its offset.
+	ArchiveSkipped *bool `protobuf:"varint,8,opt,name=archive_skipped,json=archiveSkipped,proto3,oneof" json:"archive_skipped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -990,6 +1001,13 @@ func (x *ReadResponse) GetRequiredBytes() uint32 {
 		return *x.RequiredBytes
 	}
 	return 0
+}
+
+func (x *ReadResponse) GetArchiveSkipped() bool {
+	if x != nil && x.ArchiveSkipped != nil {
+		return *x.ArchiveSkipped
+	}
+	return false
 }
 
 type TailPosition struct {
@@ -1539,7 +1557,7 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\x16binary_idempotency_key\x18\b \x01(\fR\x14binaryIdempotencyKey\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
@@ -1547,7 +1565,8 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\x120\n" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12%\n" +
-	"\x0ereserved_bytes\x18\a \x01(\rR\rreservedBytes\"\x98\x02\n" +
+	"\x0ereserved_bytes\x18\a \x01(\rR\rreservedBytes\x12#\n" +
+	"\rskips_archive\x18\b \x01(\bR\fskipsArchive\"\xda\x02\n" +
 	"\fReadResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -1557,8 +1576,10 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\fstart_offset\x18\x04 \x01(\x04R\vstartOffset\x12\x1b\n" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\x12*\n" +
-	"\x0erequired_bytes\x18\a \x01(\rH\x00R\rrequiredBytes\x88\x01\x01B\x11\n" +
-	"\x0f_required_bytes\"x\n" +
+	"\x0erequired_bytes\x18\a \x01(\rH\x00R\rrequiredBytes\x88\x01\x01\x12,\n" +
+	"\x0farchive_skipped\x18\b \x01(\bH\x01R\x0earchiveSkipped\x88\x01\x01B\x11\n" +
+	"\x0f_required_bytesB\x12\n" +
+	"\x10_archive_skipped\"x\n" +
 	"\fTailPosition\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -37,7 +38,7 @@ func estimateForwardedMemory(appends []record.Append) (memoryBytes int) {
 }
 
 // readFromLeader is readLocally for a tenant that another node leads.
-func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, target *page) (int, *fairlogv1.Failure) {
+func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
 	if failure := startRead(ctx, target.account, gate.ForwardedReads); failure != nil {
 		return 0, failure
 	}
@@ -52,9 +53,13 @@ func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequ
 	}
 	request = request.CloneVT()
 	request.ReservedBytes = uint32(min(max(target.reservedBytes, freeForwardedBytes), math.MaxUint32))
+	request.SkipsArchive = mode.skipsArchive // A leader of an earlier release ignores it.
 	response, failure := forwardThrough(ctx, s, peers, (*clientcore.Client).ForwardRead, request)
 	if failure != nil {
 		return 0, failure
+	}
+	if response.GetArchiveSkipped() {
+		return 0, nodeapi.ArchiveSkipped
 	}
 	if response.RequiredBytes != nil {
 		target.account.RecordLargePage()

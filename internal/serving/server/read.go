@@ -107,7 +107,10 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 	}
 	request.TenantId = tenant.Id
 	request.MaxBytes = limitReadBytes(request.MaxBytes)
-	result, failure := s.readPage(ctx, request, readMode{})
+	result, failure := s.readPage(ctx, request, readMode{skipsArchive: request.SkipsArchive && getCaller(ctx).NodeID != 0})
+	if failure == nodeapi.ArchiveSkipped {
+		return &page{ReadResponse: &fairlogv1.ReadResponse{ArchiveSkipped: new(true)}}, nil
+	}
 	return result, s.convertLocalFailure(ctx, request.Tenant, failure)
 }
 
@@ -126,7 +129,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 	for {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
 		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
-			sizeBytes, failure = s.readFromLeader(ctx, request, result)
+			sizeBytes, failure = s.readFromLeader(ctx, request, mode, result)
 		}
 		// The page can have records that were appended after the token had ended.
 		failure = cmp.Or(s.checkCallToken(ctx), failure)
