@@ -582,9 +582,12 @@ func (x *GetNodeUsageResponse) GetCopiedSources() []*UsageSource {
 
 // UsageSource is the data directory of a node that has measured usage.
 type UsageSource struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskId uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// In a response, the source's blocks that the node has in the selected minutes. Release 77f9a9b leaves it unset.
+	// In a request, the blocks to read; unset for all.
+	Blocks        *UsageBlockSet `protobuf:"bytes,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +636,58 @@ func (x *UsageSource) GetDiskId() uint64 {
 	return 0
 }
 
+func (x *UsageSource) GetBlocks() *UsageBlockSet {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+type UsageBlockSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending.
+	BlockIds      []uint64 `protobuf:"fixed64,1,rep,packed,name=block_ids,json=blockIds,proto3" json:"block_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageBlockSet) Reset() {
+	*x = UsageBlockSet{}
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageBlockSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageBlockSet) ProtoMessage() {}
+
+func (x *UsageBlockSet) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageBlockSet.ProtoReflect.Descriptor instead.
+func (*UsageBlockSet) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UsageBlockSet) GetBlockIds() []uint64 {
+	if x != nil {
+		return x.BlockIds
+	}
+	return nil
+}
+
 // UsageBlock is the name and the content of a history file.
 type UsageBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -647,7 +702,7 @@ type UsageBlock struct {
 
 func (x *UsageBlock) Reset() {
 	*x = UsageBlock{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +714,7 @@ func (x *UsageBlock) String() string {
 func (*UsageBlock) ProtoMessage() {}
 
 func (x *UsageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +727,7 @@ func (x *UsageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageBlock.ProtoReflect.Descriptor instead.
 func (*UsageBlock) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageBlock) GetMinute() int64 {
@@ -740,7 +795,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +807,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_api_fairlog_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +820,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
+	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsageRecord) GetTenantId() uint64 {
@@ -948,10 +1003,13 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12/\n" +
 	"\x06source\x18\x04 \x01(\v2\x17.fairlog.v1.UsageSourceR\x06source\x12>\n" +
-	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\"?\n" +
+	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\"r\n" +
 	"\vUsageSource\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\"\x85\x01\n" +
+	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x121\n" +
+	"\x06blocks\x18\x03 \x01(\v2\x19.fairlog.v1.UsageBlockSetR\x06blocks\",\n" +
+	"\rUsageBlockSet\x12\x1b\n" +
+	"\tblock_ids\x18\x01 \x03(\x06R\bblockIds\"\x85\x01\n" +
 	"\n" +
 	"UsageBlock\x12\x16\n" +
 	"\x06minute\x18\x01 \x01(\x03R\x06minute\x12\x17\n" +
@@ -1000,7 +1058,7 @@ func file_api_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_api_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
@@ -1008,31 +1066,33 @@ var file_api_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetNodeUsageRequest)(nil),     // 3: fairlog.v1.GetNodeUsageRequest
 	(*GetNodeUsageResponse)(nil),    // 4: fairlog.v1.GetNodeUsageResponse
 	(*UsageSource)(nil),             // 5: fairlog.v1.UsageSource
-	(*UsageBlock)(nil),              // 6: fairlog.v1.UsageBlock
-	(*UsageRecord)(nil),             // 7: fairlog.v1.UsageRecord
-	nil,                             // 8: fairlog.v1.UsageRow.RefusalCountsEntry
-	nil,                             // 9: fairlog.v1.UsageRecord.RefusalCountsEntry
-	nil,                             // 10: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	(*timestamppb.Timestamp)(nil),   // 11: google.protobuf.Timestamp
+	(*UsageBlockSet)(nil),           // 6: fairlog.v1.UsageBlockSet
+	(*UsageBlock)(nil),              // 7: fairlog.v1.UsageBlock
+	(*UsageRecord)(nil),             // 8: fairlog.v1.UsageRecord
+	nil,                             // 9: fairlog.v1.UsageRow.RefusalCountsEntry
+	nil,                             // 10: fairlog.v1.UsageRecord.RefusalCountsEntry
+	nil,                             // 11: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	(*timestamppb.Timestamp)(nil),   // 12: google.protobuf.Timestamp
 }
 var file_api_fairlog_v1_usage_proto_depIdxs = []int32{
-	11, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	11, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	12, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	12, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	2,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
-	11, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	11, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
-	8,  // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
+	12, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	12, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	9,  // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
 	5,  // 6: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
-	7,  // 7: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
+	8,  // 7: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
 	5,  // 8: fairlog.v1.GetNodeUsageResponse.source:type_name -> fairlog.v1.UsageSource
 	5,  // 9: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
-	9,  // 10: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	10, // 11: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 10: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
+	10, // 11: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
+	11, // 12: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_usage_proto_init() }
@@ -1046,7 +1106,7 @@ func file_api_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_usage_proto_rawDesc), len(file_api_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 var testStart = time.Date(2027, 1, 8, 14, 0, 0, 0, time.UTC)
@@ -34,6 +35,8 @@ type testNode struct {
 	cluster *testCluster
 	options Options
 	isDown  bool
+
+	isEarlierRelease bool // Its responses list no blocks.
 }
 
 func startCluster(t testing.TB, nodeCount uint32, minuteCount int) *testCluster {
@@ -107,7 +110,13 @@ func (c *testCluster) queryAllPages(tenantID uint64, isSummary bool) (rows []*fa
 		if c.nodes[nodeID].isDown {
 			return nil, errors.New("the node is down")
 		}
-		return c.nodes[nodeID].ReadRecords(ctx, request)
+		response, err := c.nodes[nodeID].ReadRecords(ctx, request)
+		if c.nodes[nodeID].isEarlierRelease {
+			for _, source := range append(response.CopiedSources, response.Source) {
+				source.Blocks = nil
+			}
+		}
+		return response, err
 	}
 	for {
 		query, err := NewQuery(request, tenantID, testStart.AddDate(0, 0, 8))
@@ -158,6 +167,54 @@ func TestHistorySurvivesRestartsAndTheLossOfANode(t *testing.T) {
 	c.expectRows("node 1 on an empty disk", expected+"[]")
 	delete(c.nodes, 1)
 	c.expectRows("node 1 removed", expected+"[]")
+}
+
+// createBackup copies the node's history, and returns a function that restarts the node on that copy.
+func (n *testNode) createBackup() (restoreBackup func()) {
+	directory := n.cluster.TempDir()
+	n.cluster.requireNoError(os.CopyFS(directory, os.DirFS(n.options.Directory)))
+	return func() {
+		n.options.Directory = directory
+		n.restartHistory()
+	}
+}
+
+func TestCopiesReplaceTheBlocksThatARestoredNodeLacks(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	first := c.nodes[1]
+	first.addAppends(0, 2*time.Millisecond, 7)
+	c.flushNodes()
+	restoreBackup := first.createBackup()
+	first.addAppends(time.Minute, 2*time.Millisecond, 7, 7)
+	first.addAppends(2*time.Minute, 2*time.Millisecond, 7, 7)
+	c.flushNodes()
+	restoreBackup()
+	first.addAppends(2*time.Minute+30*time.Second, 2*time.Millisecond, 7)
+	c.flushNodes()
+	c.expectRows("after the restore",
+		"14:00 count=1 p99=2 nodes=[1]; 14:01 count=2 p99=2 nodes=[1]; 14:02 count=3 p99=2 nodes=[1]; missing=[]")
+}
+
+func TestNodeOfAnEarlierReleaseCausesNoDoubleCount(t *testing.T) {
+	for _, nodeID := range []uint32{1, 2} { // The source, and the node with the copy.
+		c := startCluster(t, 3, 0)
+		c.nodes[nodeID].isEarlierRelease = true
+		c.nodes[1].addAppends(0, 2*time.Millisecond, 7)
+		c.flushNodes()
+		c.expectRows(fmt.Sprint("node ", nodeID), "14:00 count=1 p99=2 nodes=[1]; missing=[]")
+	}
+}
+
+func TestCopyCompletesTheMinuteOfABackup(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	c.nodes[1].addAppends(0, 2*time.Millisecond, 7)
+	c.flushNodes()
+	restoreBackup := c.nodes[1].createBackup()
+	c.nodes[1].addAppends(30*time.Second, 2*time.Millisecond, 7)
+	c.flushNodes()
+	restoreBackup()
+	rows, _ := c.queryAllPages(7, false)
+	knownissue.ExpectFailure(t, "restored-disk-hides-usage", rows[0].PointCount < 2, "point count = %d, expected 2", rows[0].PointCount)
 }
 
 func TestPagesHaveEachRowOnce(t *testing.T) {

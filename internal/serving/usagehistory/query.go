@@ -70,7 +70,8 @@ type nodeRead struct {
 	response     *fairlogv1.GetNodeUsageResponse // Nil if the read failed.
 }
 
-// CollectPage adds up the histories of nodeIDs. For each source that is not among their answers, it uses the copies.
+// CollectPage adds up the histories of nodeIDs. It uses the copy of each block whose source has not answered,
+// or lacks the block, as a restored disk does.
 func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeReader) *fairlogv1.GetUsageHistoryResponse {
 	q.request.MaxRecordCount = uint32(q.computeNodeRecordCount(len(nodeIDs)))
 	var reads, copyReads []*nodeRead
@@ -78,19 +79,29 @@ func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeR
 		reads = append(reads, &nodeRead{nodeID: nodeID})
 	}
 	q.runReads(ctx, reads, readNode)
-	hasAnswered := map[Source]bool{}
+	countedBlocks := map[Source]*fairlogv1.UsageBlockSet{}
 	for _, read := range reads {
-		hasAnswered[decodeSource(read.response.GetSource())] = true
+		countedBlocks[decodeSource(read.response.GetSource())] = read.response.GetSource().GetBlocks()
 	}
 	for _, read := range reads {
 		for _, source := range read.response.GetCopiedSources() {
-			if !hasAnswered[decodeSource(source)] {
+			counted, hasAnswered := countedBlocks[decodeSource(source)]
+			if source.Blocks = subtractBlocks(source.Blocks, counted); !hasAnswered || len(source.Blocks.GetBlockIds()) > 0 {
 				copyReads = append(copyReads, &nodeRead{nodeID: read.nodeID, copiedSource: source})
 			}
 		}
 	}
 	q.runReads(ctx, copyReads, readNode)
 	return q.mergeReads(append(reads, copyReads...))
+}
+
+// subtractBlocks removes counted from copied, and returns copied. It returns nil if either set is unknown.
+func subtractBlocks(copied, counted *fairlogv1.UsageBlockSet) *fairlogv1.UsageBlockSet {
+	if copied == nil || counted == nil {
+		return nil
+	}
+	copied.BlockIds = slices.DeleteFunc(copied.BlockIds, func(blockID uint64) bool { return containsBlock(counted, blockID) })
+	return copied
 }
 
 // computeNodeRecordCount returns how many records each node is asked for: twice its even part of a page.

@@ -54,14 +54,21 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 	if request.CopiedSource != nil {
 		source = decodeSource(request.CopiedSource)
 	}
-	response := &fairlogv1.GetNodeUsageResponse{Source: encodeSource(source)}
 	rows := newPage(min(max(int(request.MaxRecordCount), 1), maxPageRowCount))
-	isListed := map[Source]bool{}
 	names, unsaved := h.listBlocks(request)
+	blockIDs := map[Source][]uint64{}
 	for _, name := range names {
-		if !isListed[name.source] && name.source.NodeID != h.source.NodeID {
-			isListed[name.source] = true
-			response.CopiedSources = append(response.CopiedSources, encodeSource(name.source))
+		blockIDs[name.source] = append(blockIDs[name.source], name.blockID)
+	}
+	response := &fairlogv1.GetNodeUsageResponse{Source: encodeSource(source, blockIDs[source])}
+	for copied, copiedIDs := range blockIDs {
+		if copied.NodeID != h.source.NodeID {
+			response.CopiedSources = append(response.CopiedSources, encodeSource(copied, copiedIDs))
+		}
+	}
+	for _, name := range names {
+		if selected := request.CopiedSource.GetBlocks(); selected != nil && !containsBlock(selected, name.blockID) {
+			continue
 		}
 		firstKey := getFirstKey(request, name.minute)
 		if name.source != source || rows.isBeyondEnd(firstKey) || ctx.Err() != nil {
@@ -110,8 +117,15 @@ func (h *History) scanNamedBlock(
 	return scanBlock(file, firstTenantID, visit)
 }
 
-func encodeSource(source Source) *fairlogv1.UsageSource {
-	return &fairlogv1.UsageSource{NodeId: source.NodeID, DiskId: source.DiskID}
+// encodeSource sorts blockIDs.
+func encodeSource(source Source, blockIDs []uint64) *fairlogv1.UsageSource {
+	slices.Sort(blockIDs)
+	return &fairlogv1.UsageSource{NodeId: source.NodeID, DiskId: source.DiskID, Blocks: &fairlogv1.UsageBlockSet{BlockIds: blockIDs}}
+}
+
+func containsBlock(blocks *fairlogv1.UsageBlockSet, blockID uint64) bool {
+	_, isFound := slices.BinarySearch(blocks.BlockIds, blockID)
+	return isFound
 }
 
 func decodeSource(source *fairlogv1.UsageSource) Source {
