@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,7 +31,13 @@ type pipeReader struct {
 	ctx       context.Context
 	input     io.Reader
 	startTime time.Time
+
+	isInsideLine bool
+	isDrained    atomic.Bool
 }
+
+// IsDrained implements importer.DrainReporter.
+func (r *pipeReader) IsDrained() bool { return r.isDrained.Load() }
 
 func newPipeReader(ctx context.Context, input io.Reader) io.Reader {
 	return &pipeReader{ctx: ctx, input: input, startTime: time.Now()}
@@ -39,7 +46,11 @@ func newPipeReader(ctx context.Context, input io.Reader) io.Reader {
 // Read delays io.EOF by at most the age of the reader, so an input that was complete from the start does not wait.
 func (r *pipeReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.input.Read(buffer)
+	if byteCount > 0 {
+		r.isInsideLine = buffer[byteCount-1] != '\n'
+	}
 	if errors.Is(err, io.EOF) {
+		r.isDrained.Store(byteCount == 0 && !r.isInsideLine)
 		select {
 		case <-r.ctx.Done():
 		case <-time.After(min(time.Since(r.startTime), maxSignalDelay)):

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/serving/importer"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
@@ -49,6 +50,20 @@ func TestEndOfPipeWaitsForTheSignalThatKilledItsProducer(t *testing.T) {
 			}
 			if _, actual := io.ReadAll(newPipeReader(ctx, reader)); !errors.Is(actual, expected) {
 				t.Errorf("error = %v, expected %v", actual, expected)
+			}
+		})
+	}
+}
+
+func TestPipeIsDrainedDuringTheWaitForASignalUnlessALineIsIncomplete(t *testing.T) {
+	for input, expected := range map[string]bool{"a\n": true, "a\nb": false} {
+		synctest.Test(t, func(t *testing.T) {
+			reader := newPipeReader(t.Context(), strings.NewReader(input))
+			time.Sleep(time.Second)
+			go func() { _, _ = io.ReadAll(reader) }()
+			synctest.Wait()
+			if actual := reader.(importer.DrainReporter).IsDrained(); actual != expected {
+				t.Errorf("IsDrained() after %q = %t, expected %t", input, actual, expected)
 			}
 		})
 	}

@@ -274,7 +274,7 @@ func (m *Importer) startRun(ctx context.Context) (owned bool, err error) {
 	if err := m.checkLastKey(ctx); err != nil {
 		return false, err
 	}
-	if !m.reader.ended && m.options.OnLongInput != nil {
+	if !m.reader.isExhausted() && m.options.OnLongInput != nil {
 		m.options.OnLongInput()
 	}
 	m.hasSent = true

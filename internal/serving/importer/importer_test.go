@@ -72,6 +72,33 @@ func checkRecords(t *testing.T, node *mocknode.Node, expected ...string) {
 	}
 }
 
+// drainedPipe is an input that reports its end before it returns io.EOF.
+type drainedPipe struct {
+	io.Reader
+	isDrained bool
+}
+
+func (p drainedPipe) IsDrained() bool { return p.isDrained }
+
+func TestDrainedInputOfOneAppendIsNotLong(t *testing.T) {
+	for _, isDrained := range []bool{true, false} {
+		node := mocknode.Start(t, mocknode.Options{})
+		connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = connection.Close() })
+		isLong, result := false, make(chan error, 1)
+		job := New(connection, Options{Tenant: mocknode.TenantName, ID: "test", Stream: true, OnLongInput: func() { isLong = true }})
+		reader, pipe := io.Pipe()
+		go func() { result <- job.ImportLines(t.Context(), drainedPipe{reader, isDrained}) }()
+		writeLineAndWait(t, pipe, "a", node, 1)
+		if err := errors.Join(pipe.Close(), <-result); err != nil || isLong == isDrained {
+			t.Errorf("isDrained = %t: error = %v, OnLongInput was called = %t, expected nil and %t", isDrained, err, isLong, !isDrained)
+		}
+	}
+}
+
 func TestImportResumesAfterRefusalAndIsIdempotent(t *testing.T) {
 	var attemptCount atomic.Int32
 	node := mocknode.Start(t, mocknode.Options{HandleAppend: func(_ *fairlogv1.AppendRequest, store storeFunc) *fairlogv1.AppendResult {

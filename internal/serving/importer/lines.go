@@ -44,15 +44,28 @@ type block struct {
 // CRLF and a leading UTF-8 byte order mark, and keeps every other byte. A goroutine reads the
 // input, so that a blocked read delays neither the complete lines nor cancellation.
 type lineReader struct {
+	input   io.Reader
 	blocks  chan block
 	readErr error // Written before blocks is closed. io.EOF at the end of the input.
 	current block // The records that have not been returned yet.
 	ended   bool  // waitForRecord has returned readErr.
 }
 
+// DrainReporter is an input that delays its io.EOF.
+type DrainReporter interface {
+	// IsDrained reports whether the pending Read can add no further line. It is called concurrently with Read.
+	IsDrained() bool
+}
+
+// isExhausted reports whether every record of the input has been returned.
+func (r *lineReader) isExhausted() bool {
+	reporter, ok := r.input.(DrainReporter)
+	return r.ended || ok && reporter.IsDrained() && len(r.blocks) == 0 && len(r.current.records) == 0
+}
+
 // startLineReader reads input until its end, or until ctx is canceled and the pending read returns.
 func startLineReader(ctx context.Context, input io.Reader, options LineOptions) *lineReader {
-	reader := &lineReader{blocks: make(chan block, queuedBlockCount)}
+	reader := &lineReader{input: input, blocks: make(chan block, queuedBlockCount)}
 	go func() {
 		reader.readErr = reader.readBlocks(ctx, input, options)
 		close(reader.blocks)
