@@ -2,7 +2,8 @@
 //
 // A holder may grow to a third of what is free, as with the dynamic thresholds of a shared-memory
 // switch. So n holders take at most n/(n+3) of the capacity, and the rest is a reserve for those
-// that hold nothing, whose first reservation only has to fit.
+// that hold nothing, whose first reservation only has to fit. Such reservations overtake a larger one
+// that waits only as far as it fits beside them, so they cannot starve it.
 package fairpool
 
 import (
@@ -47,6 +48,10 @@ type waitQueue struct {
 type waiter struct {
 	amount  int64
 	granted chan struct{}
+
+	// What holders have reserved since this became the first newcomer's reservation, and still hold.
+	overtakingAmounts map[*Holder]int64
+	overtakingSum     int64
 }
 
 // New returns a Pool. capacity must be at least 1.
@@ -86,7 +91,7 @@ func (h *Holder) IsDelayingOthers() bool {
 
 // TryAcquire reserves amount if that needs no waiting.
 func (h *Holder) TryAcquire(amount int) bool {
-	return h.queue.Load() == nil && h.reserve(h.Pool.limitAmount(amount))
+	return h.queue.Load() == nil && h.growWithoutWaiting(0, h.Pool.limitAmount(amount))
 }
 
 // TryGrow turns one reservation of amount, which may be 0, into a larger one of newAmount if that needs no waiting.
@@ -96,7 +101,7 @@ func (h *Holder) TryGrow(amount, newAmount int) bool {
 		return h.TryAcquire(newAmount)
 	}
 	limited := h.Pool.limitAmount(amount)
-	return h.growReservation(limited, h.Pool.limitAmount(newAmount)-limited)
+	return h.growWithoutWaiting(limited, h.Pool.limitAmount(newAmount)-limited)
 }
 
 // IsScarce reports whether a holder that has nothing waits, or more than 3/4 of the capacity is in use.
@@ -104,7 +109,42 @@ func (p *Pool) IsScarce() bool {
 	return p.newcomerCount.Load() > 0 || p.used.Load() > p.capacity-p.capacity/4
 }
 
-func (h *Holder) reserve(amount int64) bool { return h.growReservation(0, amount) }
+// growWithoutWaiting is growReservation for a caller that is in no queue.
+func (h *Holder) growWithoutWaiting(ownAmount, amount int64) bool {
+	p := h.Pool
+	if p.newcomerCount.Load() == 0 {
+		return h.growReservation(ownAmount, amount)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	first := p.getFirstWaiter()
+	if first == nil || ownAmount > 0 && first.overtakingAmounts[h] == 0 { // The reservation precedes the wait.
+		return h.growReservation(ownAmount, amount)
+	}
+	if first.overtakingSum+amount+first.amount > p.capacity || !h.growReservation(ownAmount, amount) {
+		return false
+	}
+	first.setOvertakingAmount(h, ownAmount+amount)
+	return true
+}
+
+// getFirstWaiter returns the next reservation of the first newcomer, or nil. It requires p.mutex.
+func (p *Pool) getFirstWaiter() *waiter {
+	if p.newcomers.Len() == 0 {
+		return nil
+	}
+	return p.newcomers.Front().Value.(*Holder).queue.Load().waiters.Front().Value.(*waiter)
+}
+
+func (w *waiter) setOvertakingAmount(holder *Holder, amount int64) {
+	if w.overtakingAmounts == nil {
+		w.overtakingAmounts = map[*Holder]int64{}
+	}
+	w.overtakingSum += amount - w.overtakingAmounts[holder]
+	if w.overtakingAmounts[holder] = amount; amount == 0 {
+		delete(w.overtakingAmounts, holder)
+	}
+}
 
 // growReservation adds amount to a reservation of ownAmount. It never exceeds the capacity. Concurrent calls of one
 // holder can each take it just above its limit.
@@ -166,6 +206,9 @@ func (h *Holder) Shrink(amount, newAmount int) {
 	h.used.Add(-limited)
 	if h.IsDelayingOthers() {
 		p.mutex.Lock()
+		if first := p.getFirstWaiter(); first != nil {
+			first.setOvertakingAmount(h, min(first.overtakingAmounts[h], h.used.Load()))
+		}
 		p.grantWaiters(h)
 		p.mutex.Unlock()
 	}
@@ -190,7 +233,7 @@ func (h *Holder) grantOwnWaiters() {
 	}
 	for p.newcomers.Front() == queue.newcomer && queue.waiters.Len() > 0 {
 		first := queue.waiters.Front()
-		if !h.reserve(first.Value.(*waiter).amount) {
+		if !h.growReservation(0, first.Value.(*waiter).amount) {
 			break
 		}
 		close(queue.waiters.Remove(first).(*waiter).granted)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -65,6 +66,39 @@ func TestHolderWithNothingIsServedBeforeOneThatReleases(t *testing.T) {
 	}
 	newcomer.Release(60)
 	<-granted
+}
+
+func TestSmallReservationsOvertakeALargeOneWithoutStarvingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := New(100)
+		slow, large, small := &Holder{Pool: pool}, &Holder{Pool: pool}, make([]Holder, 10)
+		slow.TryAcquire(40)
+		for index := range small {
+			small[index].Pool = pool
+			small[index].TryAcquire(5)
+		}
+		go func() { _ = large.Acquire(t.Context(), 70) }()
+		synctest.Wait()
+		renewSmallReservations := func() (grantCount int) {
+			for index := range small {
+				small[index].Release(small[index].GetUsed())
+				if small[index].TryAcquire(5) {
+					grantCount++
+				}
+			}
+			return grantCount
+		}
+		for range 3 {
+			if actual := renewSmallReservations(); actual < 6 {
+				t.Errorf("%d small reservations were granted during the wait for the slow holder, expected the 6 that fit beside the large one", actual)
+			}
+		}
+		slow.Release(40)
+		renewSmallReservations()
+		if actual := large.GetUsed(); actual != 70 {
+			t.Errorf("the large holder has %d after the end of every earlier reservation, expected 70", actual)
+		}
+	})
 }
 
 func TestConcurrentUseLosesNoWakeupAndLeaksNothing(t *testing.T) {

@@ -60,7 +60,7 @@ func (g *Gate) createPools() {
 	} {
 		created := &g.pools[resource]
 		created.Pool, created.name = fairpool.New(described.capacity), described.name
-		created.refusal = newThrottled(poolRetryDelay, "the tenant or token holds all of its part of the node's "+described.name)
+		created.refusal = newThrottled(poolRetryDelay, "the tenant or token holds all of its part of the node's "+described.name+", or too little of that pool is free")
 	}
 }
 

@@ -1,0 +1,16 @@
+# Small requests starved a large one in a memory pool
+
+**Found by** a model that tested the limits. Beside 32 tenants that each sent one HTTP append of 1 MB at a time, an idle tenant's append of 16 MB was `THROTTLED` at every attempt.
+
+**Cause.** A holder that had nothing only had to fit, even while another waited. Each tenant took back what it had just released, so the free space never grew.
+
+**Fix.** The reservations that overtake the first waiter may together hold only what fits beside it. It is granted at the latest when those that preceded it have ended.
+
+| Rejected | Why |
+|---|---|
+| Strict order | A large request behind a slow holder would stop every small one |
+| One atomic sum for the pool, built first | It carried over to the next waiter, and a larger one could then stop every small request |
+
+**Test.** `TestSmallReservationsOvertakeALargeOneWithoutStarvingIt`.
+
+**Cost.** While a request waits, reservations take the pool's lock, and the others have its size less to use.
