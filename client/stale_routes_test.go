@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -213,4 +214,28 @@ func TestGetTenantStaysWithinItsTotalTimeout(t *testing.T) {
 			t.Errorf("the requests had timeouts of %v and %v, expected each to have about half of %v", currentTimeout, staleTimeout, totalTimeout)
 		}
 	})
+}
+
+func TestIdleTailDoesNotContinueInARecreatedTenant(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.createTenant("second", 1)
+	lookups := make(chan string, 10)
+	cluster.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+		if lookup, ok := request.(*fairlogv1.KeyRequest); ok {
+			lookups <- lookup.Tenant
+		}
+		return nil
+	})
+	c, ctx, result := cluster.newClient(client.Config{}), newContext(t), make(chan error, 1)
+	requireNoError(t, c.LoadRoutes(ctx, "a", "second"))
+	go func() {
+		result <- c.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"a": 0, "second": 0}}, func(batch client.TailBatch) error {
+			return cmp.Or(batch.Err, errTailDone)
+		})
+		close(lookups)
+	}()
+	confirmed, _ := <-lookups, <-lookups // The second lookup follows the result of the first.
+	cluster.createTenant(confirmed, 1)
+	cluster.storeRecord(confirmed, "new", nil)
+	requireEqual(t, "reason", client.GetFailure(<-result).Reason, fairlogv1.Reason_TENANT_NOT_FOUND)
 }

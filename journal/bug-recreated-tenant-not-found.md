@@ -8,4 +8,4 @@ Found by two models, which tested the clients and recorded histories. After a te
 
 **Tests.** `TestCallByNameReachesARecreatedTenantAfterARedirect`, `TestStaleNodeDoesNotHideARecreatedOrMovedTenant`.
 
-**Cost.** None in speed. A tail by name that has delivered nothing, and is disconnected while its tenant is recreated, continues as if it had started afterwards.
+**Cost.** None in speed. An idle tail needed [another fix](bug-tail-continues-in-recreated-tenant.md).

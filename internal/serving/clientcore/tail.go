@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -79,8 +80,10 @@ type tailCursor struct {
 	// name, because a route can be that of a tenant which was deleted before the call.
 	position       Position
 	routedTenantID uint64
-	node           *node       // Nil while the leader is being located.
-	stream         *tailStream // The only stream whose responses count, or nil.
+	// confirmedTenantID is a routedTenantID that the leader has accepted during the call. Any goroutine may set it.
+	confirmedTenantID atomic.Uint64
+	node              *node       // Nil while the leader is being located.
+	stream            *tailStream // The only stream whose responses count, or nil.
 }
 
 func (c *tailCursor) newBatch(records []Record, err error) TailBatch {
@@ -151,6 +154,7 @@ func (t *tail) newLocateCall(cursor *tailCursor) *call {
 // relocateCursor passes the failure of a tenant's stream to a new locate call, which has no time
 // limit, and which fails if a retry cannot help.
 func (t *tail) relocateCursor(cursor *tailCursor, failure *fairlogv1.Failure) {
+	cursor.position.TenantID = cmp.Or(cursor.position.TenantID, cursor.confirmedTenantID.Load())
 	c, call := t.client, t.newLocateCall(cursor)
 	// Restarting a stream is expensive, so hints are verified by a leader search first.
 	call.request.Retry, call.node, call.redirectCount = unlimitedRetry, cursor.node, maxHintCount
@@ -215,6 +219,7 @@ func (t *tail) startStream(node *node, cursors []*tailCursor) {
 	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
 	for _, cursor := range cursors {
 		cursor.stream = stream
+		cursor.confirmedTenantID.CompareAndSwap(0, cursor.position.TenantID)
 		request.Positions = append(request.Positions, &fairlogv1.TailPosition{
 			Tenant: cursor.tenant, TenantId: cursor.routedTenantID,
 			LogEpoch: cursor.position.LogEpoch, Offset: cursor.position.Offset,
@@ -222,6 +227,24 @@ func (t *tail) startStream(node *node, cursors []*tailCursor) {
 	}
 	t.streams[stream] = true
 	go func() { t.postEvent(ctx, tailEvent{stream: stream, err: t.receiveResponses(ctx, stream, request)}) }()
+	go t.confirmTenantIDs(ctx, stream, request)
+}
+
+// confirmTenantIDs looks up a key of each tenant whose ID is unconfirmed, one at a time, until ctx ends. The stream
+// itself gives no response for an idle tenant, so it does not show that the tenant existed at the call's start.
+func (t *tail) confirmTenantIDs(ctx context.Context, stream *tailStream, request *fairlogv1.TailRequest) {
+	connection, err := t.client.getConnection(stream.node, laneMain)
+	if err != nil {
+		return
+	}
+	for index, position := range request.Positions {
+		if confirmed := &stream.cursors[index].confirmedTenantID; confirmed.Load() == 0 && ctx.Err() == nil {
+			lookup := &fairlogv1.KeyRequest{Tenant: position.Tenant, TenantId: position.TenantId, IdempotencyKey: "tail"}
+			if _, err := fairlogv1.NewLogServiceClient(connection).LookupKey(ctx, lookup); err == nil {
+				confirmed.CompareAndSwap(0, position.TenantId)
+			}
+		}
+	}
 }
 
 func (t *tail) resumeStream(stream *tailStream) {
@@ -284,6 +307,7 @@ func (t *tail) handleResponse(stream *tailStream, response *tailPage) error {
 	// The node names the ID in a failure if it had accepted the position, so the deletion followed the call's start.
 	if len(response.records) > 0 || response.Failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND && response.TenantId != 0 {
 		cursor.position.TenantID = cursor.routedTenantID
+		cursor.confirmedTenantID.Store(cursor.routedTenantID)
 	}
 	if response.Failure != nil {
 		t.relocateCursor(cursor, response.Failure)
