@@ -65,3 +65,18 @@ func TestMaxKeyAgeExpiresKeysAndKeepsRecords(t *testing.T) {
 		s.submitTo(s.getTenantLeader(), unlimited).expectSuccess()
 	})
 }
+
+func TestRetentionOfArchivedRecordsKeepsATenantBelowItsQuota(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		const recordBytes = objectBytes / 20
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionBytes: 60 * recordBytes, StorageQuota: 65 * recordBytes, GroupId: scriptGroupID})
+		for range 55 {
+			s.store(s.newWrite(s.tenant, 1, recordBytes))
+		}
+		s.waitFor("an eviction", func() bool { return s.getAppliedLog().GetLocalBytes() < 40*recordBytes })
+		for range 30 {
+			s.submitTo(s.getTenantLeader(), s.newWrite(s.tenant, 1, recordBytes)).expectSuccess()
+			s.advance(2 * time.Second)
+		}
+	})
+}
