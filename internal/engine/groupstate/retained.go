@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 // DetachedLog is the state of a log, independent of any group's clock.
@@ -63,6 +64,18 @@ func (x *Indexes) RetainLog(state *State, logID uint64) bool {
 	}
 	x.Retained[logID] = state.DetachLog(logID)
 	return true
+}
+
+// TrimRetainedLog frees the appends of the retained log logID below start, which can lie beyond its end.
+func (x *Indexes) TrimRetainedLog(logID uint64, start logstore.Boundary) {
+	log := x.Retained[logID]
+	if start.Offset > log.EndOffset {
+		start = logstore.Boundary{Offset: log.EndOffset, Byte: log.EndByte, PreviousCommitTime: log.LastTime}
+	}
+	if start.Offset > log.Start.Offset {
+		log.Start = start
+		x.Logs.Trim(logID, start.Offset)
+	}
 }
 
 // DropRetainedLog frees logID if it is retained. It must precede any new data for that ID.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 )
@@ -22,8 +23,16 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 		n.metadataCache.ServeFetch(request, respond)
 	case peerpb.Request_DESCRIBE_TARGET:
 		n.serveDescribeTarget(request, respond)
+	case peerpb.Request_LIST_ACTIVATED_LOGS:
+		n.serveActivatedLogs(request, respond)
+	case peerpb.Request_LIST_SOURCES:
+		n.serveSourceList(respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
-		n.copies.ServeFetch(callerID, request, respond)
+		if logcopy.IsSourceFetch(request) {
+			n.serveSourceFetch(request, respond)
+		} else {
+			n.copies.ServeFetch(callerID, request, respond)
+		}
 	default:
 		n.handleLeaderRequest(callerID, request, respond)
 	}

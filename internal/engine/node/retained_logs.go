@@ -22,6 +22,9 @@ func (n *Node) tickRetainedLogs() {
 			n.indexes.DropLog(logID)
 		}
 	}
+	if n.isTickDue(ticksPerSecond, n.id) {
+		n.pollTargetGroups()
+	}
 }
 
 func (n *Node) keepsRetainedLog(logID uint64, isMetadataStale bool) bool {
@@ -38,7 +41,7 @@ func (n *Node) keepsRetainedLog(logID uint64, isMetadataStale bool) bool {
 		return recovery.MayNeedTarget(tenant, n.store.Logs, logID)
 	}
 	g := n.groupsByID[tenant.GroupId]
-	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.state, logID)
+	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.state, logID) || n.isSourceForOtherNodes(tenant, logID)
 }
 
 // dropFreedLogs keeps those of freedLogIDs that have left the group's state from being retained without their records.

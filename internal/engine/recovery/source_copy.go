@@ -3,9 +3,11 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
@@ -20,7 +22,21 @@ func MayNeedSource(tenant *metadatapb.Tenant, state *groupstate.State, logID uin
 	return logID < tenant.LogId && isInCurrentEpoch(tenant, logID) && (current == nil || current.Phase == groupstate.Importing)
 }
 
-// SourceCopy fills the logs of a dissolved replica from the sources of finished moves that its node still stores. It
+// IsEarlierLog reports whether the current log of tenant continues any node's copy of its complete log logID.
+// That excludes the log in which a recovery began an epoch: a node that was down can have its discarded records.
+func IsEarlierLog(tenant *metadatapb.Tenant, logID uint64) bool {
+	return logID < tenant.LogId && (len(listRecoveryEpochs(tenant)) == 0 || logID > metadata.GetLogEpoch(tenant))
+}
+
+// hasEarlierLog reports whether tenant has moved in its current epoch. The ID of its first log follows its own.
+func hasEarlierLog(tenant *metadatapb.Tenant) bool {
+	if len(tenant.Epochs) == 0 {
+		return tenant.LogId != tenant.Id+1
+	}
+	return tenant.LogId != tenant.Epochs[len(tenant.Epochs)-1].LogId
+}
+
+// SourceCopy fills the logs of a dissolved replica from the sources of finished moves that any node still stores. It
 // can be repeated after an error or a crash, and precedes the TargetCopy.
 type SourceCopy struct {
 	Indexes *groupstate.Indexes
@@ -38,10 +54,11 @@ type sourceChoice struct {
 	tenant *metadatapb.Tenant
 	logID  uint64
 	log    *groupstate.DetachedLog
+	remote *logcopy.Copy // Nil if this node stores the log.
 }
 
 // chooseSources returns the longest source of each tenant, unless the current log is longer.
-func (c *SourceCopy) chooseSources() (choices []sourceChoice) {
+func (c *SourceCopy) chooseSources(remoteSources map[uint64][]logcopy.RemoteSource) (choices []sourceChoice) {
 	sources, logs, logIDsByTenant := c.ListSources(), c.Indexes.Logs, map[uint64][]uint64{}
 	for _, logID := range sources.ListIDs() {
 		logIDsByTenant[sources[logID].TenantID] = append(logIDsByTenant[sources[logID].TenantID], logID)
@@ -53,6 +70,13 @@ func (c *SourceCopy) chooseSources() (choices []sourceChoice) {
 				choice.logID, choice.log, endOffset = logID, sources[logID], logs.GetEndOffset(logID)
 			}
 		}
+		for _, source := range remoteSources[tenant.Id] {
+			hasLaterKeys := choice.log == nil || source.Log.LastTime > choice.log.LastTime
+			isLonger := source.Log.EndOffset > endOffset || source.Log.EndOffset == endOffset && hasLaterKeys
+			if isLonger && IsEarlierLog(tenant, source.LogID) && MayNeedSource(tenant, c.State, source.LogID) {
+				choice.logID, choice.log, choice.remote, endOffset = source.LogID, source.Log, &source.Copy, source.Log.EndOffset
+			}
+		}
 		if choice.log != nil {
 			choices = append(choices, choice)
 		}
@@ -62,14 +86,48 @@ func (c *SourceCopy) chooseSources() (choices []sourceChoice) {
 
 // ListCommittedEnds returns the offsets up to which Run would fill the tenants' current logs.
 func (c *SourceCopy) ListCommittedEnds() (ends []*metadatapb.LogEnd) {
-	for _, choice := range c.chooseSources() {
+	for _, choice := range c.chooseSources(nil) {
 		ends = append(ends, &metadatapb.LogEnd{LogId: choice.tenant.LogId, Offset: c.Indexes.Logs.GetEndOffset(choice.logID)})
 	}
 	return ends
 }
 
 // Run calls done on the event loop.
-func (c *SourceCopy) Run(done func(error)) { c.copySources(c.chooseSources(), done) }
+func (c *SourceCopy) Run(done func(error)) {
+	tenants := slices.DeleteFunc(slices.Clone(c.Tenants), c.needsNoRemoteSource)
+	if len(tenants) == 0 {
+		c.copySources(c.chooseSources(nil), done)
+		return
+	}
+	c.Copies.ListRemoteSources(func(remoteSources map[uint64][]logcopy.RemoteSource, err error) {
+		for _, tenant := range tenants {
+			if err != nil && len(remoteSources[tenant.Id]) == 0 {
+				done(fmt.Errorf("find the source of the move of tenant %q: %w", tenant.Name, err))
+				return
+			}
+			c.raiseCommittedOffset(tenant, remoteSources[tenant.Id])
+		}
+		c.copySources(c.chooseSources(remoteSources), done)
+	})
+}
+
+// needsNoRemoteSource is false for a sealed log that is not known to be committed, which an earlier boot can have copied.
+func (c *SourceCopy) needsNoRemoteSource(tenant *metadatapb.Tenant) bool {
+	current := c.State.Logs[tenant.LogId]
+	isComplete := current != nil &&
+		(current.Phase == groupstate.Active || current.Phase == groupstate.Sealed && c.CommittedOffsets[tenant.LogId] >= current.EndOffset)
+	return isComplete || !hasEarlierLog(tenant) || metadata.IsRestoring(tenant)
+}
+
+// raiseCommittedOffset covers the records that an earlier boot has copied from sources, of which the metadata has no record.
+func (c *SourceCopy) raiseCommittedOffset(tenant *metadatapb.Tenant, sources []logcopy.RemoteSource) {
+	for _, source := range sources {
+		if IsEarlierLog(tenant, source.LogID) {
+			copiedOffset := min(source.Log.EndOffset, c.Indexes.Logs.GetEndOffset(tenant.LogId))
+			c.CommittedOffsets[tenant.LogId] = max(c.CommittedOffsets[tenant.LogId], copiedOffset)
+		}
+	}
+}
 
 func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 	if len(choices) == 0 {
@@ -84,6 +142,17 @@ func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 		}
 		c.CommittedOffsets[logID] = max(c.CommittedOffsets[logID], endOffset)
 		c.copySources(choices[1:], done)
+	}
+	if source.remote != nil {
+		c.Copies.ExtendLog(logID, *source.remote, func(err error) {
+			if err != nil {
+				nodeID := metadata.GetNodeID(source.remote.ReplicaID)
+				done(fmt.Errorf("copy tenant %q from node %d, which has the source of its move: %w", source.tenant.Name, nodeID, err))
+			} else {
+				finish()
+			}
+		})
+		return
 	}
 	if source.logID == logID {
 		delete(c.Indexes.Retained, logID)

@@ -21,7 +21,7 @@ func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uin
 			endOffset = max(endOffset, p.store.Logs.GetEndOffset(logID))
 		}
 	}
-	return max(endOffset, s.findArchivedEnd(record))
+	return max(endOffset, s.findRemoteSourceEnd(record), s.findArchivedEnd(record))
 }
 
 func (s *simulation) findArchivedEnd(record *metadatapb.Tenant) uint64 {

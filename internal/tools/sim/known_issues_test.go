@@ -278,15 +278,3 @@ func TestAppendWithTheSameDamageOnEveryReplicaIsRepaired(t *testing.T) {
 		knownissue.ExpectFailure(t, "different-damage-on-every-replica", result.failure != nil, "failure of a read = %v, expected none", result.failure)
 	})
 }
-
-// c is in the target group alone, and has received nothing of the move.
-func TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes(t *testing.T) {
-	runMoveLoss(t, func(s *script) {
-		expected := s.tenant.endOffset
-		s.startMoveToScriptGroup()
-		s.advance(2 * time.Second)
-		s.loseAllButC()
-		actual := s.readLog(nodeapi.ReadRequest{}).EndOffset
-		knownissue.ExpectFailure(t, "recovery-after-move-loses-whole-log", actual < expected, "end offset = %d, expected %d", actual, expected)
-	})
-}

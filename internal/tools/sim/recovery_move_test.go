@@ -76,10 +76,11 @@ func (s *script) expectReportedLoss(keptOffset uint64) {
 
 func TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed(t *testing.T) {
 	runMoveLoss(t, func(s *script) {
+		movedOffset := s.tenant.endOffset
 		s.startMoveToScriptGroup()
 		s.advance(2 * time.Second)
 		s.appendRecords(2)
-		s.expectReportedLoss(0)
+		s.expectReportedLoss(movedOffset)
 	})
 }
 

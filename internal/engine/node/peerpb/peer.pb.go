@@ -53,6 +53,10 @@ const (
 	Request_DESCRIBE_TARGET Request_Method = 20
 	// Asks the leader of group_id for the applied state of log_id. Earlier releases refuse it.
 	Request_DESCRIBE_LOG Request_Method = 21
+	// Asks replica_id which of the logs that data lists it has activated. Earlier releases refuse it.
+	Request_LIST_ACTIVATED_LOGS Request_Method = 22
+	// Asks any node for the sources of moves that it still stores. Earlier releases refuse it.
+	Request_LIST_SOURCES Request_Method = 23
 )
 
 // Enum value maps for Request_Method.
@@ -71,6 +75,8 @@ var (
 		8:   "COMMIT_METADATA",
 		20:  "DESCRIBE_TARGET",
 		21:  "DESCRIBE_LOG",
+		22:  "LIST_ACTIVATED_LOGS",
+		23:  "LIST_SOURCES",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -86,6 +92,8 @@ var (
 		"COMMIT_METADATA":      8,
 		"DESCRIBE_TARGET":      20,
 		"DESCRIBE_LOG":         21,
+		"LIST_ACTIVATED_LOGS":  22,
+		"LIST_SOURCES":         23,
 	}
 )
 
@@ -718,6 +726,7 @@ type Request struct {
 	BootId   uint64 `protobuf:"varint,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	MinLogId uint64 `protobuf:"varint,20,opt,name=min_log_id,json=minLogId,proto3" json:"min_log_id,omitempty"`
 	// A fetch follows a DESCRIBE_TARGET. The log may have left its group, and replica_id may be in its recovery.
+	// With group_id 0 it follows a LIST_SOURCES, and replica_id is the node's ID.
 	IsRecovery bool `protobuf:"varint,21,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	// If log_id has been dropped, the caller needs a newer snapshot than the one that it has been offered.
 	RenewsSnapshot bool `protobuf:"varint,22,opt,name=renews_snapshot,json=renewsSnapshot,proto3" json:"renews_snapshot,omitempty"`
@@ -1405,7 +1414,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xc4\x06\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xef\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1431,7 +1440,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
 	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xfc\x01\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xa7\x02\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1446,7 +1455,9 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bGET_LOAD\x10o\x12\x13\n" +
 	"\x0fCOMMIT_METADATA\x10\b\x12\x13\n" +
 	"\x0fDESCRIBE_TARGET\x10\x14\x12\x10\n" +
-	"\fDESCRIBE_LOG\x10\x15\"\xd3\x03\n" +
+	"\fDESCRIBE_LOG\x10\x15\x12\x17\n" +
+	"\x13LIST_ACTIVATED_LOGS\x10\x16\x12\x10\n" +
+	"\fLIST_SOURCES\x10\x17\"\xd3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +

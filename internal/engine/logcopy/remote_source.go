@@ -1,0 +1,76 @@
+package logcopy
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// RemoteSource is the source of a move that another node stores. All its records are committed.
+type RemoteSource struct {
+	Copy
+	Log *groupstate.DetachedLog
+}
+
+// ListRemoteSources passes done, by tenant ID, the sources on the other registered nodes that answer.
+// The error names a node that is in contact and has not answered.
+func (g *Group) ListRemoteSources(done func(map[uint64][]RemoteSource, error)) {
+	sources, pendingCount := map[uint64][]RemoteSource{}, 1
+	var err error
+	endCall := func() {
+		if pendingCount--; pendingCount == 0 {
+			done(sources, err)
+		}
+	}
+	for _, node := range g.Metadata.GetNodes() {
+		if node.Id == g.NodeID || !metadata.IsRegistered(node) || !g.Metadata.HasFormatVersion(metadata.FormatVersion3) {
+			continue
+		}
+		pendingCount++
+		g.Caller.Call(node.Id, &peerpb.Request{Method: peerpb.Request_LIST_SOURCES}, fetchTimeout, func(response *peerpb.Response) {
+			defer endCall()
+			logs, reader := groupstate.RetainedLogs{}, codec.NewReader(response.Data)
+			if logs.Decode(&reader); response.Failure != nil || reader.Err() != nil {
+				if g.Host.IsNodeInContact(node.Id) {
+					err = fmt.Errorf("node %d is running, but does not list its logs: repair or stop it", node.Id)
+				}
+				return
+			}
+			for _, logID := range logs.ListIDs() {
+				log := logs[logID]
+				part := Copy{ReplicaID: uint64(node.Id), BootID: response.BootId, LogID: logID, Target: &log.Log, IsRecovery: true}
+				sources[log.TenantID] = append(sources[log.TenantID], RemoteSource{part, log})
+			}
+		})
+	}
+	endCall()
+}
+
+// IsSourceFetch reports whether the fetch request is for a RemoteSource.
+func IsSourceFetch(request *peerpb.Request) bool { return request.IsRecovery && request.GroupId == 0 }
+
+// ServeSourceFetch answers a fetch for a RemoteSource. findLog returns its state, or nil once the node has freed it.
+// handleDamage precedes the answer if an append is damaged.
+func (s *Service) ServeSourceFetch(request *peerpb.Request, findLog func() *groupstate.Log, handleDamage func(), respond Responder) {
+	c := &s.config
+	if request.BootId != c.BootID {
+		respond(nil, c.refuseAsUnavailable("has restarted since it offered the copy"))
+		return
+	}
+	c.readLog(request, findLog(), 0, func(response *peerpb.Response, err error) {
+		if errors.Is(err, logstore.ErrDamaged) {
+			handleDamage()
+		}
+		if log, failure := findLog(), c.convertReadError(request.LogId, err); log == nil || failure != nil {
+			respond(nil, failure)
+		} else {
+			response.Log = log.EncodeForPeer()
+			respond(response, nil)
+		}
+	})
+}

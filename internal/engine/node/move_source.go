@@ -1,0 +1,148 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+const (
+	// maxPolledLogCount keeps the response to a LIST_ACTIVATED_LOGS far below the size of a frame.
+	maxPolledLogCount = 1024
+	// targetPollTimeout allows for an fsync on a slow disk.
+	targetPollTimeout = 5 * time.Second
+)
+
+// isSourceForOtherNodes reports whether the retained log logID of tenant, which may be nil, stays until every replica
+// of the tenant's group has reported its current log. This node has none of those replicas.
+func (n *Node) isSourceForOtherNodes(tenant *metadatapb.Tenant, logID uint64) bool {
+	return tenant != nil && n.groupsByID[tenant.GroupId] == nil && n.metadata.HasFormatVersion(metadata.FormatVersion3) &&
+		n.indexes.Retained[logID].Phase != groupstate.Importing && recovery.IsEarlierLog(tenant, logID)
+}
+
+// retainedSource is a retained log, and its tenant's current log.
+type retainedSource struct{ logID, targetLogID uint64 }
+
+func (n *Node) pollTargetGroups() {
+	sourcesByGroup := map[uint32][]retainedSource{}
+	for _, logID := range n.indexes.Retained.ListIDs() {
+		if tenant := n.metadata.GetTenant(n.indexes.Retained[logID].TenantID); n.isSourceForOtherNodes(tenant, logID) {
+			sourcesByGroup[tenant.GroupId] = append(sourcesByGroup[tenant.GroupId], retainedSource{logID, tenant.LogId})
+		}
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(sourcesByGroup)) {
+		for sources := range slices.Chunk(sourcesByGroup[groupID], maxPolledLogCount) {
+			n.pollTargetGroup(groupID, sources)
+		}
+	}
+}
+
+// pollTargetGroup frees each of sources whose target all replicas of groupID have, and repeats the trims of the other targets.
+func (n *Node) pollTargetGroup(groupID uint32, sources []retainedSource) {
+	var targetLogIDs []uint64
+	for _, source := range sources {
+		targetLogIDs = append(targetLogIDs, source.targetLogID)
+	}
+	replicaIDs, copyCounts := n.metadata.GetGroup(groupID).DesiredReplicas, make([]int, len(sources))
+	request := &peerpb.Request{Method: peerpb.Request_LIST_ACTIVATED_LOGS, GroupId: groupID, Data: codec.AppendList(nil, targetLogIDs)}
+	for _, request.ReplicaId = range replicaIDs {
+		n.peers.Call(metadata.GetNodeID(request.ReplicaId), request, targetPollTimeout, func(response *peerpb.Response) {
+			targets := decodeActivatedLogs(response.Data)
+			for index, source := range sources {
+				target := targets[source.targetLogID]
+				if target == nil || n.indexes.Retained[source.logID] == nil {
+					continue
+				}
+				if copyCounts[index]++; copyCounts[index] == len(replicaIDs) {
+					n.indexes.DropLog(source.logID)
+				} else {
+					n.indexes.TrimRetainedLog(source.logID, target.Start)
+				}
+			}
+		})
+	}
+}
+
+// decodeActivatedLogs returns the logs in the data of a LIST_ACTIVATED_LOGS by ID, or nil if it is malformed.
+func decodeActivatedLogs(data []byte) map[uint64]*groupstate.Log {
+	logs := map[uint64]*groupstate.Log{}
+	for reader := codec.NewReader(data); reader.Len() > 0; {
+		logID := reader.ReadUvarint()
+		if logs[logID] = groupstate.DecodeLog(&reader); reader.Err() != nil {
+			return nil
+		}
+	}
+	return logs
+}
+
+// serveActivatedLogs answers pollTargetGroup once the applied entries are durable.
+func (n *Node) serveActivatedLogs(request *peerpb.Request, respond peers.Responder) {
+	g := n.groupsByID[request.GroupId]
+	if g == nil || !g.IsStartedAs(request.ReplicaId) || n.metadata.GetGroup(g.id).GetRecovery() != nil {
+		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d does not run replica %d", n.id, request.ReplicaId))
+		return
+	}
+	response, reader := &peerpb.Response{}, codec.NewReader(request.Data)
+	for _, logID := range reader.ReadList() {
+		if log := g.state.Logs[logID]; log != nil && log.Phase != groupstate.Importing {
+			response.Data = log.Encode(codec.AppendUvarints(response.Data, logID))
+		}
+	}
+	n.store.WAL.FlushAndNotify(func() { respond(response, nil) })
+}
+
+// findMoveSource returns the log logID if a move may have ended it, the node stores all of it, and all of it is
+// committed. Otherwise it returns nil.
+func (n *Node) findMoveSource(logID uint64) *groupstate.DetachedLog {
+	source := n.indexes.Retained[logID]
+	for _, g := range n.groups {
+		log := g.state.Logs[logID]
+		isEnded := log != nil && (log.Phase == groupstate.Sealed || n.metadata.GetTenantByLog(logID) == nil)
+		if isEnded && !isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(g.id)) && !slices.Contains(g.copies.ListFreedLogs(), logID) {
+			source = g.state.DetachLog(logID)
+		}
+	}
+	if source == nil || source.Phase == groupstate.Importing || !recovery.StoresWholeLog(n.store.Logs, logID, &source.Log) {
+		return nil
+	}
+	return source
+}
+
+// serveSourceList answers the recovery of another node, once a checkpoint holds the keys of the listed logs.
+func (n *Node) serveSourceList(respond peers.Responder) {
+	logIDs, sources := n.indexes.Retained.ListIDs(), groupstate.RetainedLogs{}
+	for _, g := range n.groups {
+		logIDs = append(logIDs, g.state.ListLogIDs()...)
+	}
+	for _, logID := range logIDs {
+		if source := n.findMoveSource(logID); source != nil {
+			sources[logID] = source
+		}
+	}
+	response := &peerpb.Response{Data: sources.Encode(nil), BootId: n.marks.GetOwnMark().BootID}
+	if len(sources) == 0 {
+		respond(response, nil)
+	} else {
+		n.store.RequestCheckpoint(func() { respond(response, nil) })
+	}
+}
+
+// serveSourceFetch frees a damaged retained log, which no replica can repair. The recovery then continues at another node.
+func (n *Node) serveSourceFetch(request *peerpb.Request, respond peers.Responder) {
+	findLog := func() *groupstate.Log {
+		if source := n.findMoveSource(request.LogId); source != nil {
+			return &source.Log
+		}
+		return nil
+	}
+	n.copies.ServeSourceFetch(request, findLog, func() { n.indexes.DropRetainedLog(request.LogId) }, respond)
+}

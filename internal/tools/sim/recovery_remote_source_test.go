@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// findRemoteSourceEnd returns the highest end offset of the earlier logs of record that running nodes retain.
+func (s *simulation) findRemoteSourceEnd(record *metadatapb.Tenant) (endOffset uint64) {
+	for _, m := range s.listMachines() {
+		if !m.process.isServing() {
+			continue
+		}
+		for logID, retained := range m.process.engine.GetRetainedLogs() {
+			if retained.TenantID == record.Id && retained.Phase != groupstate.Importing && logID < record.LogId {
+				endOffset = max(endOffset, retained.EndOffset)
+			}
+		}
+	}
+	return endOffset
+}
+
+// runMissedMove runs body after the move of runMoveLoss, of which c has received nothing. The source group has dropped
+// the log sourceLogID.
+func runMissedMove(t *testing.T, body func(s *script, sourceLogID uint64)) {
+	runMoveLoss(t, func(s *script) {
+		sourceLogID := s.metadata.GetTenant(s.tenant.id).LogId
+		s.startMoveToScriptGroup()
+		s.advance(5 * time.Second)
+		for _, m := range s.listMemberMachines(sourceGroupID) {
+			s.assertTrue(m.findLog(sourceGroupID, sourceLogID) == nil, "node %d has not dropped the source", m.id)
+		}
+		body(s, sourceLogID)
+	})
+}
+
+func (s *script) expectRecoveredLog(startOffset, endOffset uint64) {
+	s.appendRecords(1)
+	s.expectEpochStart(endOffset)
+	s.expectStartOffset(startOffset)
+	s.expectReadable(startOffset, endOffset+1)
+	s.repeatAppends(nil)
+}
+
+func TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes(t *testing.T) {
+	for _, trimOffset := range []uint64{0, 1, 4} {
+		t.Run(fmt.Sprintf("trimOffset=%d", trimOffset), func(t *testing.T) {
+			runMissedMove(t, func(s *script, sourceLogID uint64) {
+				endOffset := s.tenant.endOffset
+				startOffset := min(trimOffset, endOffset)
+				s.appendRecords(2)
+				s.trimAt(s.getTenantLeader(), trimOffset).expectSuccess()
+				s.advance(2 * time.Second)
+				for _, m := range s.listMemberMachines(sourceGroupID) {
+					actual := m.process.store.Logs.GetStartOffset(sourceLogID)
+					s.assertTrue(actual == startOffset, "start offset of the source on node %d = %d, expected %d", m.id, actual, startOffset)
+				}
+				s.loseAllButC()
+				s.expectRecoveredLog(startOffset, endOffset)
+			})
+		})
+	}
+}
+
+func TestRecoveryCopiesARemoteSourceDespiteFaults(t *testing.T) {
+	for name, recoverGroup := range map[string]func(s *script, sources []*machine){
+		"restarted sources": func(s *script, sources []*machine) {
+			for _, m := range sources {
+				m.stopNode(false)
+				m.restartNode()
+			}
+			s.advance(3 * time.Second)
+			s.loseAllButC()
+		},
+		"isolated source": func(s *script, sources []*machine) {
+			sources[0].setIsolated(true)
+			s.advance(3 * time.Second)
+			s.loseAllButC()
+			s.waitFor("the end of the recovery", func() bool { return s.metadata.GetGroup(scriptGroupID).Recovery == nil })
+		},
+		"lost requests": func(s *script, _ []*machine) {
+			s.dropRequests([]*machine{s.c}, peerpb.Request_LIST_SOURCES)
+			s.loseAllButC()
+			s.advance(15 * time.Second)
+		},
+		"restart during the copy": func(s *script, _ []*machine) {
+			s.dropRequests([]*machine{s.c}, peerpb.Request_FETCH_RECORDS)
+			s.loseAllButC()
+			s.c.stopNode(false)
+			s.c.restartNode()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMissedMove(t, func(s *script, _ uint64) {
+				endOffset := s.tenant.endOffset
+				recoverGroup(s, s.listMemberMachines(sourceGroupID))
+				s.healNetwork()
+				s.advance(15 * time.Second)
+				s.expectRecoveredLog(0, endOffset)
+			})
+		})
+	}
+}
+
+func (s *script) reduceFreeSpace(machines []*machine) {
+	for _, m := range machines {
+		for m.process.store.GetSpace().Level == storage.SpaceAvailable {
+			m.disk.setFreeBytes(3 << 20)
+			s.advance(100 * time.Millisecond)
+		}
+		s.advance(time.Second)
+		m.disk.repairDisk()
+	}
+}
+
+func TestRemoteSourceOfAMoveIsFreed(t *testing.T) {
+	for name, trigger := range map[string]func(s *script){
+		"catch-up":  func(s *script) { s.healNetwork() },
+		"deletion":  func(s *script) { s.deleteTenant(s.tenant, nil) },
+		"low space": func(s *script) { s.reduceFreeSpace(s.listMemberMachines(sourceGroupID)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMissedMove(t, func(s *script, sourceLogID uint64) {
+				sources := s.listMemberMachines(sourceGroupID)
+				isStored := func(m *machine) bool { return m.process.store.Logs.GetEndOffset(sourceLogID) > 0 }
+				for _, m := range sources {
+					s.assertTrue(isStored(m), "node %d has freed the source", m.id)
+				}
+				trigger(s)
+				s.waitFor("the end of the source", func() bool { return !slices.ContainsFunc(sources, isStored) })
+			})
+		})
+	}
+}
+
+func TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed(t *testing.T) {
+	runMissedMove(t, func(s *script, _ uint64) {
+		s.reduceFreeSpace(s.listMemberMachines(sourceGroupID))
+		s.appendRecords(2)
+		s.expectReportedLoss(0)
+	})
+}
