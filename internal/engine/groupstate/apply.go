@@ -90,15 +90,21 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			if log := s.Logs[subject]; s.KeepsLogs && log != nil && log.Phase != Importing {
 				break
 			}
+			if log := s.Logs[subject]; log != nil {
+				s.recordDrop(log.TenantID)
+			}
 			if !indexes.RetainLog(s, subject) {
 				indexes.DropLog(subject)
 			}
 			s.appliedLogs.Delete(subject)
 			delete(s.Logs, subject)
+		case commandRecordDeletion:
+			s.recordDrop(subject)
 		case commandSetElapsed:
 			s.setElapsed(int64(subject))
 		case commandRequireMetadata:
 			s.MetadataVersion = max(s.MetadataVersion, subject)
+			s.setDropVersions()
 		case commandMetadata:
 			s.MetadataVersion = index
 			indexes.ApplyMetadata(index, term, reader.ReadBytes())

@@ -33,6 +33,9 @@ const (
 	commandAdoptArchive = 21 // log ID: start, archive
 	commandSetKeyHasher = 22 // log ID: secret, tenant ID
 	commandCutTime      = 23 // log ID: first and last commit time
+
+	// From format version 3 on.
+	commandRecordDeletion = 24 // tenant ID
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.
@@ -103,6 +106,11 @@ func (b Batch) Seal(logID uint64) Batch { return b.addFields(commandSeal, logID)
 
 // DropLog deletes a log.
 func (b Batch) DropLog(logID uint64) Batch { return b.addFields(commandDropLog, logID) }
+
+// RecordDeletion counts as the drop of a log of tenantID, which need not have one. RequireMetadata must follow.
+func (b Batch) RecordDeletion(tenantID uint64) Batch {
+	return b.addFields(commandRecordDeletion, tenantID)
+}
 
 // RequireMetadata keeps later leaders from acting on metadata older than version.
 func (b Batch) RequireMetadata(version uint64) Batch {

@@ -35,7 +35,7 @@ func skipFields(reader *codec.Reader, kind uint64) bool {
 	}
 	isValid := true
 	switch kind {
-	case commandAbort, commandSeal, commandDropLog, commandRequireMetadata, commandSetElapsed:
+	case commandAbort, commandSeal, commandDropLog, commandRequireMetadata, commandSetElapsed, commandRecordDeletion:
 	case commandSetHorizon:
 		skipUvarints(1)
 	case commandCreateLog, commandDateHorizon, commandCutTime:

@@ -95,6 +95,9 @@ type State struct {
 	// runs faster than real time, and stands still while all replicas are down. It is 0 in format version 1.
 	Elapsed int64
 
+	drops             []drop // Oldest first. It has every drop whose version exceeds unrecordedVersion.
+	unrecordedVersion uint64
+
 	// KeepsLogs makes Apply skip the drop of a complete log, which a recovery may need, and add each fence to
 	// DeferredFences, by log ID. Neither is encoded.
 	KeepsLogs      bool
@@ -191,7 +194,8 @@ func (s *State) Encode() []byte {
 			buffer = chunk.Encode(buffer)
 		}
 	}
-	hasExtensions := slices.ContainsFunc(logIDs, func(logID uint64) bool { return s.Logs[logID].hasExtension() })
+	hasDrops := len(s.drops) > 0 || s.unrecordedVersion != s.MetadataVersion
+	hasExtensions := hasDrops || slices.ContainsFunc(logIDs, func(logID uint64) bool { return s.Logs[logID].hasExtension() })
 	if s.Elapsed == 0 && !hasExtensions {
 		return buffer // Format version 1 ends here.
 	}
@@ -203,6 +207,9 @@ func (s *State) Encode() []byte {
 		for _, logID := range logIDs {
 			buffer = s.Logs[logID].encodeExtension(buffer)
 		}
+	}
+	if hasDrops { // Earlier releases neither write nor read them.
+		buffer = s.encodeDrops(buffer)
 	}
 	return buffer
 }
@@ -232,6 +239,9 @@ func Decode(data []byte) (*State, error) {
 		for _, logID := range s.ListLogIDs() {
 			s.Logs[logID].decodeExtension(&reader)
 		}
+	}
+	if s.ForgetDrops(); reader.Len() > 0 {
+		s.decodeDrops(&reader)
 	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode group state: %w", err)

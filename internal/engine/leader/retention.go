@@ -110,7 +110,13 @@ func (term *Term) CommitMetadata(done func(*fairlogv1.Failure)) {
 		return
 	}
 	term.dropUnlistedLogs()
-	term.AddCommands(groupstate.Batch{}.RequireMetadata(term.set.metadata.GetVersion()), done)
+	state, batch := term.set.metadata, groupstate.Batch{}
+	if state.HasFormatVersion(metadata.FormatVersion3) { // Their names can be reused after this entry.
+		for _, tenantID := range state.ListUnconfirmedDeletions(term.groupID) {
+			batch = batch.RecordDeletion(tenantID)
+		}
+	}
+	term.AddCommands(batch.RequireMetadata(state.GetVersion()), done)
 }
 
 func (term *Term) dropUnlistedLogs() {

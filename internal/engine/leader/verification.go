@@ -19,7 +19,7 @@ func (term *Term) mayHaveEnded(record *metadatapb.Tenant) bool {
 	if log := term.state.Logs[record.LogId]; log != nil {
 		return log.Phase == groupstate.Sealed
 	}
-	return term.state.MetadataVersion > record.SurvivingVersion // Every drop requires its metadata.
+	return term.state.MayHaveDroppedLog(record.Id, record.SurvivingVersion)
 }
 
 // awaitsTarget reports whether the ended log of record may continue in the target of a move that the metadata lists.

@@ -288,6 +288,7 @@ func (g *group) becomeSoleVoter(replicaID, metadataVersion uint64, last replica.
 	start := recovery.SkipLostHistory(last, n.random)
 	g.replica, g.leaderCommit = replica.NewSoleVoter(g.getReplicaOptions(), replicaID, start), 0
 	g.state.MetadataVersion = metadataVersion
+	g.state.ForgetDrops()
 	n.membership.requiredVersion = max(n.membership.requiredVersion, metadataVersion)
 	n.store.RequestCheckpoint(func() {
 		n.clearance.AddReplica(g.id, g.replica)

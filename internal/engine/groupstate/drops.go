@@ -1,0 +1,58 @@
+package groupstate
+
+import (
+	"math"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+const (
+	maxDropCount = 1024
+	// pendingDropVersion is the version of a drop until the RequireMetadata that follows it.
+	pendingDropVersion = math.MaxUint64
+)
+
+// drop is the end of a tenant's log in a group, with the metadata version that its proposer had.
+type drop struct{ tenantID, version uint64 }
+
+// MayHaveDroppedLog reports whether metadata after version can have made the group drop a log of tenantID.
+func (s *State) MayHaveDroppedLog(tenantID, version uint64) bool {
+	for index := len(s.drops) - 1; index >= 0 && s.drops[index].version > version; index-- {
+		if s.drops[index].tenantID == tenantID {
+			return true
+		}
+	}
+	return s.unrecordedVersion > version
+}
+
+// ForgetDrops records that any log can have been dropped up to MetadataVersion.
+func (s *State) ForgetDrops() { s.drops, s.unrecordedVersion = nil, s.MetadataVersion }
+
+func (s *State) recordDrop(tenantID uint64) {
+	s.drops = append(s.drops, drop{tenantID, pendingDropVersion})
+}
+
+// setDropVersions gives the pending drops MetadataVersion, and forgets the oldest ones beyond maxDropCount.
+func (s *State) setDropVersions() {
+	for index := len(s.drops) - 1; index >= 0 && s.drops[index].version == pendingDropVersion; index-- {
+		s.drops[index].version = s.MetadataVersion
+	}
+	if excessCount := len(s.drops) - maxDropCount; excessCount > 0 {
+		s.drops, s.unrecordedVersion = s.drops[excessCount:], s.drops[excessCount-1].version
+	}
+}
+
+func (s *State) encodeDrops(buffer []byte) []byte {
+	buffer = codec.AppendUvarints(buffer, s.unrecordedVersion, uint64(len(s.drops)))
+	for _, d := range s.drops {
+		buffer = codec.AppendUvarints(buffer, d.tenantID, d.version)
+	}
+	return buffer
+}
+
+func (s *State) decodeDrops(reader *codec.Reader) {
+	s.unrecordedVersion = reader.ReadUvarint()
+	for range reader.ReadCount() {
+		s.drops = append(s.drops, drop{reader.ReadUvarint(), reader.ReadUvarint()})
+	}
+}
