@@ -1,8 +1,10 @@
 package groupstate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -11,7 +13,14 @@ import (
 // DetachedLog is the state of a log, independent of any group's clock.
 type DetachedLog struct {
 	Log
-	ages []byte
+	ages         []byte
+	retainedTime int64 // See MeasureAge.
+}
+
+// MeasureAge returns the time since the lowest unixNano of any call.
+func (l *DetachedLog) MeasureAge(unixNano int64) time.Duration {
+	l.retainedTime = min(cmp.Or(l.retainedTime, unixNano), unixNano)
+	return time.Duration(unixNano - l.retainedTime)
 }
 
 // DetachLog returns a copy of a log's state.
@@ -52,6 +61,21 @@ func (r RetainedLogs) Decode(reader *codec.Reader) {
 		logID, log := reader.ReadUvarint(), DecodeLog(reader)
 		log.decodeExtension(reader)
 		r[logID] = &DetachedLog{Log: *log, ages: slices.Clone(reader.ReadBytes())}
+	}
+}
+
+// EncodeTimes appends the times from which MeasureAge counts to buffer.
+func (r RetainedLogs) EncodeTimes(buffer []byte) []byte {
+	for _, logID := range r.ListIDs() {
+		buffer = codec.AppendUvarints(buffer, uint64(r[logID].retainedTime))
+	}
+	return buffer
+}
+
+// DecodeTimes is the inverse of EncodeTimes. The caller checks reader.Err.
+func (r RetainedLogs) DecodeTimes(reader *codec.Reader) {
+	for _, logID := range r.ListIDs() {
+		r[logID].retainedTime = int64(reader.ReadUvarint())
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// maxRemoteSourceAge leaves time for the erasure, which is due 24 hours after the move and can wait for 12.
+	maxRemoteSourceAge = 6 * time.Hour
 	// maxPolledLogCount keeps the response to a LIST_ACTIVATED_LOGS far below the size of a frame.
 	maxPolledLogCount = 1024
 	// targetPollTimeout allows for an fsync on a slow disk.

@@ -103,7 +103,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 	g.committedOffsets = recovery.MapCommittedOffsets(record.Recovery)
 	switch {
 	case g.replica.GetID() == replicaID:
-		g.awaitAdoptions(g.finishRecovery)
+		g.restoreCommittedOffsets(func() { g.awaitAdoptions(g.finishRecovery) })
 	default:
 		n.logger.Warn("rebuilding a group from its last replica", "group", g.id, "last_index", g.replica.GetLastIndex())
 		if g.leadership != nil {

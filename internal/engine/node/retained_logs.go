@@ -41,7 +41,8 @@ func (n *Node) keepsRetainedLog(logID uint64, isMetadataStale bool) bool {
 		return recovery.MayNeedTarget(tenant, n.store.Logs, logID)
 	}
 	g := n.groupsByID[tenant.GroupId]
-	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.state, logID) || n.isSourceForOtherNodes(tenant, logID)
+	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.state, logID) ||
+		n.isSourceForOtherNodes(tenant, logID) && n.indexes.Retained[logID].MeasureAge(n.clock.UnixNano()) < maxRemoteSourceAge
 }
 
 // dropFreedLogs keeps those of freedLogIDs that have left the group's state from being retained without their records.
@@ -85,6 +86,15 @@ func (g *group) copyMovedLogs(done func()) {
 	g.newSourceCopy(n.metadata.ListGroupTenants(g.id), isRebuilt).Run(func(err error) {
 		if !g.retryRecoveryStep(err, func() { g.copyMovedLogs(done) }) {
 			g.copyMoveTargets(done)
+		}
+	})
+}
+
+// restoreCommittedOffsets calls done once g.committedOffsets covers what an earlier boot has copied from other nodes' sources.
+func (g *group) restoreCommittedOffsets(done func()) {
+	g.newSourceCopy(g.node.metadata.ListGroupTenants(g.id), nil).RestoreCommittedOffsets(func(err error) {
+		if !g.retryRecoveryStep(err, func() { g.restoreCommittedOffsets(done) }) {
+			done()
 		}
 	})
 }

@@ -73,7 +73,7 @@ func (c *SourceCopy) chooseSources(remoteSources map[uint64][]logcopy.RemoteSour
 		for _, source := range remoteSources[tenant.Id] {
 			hasLaterKeys := choice.log == nil || source.Log.LastTime > choice.log.LastTime
 			isLonger := source.Log.EndOffset > endOffset || source.Log.EndOffset == endOffset && hasLaterKeys
-			if isLonger && IsEarlierLog(tenant, source.LogID) && MayNeedSource(tenant, c.State, source.LogID) {
+			if isLonger && MayNeedSource(tenant, c.State, source.LogID) {
 				choice.logID, choice.log, choice.remote, endOffset = source.LogID, source.Log, &source.Copy, source.Log.EndOffset
 			}
 		}
@@ -94,39 +94,55 @@ func (c *SourceCopy) ListCommittedEnds() (ends []*metadatapb.LogEnd) {
 
 // Run calls done on the event loop.
 func (c *SourceCopy) Run(done func(error)) {
-	tenants := slices.DeleteFunc(slices.Clone(c.Tenants), c.needsNoRemoteSource)
-	if len(tenants) == 0 {
-		c.copySources(c.chooseSources(nil), done)
-		return
+	isIncomplete := func(logID uint64, log *groupstate.Log) bool { // An earlier boot can have copied a sealed source.
+		return log == nil || log.Phase == groupstate.Importing || log.Phase == groupstate.Sealed && c.exceedsCommittedOffset(logID, log)
 	}
-	c.Copies.ListRemoteSources(func(remoteSources map[uint64][]logcopy.RemoteSource, err error) {
-		for _, tenant := range tenants {
-			if err != nil && len(remoteSources[tenant.Id]) == 0 {
-				done(fmt.Errorf("find the source of the move of tenant %q: %w", tenant.Name, err))
-				return
-			}
-			c.raiseCommittedOffset(tenant, remoteSources[tenant.Id])
+	c.findRemoteSources(isIncomplete, func(sources map[uint64][]logcopy.RemoteSource, err error) {
+		if err != nil {
+			done(err)
+		} else {
+			c.copySources(c.chooseSources(sources), done)
 		}
-		c.copySources(c.chooseSources(remoteSources), done)
 	})
 }
 
-// needsNoRemoteSource is false for a sealed log that is not known to be committed, which an earlier boot can have copied.
-func (c *SourceCopy) needsNoRemoteSource(tenant *metadatapb.Tenant) bool {
-	current := c.State.Logs[tenant.LogId]
-	isComplete := current != nil &&
-		(current.Phase == groupstate.Active || current.Phase == groupstate.Sealed && c.CommittedOffsets[tenant.LogId] >= current.EndOffset)
-	return isComplete || !hasEarlierLog(tenant) || metadata.IsRestoring(tenant)
+// RestoreCommittedOffsets replaces Run if an earlier boot has finished the Salvage. The metadata has no record of what
+// that boot copied from other nodes.
+func (c *SourceCopy) RestoreCommittedOffsets(done func(error)) {
+	c.findRemoteSources(c.exceedsCommittedOffset, func(_ map[uint64][]logcopy.RemoteSource, err error) { done(err) })
 }
 
-// raiseCommittedOffset covers the records that an earlier boot has copied from sources, of which the metadata has no record.
-func (c *SourceCopy) raiseCommittedOffset(tenant *metadatapb.Tenant, sources []logcopy.RemoteSource) {
-	for _, source := range sources {
-		if IsEarlierLog(tenant, source.LogID) {
-			copiedOffset := min(source.Log.EndOffset, c.Indexes.Logs.GetEndOffset(tenant.LogId))
-			c.CommittedOffsets[tenant.LogId] = max(c.CommittedOffsets[tenant.LogId], copiedOffset)
-		}
+func (c *SourceCopy) exceedsCommittedOffset(logID uint64, log *groupstate.Log) bool {
+	return log != nil && log.EndOffset > c.CommittedOffsets[logID]
+}
+
+// findRemoteSources asks the other nodes only if needsSource accepts the current log, which may be nil, of a moved
+// tenant. It raises the committed offsets of those logs by the records that their sources have too.
+func (c *SourceCopy) findRemoteSources(needsSource func(uint64, *groupstate.Log) bool, done func(map[uint64][]logcopy.RemoteSource, error)) {
+	tenants := slices.DeleteFunc(slices.Clone(c.Tenants), func(tenant *metadatapb.Tenant) bool {
+		return !hasEarlierLog(tenant) || metadata.IsRestoring(tenant) || !needsSource(tenant.LogId, c.State.Logs[tenant.LogId])
+	})
+	if len(tenants) == 0 {
+		done(nil, nil)
+		return
 	}
+	c.Copies.ListRemoteSources(func(sources map[uint64][]logcopy.RemoteSource, err error) {
+		earlierLogs := map[uint64][]logcopy.RemoteSource{}
+		for _, tenant := range tenants {
+			for _, source := range sources[tenant.Id] {
+				if IsEarlierLog(tenant, source.LogID) {
+					earlierLogs[tenant.Id] = append(earlierLogs[tenant.Id], source)
+					commonOffset := min(source.Log.EndOffset, c.Indexes.Logs.GetEndOffset(tenant.LogId))
+					c.CommittedOffsets[tenant.LogId] = max(c.CommittedOffsets[tenant.LogId], commonOffset)
+				}
+			}
+			if err != nil && len(earlierLogs[tenant.Id]) == 0 {
+				done(nil, fmt.Errorf("find the source of the move of tenant %q: %w", tenant.Name, err))
+				return
+			}
+		}
+		done(earlierLogs, nil)
+	})
 }
 
 func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {

@@ -109,6 +109,47 @@ func TestRecoveryCopiesARemoteSourceDespiteFaults(t *testing.T) {
 	}
 }
 
+func TestRecoveryCopiesARemoteSourceAcrossACrash(t *testing.T) {
+	for crashDelay := time.Duration(0); crashDelay <= 300*time.Millisecond; crashDelay += 20 * time.Millisecond {
+		t.Run(crashDelay.String(), func(t *testing.T) {
+			runMissedMove(t, func(s *script, _ uint64) {
+				endOffset := s.tenant.endOffset
+				s.a.stopForGood()
+				s.b.stopForGood()
+				s.advance(time.Second)
+				s.healNetwork()
+				s.advance(3 * time.Second)
+				s.metadata = s.c.process.metadata
+				s.recoverLostGroups()
+				s.advance(crashDelay)
+				s.c.process.crash(false)
+				s.advance(5 * time.Second)
+				s.metadata = s.c.process.metadata
+				s.expectRecoveredLog(0, endOffset)
+			})
+		})
+	}
+}
+
+func TestRecoverySkipsDamagedRemoteSources(t *testing.T) {
+	for validIndex := range 3 {
+		t.Run(fmt.Sprintf("validIndex=%d", validIndex), func(t *testing.T) {
+			runMoveLoss(t, func(s *script) {
+				_, second := s.storeColdAppends()
+				endOffset := s.tenant.endOffset
+				s.startMoveToScriptGroup()
+				s.advance(10 * time.Second)
+				for _, m := range slices.Delete(s.listMemberMachines(sourceGroupID), validIndex, validIndex+1) {
+					s.flipBodyBit(m, second, 0)
+				}
+				s.loseAllButC()
+				s.advance(5 * time.Second)
+				s.expectRecoveredLog(0, endOffset)
+			})
+		})
+	}
+}
+
 func (s *script) reduceFreeSpace(machines []*machine) {
 	for _, m := range machines {
 		for m.process.store.GetSpace().Level == storage.SpaceAvailable {
@@ -125,6 +166,18 @@ func TestRemoteSourceOfAMoveIsFreed(t *testing.T) {
 		"catch-up":  func(s *script) { s.healNetwork() },
 		"deletion":  func(s *script) { s.deleteTenant(s.tenant, nil) },
 		"low space": func(s *script) { s.reduceFreeSpace(s.listMemberMachines(sourceGroupID)) },
+		"age across a restart": func(s *script) {
+			s.skipIdleTime(4 * time.Hour)
+			for _, m := range s.listMemberMachines(sourceGroupID) {
+				p := m.process
+				p.Post(func() { p.store.RequestCheckpoint(func() {}) })
+				s.advance(time.Second)
+				m.stopNode(false)
+				m.restartNode()
+			}
+			s.advance(3 * time.Second)
+			s.skipIdleTime(4 * time.Hour)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMissedMove(t, func(s *script, sourceLogID uint64) {
