@@ -28,6 +28,8 @@ type Leader interface {
 	CheckNodeAddress(nodeID uint32) *fairlogv1.Failure
 	// CheckNodeAddition refuses a second node while the first is configured as a one-node cluster.
 	CheckNodeAddition() *fairlogv1.Failure
+	// PrepareReplicas calls done once the running nodes would trust new replicas, or with a failure if the term has ended.
+	PrepareReplicas(done func(*fairlogv1.Failure))
 	// ReserveTenants refuses tenants that may not fit into a node's memory. Otherwise it counts them until release is called.
 	ReserveTenants(requests []*fairlogv1.CreateTenantRequest) (release func(), failure *fairlogv1.Failure)
 	// FindCatalogTime returns the next command's catalog_time, or 0.
@@ -48,6 +50,21 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "malformed metadata command for group %d", request.GroupId))
 		return
 	}
+	if command.GetAddGroups() == nil {
+		c.commitChange(l, command, request.Data, respond)
+		return
+	}
+	l.PrepareReplicas(func(failure *fairlogv1.Failure) {
+		if failure != nil {
+			respond(nil, failure)
+		} else {
+			c.commitChange(l, command, request.Data, respond)
+		}
+	})
+}
+
+// commitChange checks and proposes command, whose encoding is data.
+func (c *Cache) commitChange(l Leader, command *metadatapb.Command, data []byte, respond func(*peerpb.Response, *fairlogv1.Failure)) {
 	failure, releaseTenants := l.CheckCommitting(), func() {}
 	if registration := command.GetRegisterDisk(); failure == nil && registration != nil {
 		failure = c.checkRegistration(l, registration.NodeId)
@@ -65,7 +82,7 @@ func (c *Cache) ServeChange(l Leader, request *peerpb.Request, respond func(*pee
 		return
 	}
 	// Concatenated messages are merged.
-	encoded := slices.Concat(request.Data, codec.MustMarshal(&metadatapb.Command{CatalogTime: l.FindCatalogTime()}))
+	encoded := slices.Concat(data, codec.MustMarshal(&metadatapb.Command{CatalogTime: l.FindCatalogTime()}))
 	l.ProposeEntry()
 	l.AddCommands(groupstate.Batch{}.ChangeMetadata(encoded), func(failure *fairlogv1.Failure) {
 		releaseTenants()

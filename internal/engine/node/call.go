@@ -25,6 +25,8 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 		n.serveDescribeTarget(request, respond)
 	case peerpb.Request_LIST_ACTIVATED_LOGS:
 		n.serveActivatedLogs(request, respond)
+	case peerpb.Request_PREPARE_REPLICAS:
+		n.servePrepareReplicas(n.loop.Now()+prepareReplicasTimeout, respond)
 	case peerpb.Request_LIST_SOURCES:
 		n.serveSourceList(respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:

@@ -3,14 +3,19 @@ package node
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
+
+// prepareReplicasTimeout allows for a metadata sync that began before the election of the leader, and for the next one.
+const prepareReplicasTimeout = 2 * time.Second
 
 // clearanceHost implements clearance.Host.
 type clearanceHost struct{ *Node }
@@ -58,6 +63,37 @@ func (n *Node) SetSeeds(addresses []string) {
 // CheckNodeAddition implements metasync.Leader.
 func (l *leadership) CheckNodeAddition() *fairlogv1.Failure {
 	return l.node.clearance.CheckNodeAddition()
+}
+
+// PrepareReplicas implements metasync.Leader. A restored node counts a replica from before its first metadata sync as
+// rolled back, and a group with two of those needs a recovery.
+func (l *leadership) PrepareReplicas(done func(*fairlogv1.Failure)) {
+	n, pendingCount := l.node, 1
+	endCall := func(*peerpb.Response) {
+		switch pendingCount--; {
+		case pendingCount > 0:
+		case l.group.leadership != l || l.transfer != nil:
+			done(n.RefuseAsNotLeader(metadata.GroupID))
+		default:
+			done(nil)
+		}
+	}
+	for _, record := range n.metadata.GetNodes() {
+		if metadata.IsRegistered(record) {
+			pendingCount++
+			n.peers.Call(record.Id, &peerpb.Request{Method: peerpb.Request_PREPARE_REPLICAS}, prepareReplicasTimeout, endCall)
+		}
+	}
+	endCall(nil)
+}
+
+// servePrepareReplicas answers at deadline at the latest.
+func (n *Node) servePrepareReplicas(deadline time.Duration, respond peers.Responder) {
+	if n.clearance.CoversNewReplicas() || n.loop.Now() >= deadline {
+		respond(nil, nil)
+	} else {
+		n.loop.After(tickPeriod, func() { n.servePrepareReplicas(deadline, respond) })
+	}
 }
 
 // saveMarkLocation stores where the continuity mark is, and whether every voter has met the directory there.

@@ -73,7 +73,8 @@ func (s *Set) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration
 	s.calls.pending[request.Id] = &call{
 		startedAt: s.config.Loop.Now(), timeout: timeout, deadline: s.config.Loop.Now() + timeout,
 		done: done, callee: callee, calleeBootID: callee.Status.BootId,
-		isRepeatable: getTransportClass(request.Method) == transport.Bulk || request.Method == peerpb.Request_PREPARE_MOVE,
+		isRepeatable: getTransportClass(request.Method) == transport.Bulk || request.Method == peerpb.Request_PREPARE_MOVE ||
+			request.Method == peerpb.Request_PREPARE_REPLICAS,
 	}
 	s.SendEnvelope(nodeID, getTransportClass(request.Method), &peerpb.Envelope{Request: request})
 }

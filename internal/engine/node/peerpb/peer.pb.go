@@ -57,6 +57,9 @@ const (
 	Request_LIST_ACTIVATED_LOGS Request_Method = 22
 	// Asks any node for the sources of moves that it still stores. Earlier releases refuse it.
 	Request_LIST_SOURCES Request_Method = 23
+	// Asks any node to answer once it knows that no lost state of its disk has the replicas that are allocated next.
+	// Earlier releases refuse it.
+	Request_PREPARE_REPLICAS Request_Method = 24
 )
 
 // Enum value maps for Request_Method.
@@ -77,6 +80,7 @@ var (
 		21:  "DESCRIBE_LOG",
 		22:  "LIST_ACTIVATED_LOGS",
 		23:  "LIST_SOURCES",
+		24:  "PREPARE_REPLICAS",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -94,6 +98,7 @@ var (
 		"DESCRIBE_LOG":         21,
 		"LIST_ACTIVATED_LOGS":  22,
 		"LIST_SOURCES":         23,
+		"PREPARE_REPLICAS":     24,
 	}
 )
 
@@ -1414,7 +1419,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\xef\x06\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x85\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1440,7 +1445,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
 	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xa7\x02\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xbd\x02\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1457,7 +1462,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0fDESCRIBE_TARGET\x10\x14\x12\x10\n" +
 	"\fDESCRIBE_LOG\x10\x15\x12\x17\n" +
 	"\x13LIST_ACTIVATED_LOGS\x10\x16\x12\x10\n" +
-	"\fLIST_SOURCES\x10\x17\"\xd3\x03\n" +
+	"\fLIST_SOURCES\x10\x17\x12\x14\n" +
+	"\x10PREPARE_REPLICAS\x10\x18\"\xd3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
