@@ -12,12 +12,19 @@ Seed 2480006 has the same result without a late witness: the metadata group had 
 **Fixed in part.** A late refutation keeps the trust if another witness had named the same boot, at that position or a later one, before the sync began.
 The lost boot had then reached that position before the new replica existed, and a vote in the new group would have taken a later one to the witness.
 
-**Not fixed:** a late witness with a later position or another boot, and seed 2480006. These options were rejected on paper.
+**Seed 2480006 is fixed** without a change of the restart rule. Before the metadata leader proposes new groups, it asks every registered node to answer once its sync has succeeded.
+It waits at most 2 s, or 1 s for a silent node, and then adds the groups in any case.
+
+**Not fixed:** nodes that are down or cut off at the addition and are restored, whose lost state can have had the replica for all that they know;
+and a late witness with a later position or another boot, whose refutation arrives between that answer and the start of the replica. Two members of the group must each meet one of these.
+These options were rejected on paper.
 
 | Option | Why |
 |---|---|
 | Always keep the trust | The late witness can describe a copy of the disk that ran during this boot, and that copy can have had the new replica |
+| Keep the trust for the replicas that the late witness's metadata lacks | It shows only that this witness got no vote. A copy of the disk that still runs can have committed with another member, which is unreachable |
+| Refuse the addition while nodes of two zones are silent | The leader hears little of the nodes outside its groups, and an outage without any restore would block the command |
 | Trust a group whose third replica is empty | The two restored replicas are a quorum. They can have acknowledged appends without it, and their own testimony about each other is rolled back |
 | Start a group that has no tenants | It loses no append, but the two can have changed the group's voters. It also stops helping once a tenant is placed in the group |
 
-**Tests.** `TestLateRefutationDoubtsNewReplicasUnlessItIsKnownFromBeforeTheSync`. `TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica`, whose late witness has a later position, is expected to fail.
+**Tests.** `TestGroupAddedBeforeTwoRestoredNodesHaveSyncedStarts`, `TestLateRefutationDoubtsNewReplicasUnlessItIsKnownFromBeforeTheSync`. `TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica`, whose late witness has a later position, is expected to fail.

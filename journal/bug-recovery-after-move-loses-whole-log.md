@@ -14,9 +14,30 @@ From format version 3, a replica that has a part of a log that is dropped during
 | The source's leader delays the drop until all members have the target | One dead node would keep every moved tenant's old records, trimmed ones too, on all healthy disks |
 | The recovery adopts the retained log under its own ID | If the source group keeps its quorum, a lagging replica of it would later drop that ID from a node that has refilled it for the target group |
 
-**What remains.** A node that is in the target group alone has only what it has received of the target. The source's nodes free their copies when the move ends. To keep them, they would have to track the other group, and a recovery would have to find them.
-`TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes` is expected to fail.
-
 **Cost.** A lagging node keeps both logs. Its recovery takes one local copy of the tenant, [in steps](bug-recovery-frees-source-on-full-disk.md) if space is short. A damaged append in a retained log cannot be repaired, and ends that copy.
 
 **Tests.** `TestRecoveryKeepsTheRecordsThatTheSurvivorHadBeforeAMove`, `TestRecoveryKeepsTheSourceOfAMoveThatASnapshotHasDropped`, `TestRetainedSourceOfAMoveIsFreed`.
+
+## A survivor outside the source group
+
+**Symptom.** That fix left out a node that is in the target group alone. The source's nodes freed their copies when the move ended.
+On six processes, with one member of the target killed before the move and the other two disks erased after it, 0 of 100 records were kept, and a key was stored twice. Now all 100 are kept.
+
+**Fix.** From format version 3, a node outside the target group retains the source too. Once a second it asks that group's replicas which of the logs they have durably activated.
+It frees the source once all have, and until then repeats the target's trims, which answers most of the first objection above.
+A recovery whose log of a moved tenant is missing or unfinished asks every registered node for its sources, and copies the longest. A node frees a source in which the copy finds damage, so the next attempt continues at another node.
+
+| Tried or rejected | Why |
+|---|---|
+| The last round waits for every member of the target (on paper) | Every group has a replica in each zone, so no tenant could leave a full or busy node during the outage of a zone |
+| Retaining the source without a limit (the first build) | The old copy of a move must be erased within 24 hours. The limit is 6 hours of the cluster's time, which the checkpoint carries across restarts |
+| Asking the other nodes only before the copy (the first build) | After a crash at 11 of 16 points of the recovery, the records were kept, but the epoch began at offset 0. A resumed recovery now asks again |
+
+**What remains.** The source is unavailable if all its nodes are down during the recovery, were low on space, or have kept it for 6 hours, or below format version 3.
+Nor is a log used in which an earlier recovery began an epoch: a node that has been down since can have discarded records under the same ID. The loss is reported in each case.
+
+**Cost.** A source is freed up to a second later, and up to 6 hours later beside a dead member of the target. A recovery that asks takes a second longer if a node is down.
+If it finds no source, it waits for a node that sends statuses but does not answer.
+
+**Tests.** `TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes` and the others in `recovery_remote_source_test.go`.
+`TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed` expected the loss from offset 0, and now expects it from the source's end. `TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed` has the former expectation, and shows what remains.

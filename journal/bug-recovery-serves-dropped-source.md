@@ -11,7 +11,20 @@ The target's leader then completed the move again, which discarded them.
 
 **Cost.** While such a target group has no leader, the tenant is unavailable, and the other tenants of the source group cannot move.
 
-**What remains.** A tenant that never had an append or a fence has no log, like one whose log was dropped. A recovery of the metadata group can list it from offset 0, which is its end.
-To tell the two apart, a group would have to create the log of every idle tenant, or remember each log that it has dropped. `TestRecoveryOfTheMetadataListsNoTenantThatWasNeverWritten` is expected to fail.
-
 **Test.** `TestRecoveryLosesNothingOfAMoveWhoseCompletionIsLostWithTheMetadata`.
+
+## A tenant that was never written was listed as lost
+
+**Cause.** A tenant that never had an append or a fence has no log, like one whose log was dropped. The group assumed a drop whenever it had required a metadata version that was lost.
+
+**Fix.** A group's state has its last 1,024 drops, each with its tenant and metadata version, and the version up to which it has forgotten them.
+A state from an earlier release, which ignores these fields, counts as having forgotten all. The verification lists a tenant without a log only if a drop of it, or a forgotten one, has a lost version.
+From format version 3, the entry that confirms a deletion counts as a drop. Otherwise an unwritten tenant whose deletion is lost would get no epoch, and would accept the offsets of a lost namesake.
+
+Creating the log of every idle tenant was rejected on paper: it costs state for each, and an entry can still require a version before the log exists.
+
+**Limit.** An unwritten tenant is still listed if the lost metadata caused over 1,024 drops in its group, where a deletion can count twice, or if the leader's state came from an earlier release since.
+
+**Cost.** Up to 20 KB in each group's checkpoint and snapshot, and 2 bytes for each log.
+
+**Tests.** `TestRecoveryOfTheMetadataListsNoTenantThatWasNeverWritten`, `TestRecoveryOfTheMetadataListsAnUnwrittenTenantWhoseDeletionIsLost`, `TestForgottenDropCountsForEveryTenant`, `TestStateOfAnEarlierReleaseMayHaveDroppedAnyLog`.
