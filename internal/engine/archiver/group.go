@@ -78,6 +78,8 @@ type tracker struct {
 	retryAt     int64  // The elapsed clock before which a failed segment is not repeated.
 	// expired is Archive.Chained at the last deletion of expired segments.
 	expired groupstate.Progress
+	// locationCheck is accessed through updateLocationCheck.
+	locationCheck *locationCheck
 
 	// By objectKind:
 	isQueued, isUploading [kindCount]bool
@@ -125,6 +127,7 @@ func (g *Group) Tick(now time.Duration) {
 		g.deleteExpiredSegments(now)
 	}
 	s.startUploads()
+	s.startVerifications()
 }
 
 func (g *Group) isArchivable(t *tracker) bool { return !g.hasEnded && g.term.IsArchivable(t.logID) }
@@ -134,7 +137,7 @@ func (g *Group) scanLogs(isRound bool) {
 	s, elapsed := g.service, g.term.GetElapsed()
 	maps.DeleteFunc(g.trackers, func(logID uint64, t *tracker) bool { return g.state.Logs[logID] != t.log })
 	var packed []*tracker
-	mayEvict := isRound && g.isArchiveShared()
+	mayEvict := isRound && g.isArchiveShared() && !s.needsLocation()
 	for _, logID := range g.state.ListLogIDs() {
 		t := g.trackers[logID]
 		if t == nil {
@@ -148,13 +151,14 @@ func (g *Group) scanLogs(isRound bool) {
 				t.coveredAt[kind] = elapsed
 			}
 		}
+		g.queueVerification(t)
 		if g.isSegmentDue(t, elapsed) && !t.isUploading[kindSegment] && elapsed >= t.retryAt && g.isArchivable(t) {
 			s.uploads.addRequest(g, kindSegment, t)
 		}
-		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) && !s.lacksLocation(t.log) {
+		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) && !s.needsLocationSegment(t) {
 			packed = append(packed, t)
 		}
-		if mayEvict && !s.lacksLocation(t.log) {
+		if mayEvict && s.hasVerifiedLocalAppends(t) {
 			g.evictArchived(t, elapsed)
 		}
 	}
@@ -213,13 +217,13 @@ func (g *Group) lacksEpoch(log *groupstate.Log) bool {
 }
 
 // needsNewHead reports whether a log needs a segment even if that is empty.
-func (g *Group) needsNewHead(log *groupstate.Log) bool {
-	return g.lacksEpoch(log) || log.Phase == groupstate.Active && g.service.lacksLocation(log)
+func (g *Group) needsNewHead(t *tracker) bool {
+	return g.lacksEpoch(t.log) || t.log.Phase == groupstate.Active && g.service.needsLocationSegment(t)
 }
 
 func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 	s := g.service
-	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.needsNewHead(t.log) {
+	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.needsNewHead(t) {
 		return true
 	}
 	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt

@@ -41,15 +41,12 @@ func (g *Group) hasLogAtEarlierLocation() bool {
 }
 
 // markLocation changes the nonce of the segment with p, if that leaves nothing of its log in an earlier bucket only.
-// It reports whether this depends on a verification of the chain.
-func (u *upload) markLocation(id *groupstate.SegmentID, p *part) (verifiesChain bool) {
-	log := p.tracker.log
-	lacksLocation := u.lacksLocation(log)
-	if u.config.Metadata.GetArchiveLocation().GetNextId() == 0 || lacksLocation && !p.progress.Includes(log.GetArchive().Uploaded) {
-		return false
+func (u *upload) markLocation(id *groupstate.SegmentID, p *part) {
+	log, check := p.tracker.log, u.updateLocationCheck(p.tracker)
+	isComplete := check == nil || check.verification.IsComplete(&p.log) && p.progress.Includes(log.GetArchive().Uploaded)
+	if isComplete && u.config.Metadata.GetArchiveLocation().GetNextId() != 0 {
+		id.Nonce = id.Nonce&^locationNonceMask | u.locationNonce&locationNonceMask
 	}
-	id.Nonce = id.Nonce&^locationNonceMask | u.locationNonce&locationNonceMask
-	return lacksLocation
 }
 
 // probeArchive sets isAvailable if the bucket has the archive and its current location.

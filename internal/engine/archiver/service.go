@@ -98,6 +98,8 @@ type Service struct {
 	reads   readSet
 	catalog catalogAge
 
+	verifications verificationQueue
+
 	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.
 	isAvailable             bool
 	isProbing, isAnnouncing bool

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"fmt"
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -144,7 +143,7 @@ func (u *upload) startNextPart() {
 // listUsefulParts returns the finished parts that have made progress.
 func (u *upload) listUsefulParts() []*part {
 	return slices.DeleteFunc(slices.Clone(u.parts[:u.startedCount]), func(p *part) bool {
-		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.needsNewHead(p.tracker.log))
+		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.needsNewHead(p.tracker))
 		return isEmpty || !u.group.isArchivable(p.tracker)
 	})
 }
@@ -164,14 +163,11 @@ func (u *upload) storeObject() {
 	id := groupstate.SegmentID{
 		LogEpoch: first.manifest.LogEpoch, Sequence: chain.Head.Sequence + 1, Term: g.termNumber, Nonce: u.config.Random.Uint64(),
 	}
-	verifiesChain := u.kind == kindSegment && u.markLocation(&id, first)
+	if u.kind == kindSegment {
+		u.markLocation(&id, first)
+	}
 	var sizeBytes int
 	u.runJob(func() (err error) {
-		if verifiesChain {
-			if err := chain.CheckComplete(&first.log); err != nil {
-				return fmt.Errorf("copy the objects of the earlier --archive-url again: %w", err)
-			}
-		}
 		if u.kind == kindSegment {
 			sizeBytes, err = chain.PutSegment(id, &u.builder, first.manifest, first.progress.End)
 			return err

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -79,6 +80,60 @@ func TestSegmentThatACopyOfTheBucketLacksStopsUploadsOnlyUntilItsExpiry(t *testi
 		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
 		s.skipIdleTime(26 * time.Hour)
 		s.appendRecords(1)
+		s.expectCompleteRestore()
+	})
+}
+
+// continueInDamagedCopy is continueInCopy with the result of damage in place of the tenant's segment at index, from the newest.
+func (s *script) continueInDamagedCopy(index int, damage func(object []byte) []byte) (repair func()) {
+	name := fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, s.listSegments(s.tenant)[index])
+	object := s.continueInCopy(name)
+	mustSucceed(s.bucket.Memory.Put(name, damage(slices.Clone(object))))
+	s.advance(5 * time.Second)
+	return func() { mustSucceed(s.bucket.Memory.Put(name, object)) }
+}
+
+func (s *script) getLocalStartOffset() uint64 {
+	logID := s.metadata.GetTenant(s.tenant.id).LogId
+	return s.getTenantLeader().process.engine.GetGroupState(scriptGroupID).Logs[logID].GetLocalStart().Offset
+}
+
+func TestReplicasKeepTheAppendsOfASegmentThatIsDamagedInACopyOfTheBucket(t *testing.T) {
+	for description, damage := range map[string]func([]byte) []byte{
+		"truncated":     func(object []byte) []byte { return object[:len(object)/2] },
+		"zeroed range":  func(object []byte) []byte { clear(object[20:60]); return object },
+		"missing range": func(object []byte) []byte { return slices.Delete(object, 20, 60) },
+	} {
+		t.Run(description, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(2)
+				localAge := s.settings.archive.LocalAge
+				s.settings.archive.LocalAge = time.Hour
+				s.restartAllNodes()
+				damagedOffset := s.tenant.endOffset
+				for range 3 {
+					s.submitTo(s.getTenantLeader(), s.newWrite(s.tenant, 1, objectBytes)).expectSuccess()
+					s.waitForArchive()
+				}
+				s.settings.archive.LocalAge = localAge
+				repair := s.continueInDamagedCopy(2, damage)
+				s.assertTrue(s.getArchiveLag() > 0 && s.getLocalStartOffset() <= damagedOffset,
+					"lag = %v and local start = %d, expected a lag and at most %d", s.getArchiveLag(), s.getLocalStartOffset(), damagedOffset)
+				repair()
+				s.expectCompleteRestore()
+			})
+		})
+	}
+}
+
+func TestUploadsAndEvictionsDoNotWaitForTheVerificationOfEvictedSegments(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(3)
+		repair := s.continueInDamagedCopy(1, func(object []byte) []byte { return object[:1] })
+		s.submitTo(s.getTenantLeader(), s.newWrite(s.tenant, 1, objectBytes)).expectSuccess()
+		s.waitFor("the eviction", func() bool { return s.getLocalStartOffset() == s.tenant.endOffset })
+		s.assertTrue(s.getArchiveLag() > 0, "lag = 0 with a damaged segment")
+		repair()
 		s.expectCompleteRestore()
 	})
 }

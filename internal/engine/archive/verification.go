@@ -1,0 +1,46 @@
+package archive
+
+import (
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+)
+
+// Verification is the progress of reading a chain from its head to its first segment. The zero value has read nothing.
+type Verification struct {
+	hasHead bool
+	next    *archivepb.Link // The newest unread segment before the head, or nil.
+}
+
+// IsComplete reports whether v has read every segment with a record or a key that log retains.
+func (v Verification) IsComplete(log *groupstate.Log) bool {
+	return log.GetArchive().Head.Sequence == 0 || v.hasHead && (v.next == nil || !isNeeded(v.next, log))
+}
+
+// CoversOffset reports whether v has read the chain's appends from offset on.
+func (v Verification) CoversOffset(offset uint64) bool {
+	return v.hasHead && v.next.GetEnd().GetOffset() <= offset
+}
+
+// VerifyNextSegment downloads the newest segment that v has not read, and verifies its manifest and all of its blocks.
+// After an error it returns v.
+func (c Chain) VerifyNextSegment(v Verification) (Verification, error) {
+	id := c.Head
+	if v.next != nil {
+		id = getSegmentID(v.next)
+	}
+	s, err := c.Archive.withoutCachedManifests().loadSegment(c.getName(id))
+	if err != nil {
+		return v, err
+	}
+	for _, block := range s.listBlocks(slices.Concat(s.KeyBlocks, s.AppendBlocks)) {
+		if _, err := c.Archive.ReadContent(block); err != nil {
+			return v, err
+		}
+	}
+	if len(s.links) == 1 {
+		return Verification{hasHead: true}, nil
+	}
+	return Verification{hasHead: true, next: s.links[len(s.links)-2]}, nil
+}
