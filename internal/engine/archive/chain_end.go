@@ -19,7 +19,7 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 		return nil, err
 	}
 	head := heads[len(heads)-1]
-	if _, err := a.readKeys(head); err != nil {
+	if _, err := a.readKeys(head, false); err != nil {
 		return nil, err
 	}
 	var merged History
@@ -90,19 +90,28 @@ type SegmentKeys struct {
 	Pages    [][]byte // The keys that Appends do not imply.
 }
 
-// ReadSegmentKeys reads the first segment of log's chain that follows afterSequence, reaches offset and has not expired.
-func (a *Archive) ReadSegmentKeys(log *groupstate.Log, offset, afterSequence uint64) (SegmentKeys, error) {
+// SegmentQuery selects the first unexpired segment of a chain that follows AfterSequence and reaches Offset, or else the head.
+type SegmentQuery struct {
+	Offset, AfterSequence uint64
+	// KnownSegment is skipped. Its sequence number must not exceed AfterSequence + 1.
+	KnownSegment groupstate.SegmentID
+	OmitsAppends bool
+}
+
+// ReadSegmentKeys reads the segment of log's chain that query selects.
+func (a *Archive) ReadSegmentKeys(log *groupstate.Log, query SegmentQuery) (SegmentKeys, error) {
 	chain := Chain{Archive: a, TenantID: log.TenantID, Head: log.Archive.Head}
 	found, err := chain.findSegment(func(link *archivepb.Link) bool {
-		return link.Sequence > afterSequence && link.End.GetOffset() >= offset && isNeeded(link, log)
+		isNew := link.Sequence > query.AfterSequence && getSegmentID(link) != query.KnownSegment
+		return isNew && link.End.GetOffset() >= query.Offset && isNeeded(link, log)
 	})
 	if err != nil {
 		return SegmentKeys{}, err
 	}
-	return a.readKeys(found)
+	return a.readKeys(found, query.OmitsAppends)
 }
 
-func (a *Archive) readKeys(s segment) (SegmentKeys, error) {
+func (a *Archive) readKeys(s segment, omitsAppends bool) (SegmentKeys, error) {
 	keys := SegmentKeys{Sequence: s.getLink().Sequence}
 	for _, block := range s.listBlocks(s.KeyBlocks) {
 		page, err := a.ReadBlock(block)
@@ -110,6 +119,9 @@ func (a *Archive) readKeys(s segment) (SegmentKeys, error) {
 			return SegmentKeys{}, err
 		}
 		keys.Pages = append(keys.Pages, page)
+	}
+	if omitsAppends {
+		return keys, nil
 	}
 	for _, block := range s.ListAppendBlocks() {
 		_, appends, err := a.ReadAppends(block)

@@ -44,16 +44,14 @@ func (s *Service) InspectChain(log groupstate.Log, done func(archive.ChainCondit
 }
 
 // ReadSegmentKeys implements recovery.Archive.
-func (s *Service) ReadSegmentKeys(
-	chained *groupstate.Log, offset, afterSequence uint64, done func(archive.SegmentKeys, error),
-) {
+func (s *Service) ReadSegmentKeys(chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error)) {
 	if s.config.Store.Keys.NeedsFlush() {
-		s.config.Store.RequestCheckpoint(func() { s.ReadSegmentKeys(chained, offset, afterSequence, done) })
+		s.config.Store.RequestCheckpoint(func() { s.ReadSegmentKeys(chained, query, done) })
 		return
 	}
 	var keys archive.SegmentKeys
 	s.runJob(func() (err error) {
-		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(chained, offset, afterSequence)
+		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(chained, query)
 		return err
 	}, func(err error) { done(keys, err) })
 }

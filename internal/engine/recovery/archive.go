@@ -20,7 +20,7 @@ type Archive interface {
 	// InspectChain does the same for archive.Archive.InspectChain.
 	InspectChain(log groupstate.Log, done func(archive.ChainCondition, error))
 	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
-	ReadSegmentKeys(chained *groupstate.Log, offset, afterSequence uint64, done func(archive.SegmentKeys, error))
+	ReadSegmentKeys(chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error))
 	// ListPackedParts passes done the parts of tenants in the undamaged packs of all groups, by tenant ID.
 	ListPackedParts(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error))
 	// FindPackedLog does the same for archive.Archive.FindPackedLog. Damage gives nil, and no error.
@@ -66,8 +66,7 @@ func (l *logSalvage) adoptLaterSegments() {
 		switch {
 		case err != nil:
 			l.done(err)
-		case chained == nil || chained.EndOffset < l.log.GetArchive().Chained.End.Offset,
-			!l.lacksChain && chained.EndOffset <= committedOffset && !l.lacksDeletions(chained):
+		case chained == nil || chained.EndOffset < l.log.GetArchive().Chained.End.Offset:
 			l.adoptPacks()
 		case min(chained.EndOffset, l.log.EndOffset) > committedOffset:
 			l.verifyAgainstChain(chained)
@@ -77,9 +76,9 @@ func (l *logSalvage) adoptLaterSegments() {
 	})
 }
 
-// lacksDeletions reports whether chained has a later trim or key horizon, by which the lost members can have redacted it.
-func (l *logSalvage) lacksDeletions(chained *groupstate.Log) bool {
-	return chained.Start.Offset > l.log.Start.Offset || chained.KeyHorizon > l.log.KeyHorizon
+// hasAllAppends reports whether chained can add only fences, a trim and a key horizon. The log then keeps its own chain.
+func (l *logSalvage) hasAllAppends(chained *groupstate.Log) bool {
+	return !l.lacksChain && chained.EndOffset <= l.getCommittedOffset()
 }
 
 // getCommittedOffset returns the offset below which the log's records are known to be committed.
@@ -107,7 +106,7 @@ func (l *logSalvage) replaceLog() {
 // verifyAgainstChain replaces the log by the chain, unless one of them continues the other.
 func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 	offset := min(chained.EndOffset, l.log.EndOffset)
-	l.Archive.ReadSegmentKeys(chained, offset, 0, func(keys archive.SegmentKeys, err error) {
+	l.Archive.ReadSegmentKeys(chained, archive.SegmentQuery{Offset: offset}, func(keys archive.SegmentKeys, err error) {
 		if err != nil {
 			l.done(err)
 			return
@@ -129,10 +128,13 @@ func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 // importMissingKeys selects segments by sequence number. Their end offsets do not bound their keys: those of trimmed
 // appends can take several segments, of which only the last ends at the trim.
 func (l *logSalvage) importMissingKeys(chained *groupstate.Log) {
-	if l.lacksKeys {
+	switch head := l.log.GetArchive().Head; {
+	case l.lacksKeys:
 		l.importKeys(chained, 0)
-	} else { // The chain can have another segment at the sequence number of the survivor's head.
-		l.importKeys(chained, max(l.log.GetArchive().Head.Sequence, 1)-1)
+	case head == chained.Archive.Head:
+		l.importKeys(chained, head.Sequence)
+	default: // The chain can have another segment at the sequence number of the survivor's head.
+		l.importKeys(chained, max(head.Sequence, 1)-1)
 	}
 }
 
@@ -143,7 +145,11 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 		l.adoptPacks()
 		return
 	}
-	l.Archive.ReadSegmentKeys(chained, 0, afterSequence, func(keys archive.SegmentKeys, err error) {
+	query := archive.SegmentQuery{AfterSequence: afterSequence, OmitsAppends: l.hasAllAppends(chained)}
+	if !l.lacksKeys {
+		query.KnownSegment = l.log.GetArchive().Head
+	}
+	l.Archive.ReadSegmentKeys(chained, query, func(keys archive.SegmentKeys, err error) {
 		for _, page := range keys.Pages {
 			err = errors.Join(err, l.importKeyPage(page, chained))
 		}
@@ -181,7 +187,11 @@ func (l *logSalvage) mergeChained(chained *groupstate.Log) {
 	if log.Phase == groupstate.Importing { // Its start is where the copy began.
 		log.Start = chained.Start
 	}
-	log.Start, log.Archive = groupstate.SelectLater(log.Start, chained.Start), chained.Archive
+	if !l.hasAllAppends(chained) {
+		log.Archive = chained.Archive
+	}
+	// The lost members can have redacted any segment by this trim and by the key horizon.
+	log.Start = groupstate.SelectLater(log.Start, chained.Start)
 	if end := chained.GetLocalStart(); end.Offset >= log.EndOffset {
 		log.EndOffset, log.EndByte = end.Offset, end.Byte
 	}

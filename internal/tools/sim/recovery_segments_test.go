@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// fenceKeyWithoutC returns once the chain has the fence of w's key.
+func (s *script) fenceKeyWithoutC(w *write) {
+	s.sendKeyQuery(routeTo(s.waitForLeader(s.c)), s.tenant, w.key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+	s.waitFor("the fence", func() bool { return w.key.fenceToken != 0 })
+	s.waitForChainWithoutC()
+}
+
+func (s *script) waitForChainWithoutC() {
+	logID := s.metadata.GetTenant(s.tenant.id).LogId
+	log := s.waitForLeader(s.c).process.engine.GetGroupState(scriptGroupID).Logs[logID]
+	s.advance(300 * archiveInterval)
+	s.assertTrue(log.GetArchive().Chained.Covers(log), "the chain has %+v, expected all of %+v", log.GetArchive().Chained, log)
+}
+
+func TestRecoveryKeepsTheFenceOfASegmentWithoutLaterAppends(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.isolateWithUncommittedAppends(s.c, 0)
+		fenced := s.newPayment()
+		s.fenceKeyWithoutC(fenced)
+		s.loseAllButC()
+		s.submitTo(s.getTenantLeader(), fenced).expectReason(fairlogv1.Reason_KEY_FENCED)
+	})
+}
+
+func TestRecoveryDoesNotWaitForDamagedContentThatTheSurvivorHas(t *testing.T) {
+	for description, c := range map[string]struct {
+		damagedIndex int // From the newest segment.
+		missesAppend bool
+	}{
+		"known head":                     {2, false},
+		"known head before later append": {2, true},
+		"append of a missed segment":     {1, false},
+	} {
+		t.Run(description, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(2)
+				s.appendRecords(1)
+				s.isolateWithUncommittedAppends(s.c, 0)
+				s.waitForChainWithoutC()
+				if c.missesAppend {
+					s.appendRecords(1)
+				}
+				s.trimAt(s.waitForLeader(s.c), 1).expectSuccess()
+				s.waitForChainWithoutC()
+				for _, m := range []*machine{s.a, s.b} {
+					m.eraseDisk()
+					m.restartNode()
+				}
+				s.c.setIsolated(false)
+				s.advance(3 * time.Second)
+				s.metadata = s.c.process.metadata
+				s.recoverLostGroups()
+				name := fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, s.listSegments(s.tenant)[c.damagedIndex])
+				original, err := s.bucket.GetSuffix(name, 4*objectBytes)
+				mustSucceed(err)
+				damaged := slices.Clone(original)
+				damaged[20] ^= 1
+				mustSucceed(s.bucket.Memory.Put(name, damaged))
+				s.waitFor("the recovery", func() bool {
+					return s.metadata.GetGroup(scriptGroupID).Recovery == nil && len(s.metadata.GetTenant(s.tenant.id).Epochs) > 0
+				})
+				mustSucceed(s.bucket.Memory.Put(name, original))
+				s.expectStartOffset(1)
+				s.repeatAppends(nil)
+			})
+		})
+	}
+}
