@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -19,7 +20,7 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 		return nil, err
 	}
 	head := heads[len(heads)-1]
-	if _, err := a.readKeys(head, false); err != nil {
+	if _, err := a.readKeys(tenant, head, false); err != nil {
 		return nil, err
 	}
 	var merged History
@@ -98,8 +99,8 @@ type SegmentQuery struct {
 	OmitsAppends bool
 }
 
-// ReadSegmentKeys reads the segment of log's chain that query selects.
-func (a *Archive) ReadSegmentKeys(log *groupstate.Log, query SegmentQuery) (SegmentKeys, error) {
+// ReadSegmentKeys reads the segment of log's chain that query selects, without the fences that a recovery of tenant has lost.
+func (a *Archive) ReadSegmentKeys(tenant *metadatapb.Tenant, log *groupstate.Log, query SegmentQuery) (SegmentKeys, error) {
 	chain := Chain{Archive: a, TenantID: log.TenantID, Head: log.Archive.Head}
 	found, err := chain.findSegment(func(link *archivepb.Link) bool {
 		isNew := link.Sequence > query.AfterSequence && getSegmentID(link) != query.KnownSegment
@@ -108,17 +109,20 @@ func (a *Archive) ReadSegmentKeys(log *groupstate.Log, query SegmentQuery) (Segm
 	if err != nil {
 		return SegmentKeys{}, err
 	}
-	return a.readKeys(found, query.OmitsAppends)
+	return a.readKeys(tenant, found, query.OmitsAppends)
 }
 
-func (a *Archive) readKeys(s segment, omitsAppends bool) (SegmentKeys, error) {
+func (a *Archive) readKeys(tenant *metadatapb.Tenant, s segment, omitsAppends bool) (SegmentKeys, error) {
 	keys := SegmentKeys{Sequence: s.getLink().Sequence}
 	for _, block := range s.listBlocks(s.KeyBlocks) {
-		page, err := a.ReadBlock(block)
+		block.lostFenceTime = metadata.GetLostFenceTime(tenant, s.LogEpoch)
+		page, err := a.ReadKeyPage(block)
 		if err != nil {
 			return SegmentKeys{}, err
 		}
-		keys.Pages = append(keys.Pages, page)
+		if page != nil {
+			keys.Pages = append(keys.Pages, page)
+		}
 	}
 	if omitsAppends {
 		return keys, nil

@@ -50,8 +50,9 @@ func (s *Service) ReadSegmentKeys(chained *groupstate.Log, query archive.Segment
 		return
 	}
 	var keys archive.SegmentKeys
+	tenant := s.config.Metadata.GetTenant(chained.TenantID)
 	s.runJob(func() (err error) {
-		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(chained, query)
+		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(tenant, chained, query)
 		return err
 	}, func(err error) { done(keys, err) })
 }

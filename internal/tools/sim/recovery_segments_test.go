@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
@@ -31,6 +33,34 @@ func TestRecoveryKeepsTheFenceOfASegmentWithoutLaterAppends(t *testing.T) {
 		s.fenceKeyWithoutC(fenced)
 		s.loseAllButC()
 		s.submitTo(s.getTenantLeader(), fenced).expectReason(fairlogv1.Reason_KEY_FENCED)
+	})
+}
+
+// The second recovery replaces the log of c, and thus imports the keys of every segment.
+func TestSecondRecoveryOmitsAFenceThatTheFirstHasOmitted(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.moveLeader(s.c)
+		s.advance(time.Second)
+		s.dropMessages(s.a, raftpb.MsgAppResp)
+		s.dropMessages(s.b, raftpb.MsgAppResp)
+		s.submitTo(s.c, s.newPayment()) // c does not learn of its commit, so the first recovery adopts the chain.
+		s.advance(20 * time.Millisecond)
+		kept := s.newPayment()
+		s.healNetwork()
+		s.c.setIsolated(true)
+		s.submitTo(s.c, kept)
+		s.advance(3 * time.Second)
+		s.fenceKeyWithoutC(kept)
+		s.loseAllButC()
+		s.archiveSegments(1)
+		s.advance(10 * time.Second)
+
+		s.isolateWithUncommittedAppends(s.c, 1)
+		s.appendRecords(1)
+		s.waitForChainWithoutC()
+		s.loseAllButC()
+		s.submitTo(s.getTenantLeader(), kept).expectSuccess()
 	})
 }
 

@@ -1,0 +1,13 @@
+# A second recovery imported a fence that the first had omitted
+
+**Found by** a model that tested recovery on real processes.
+
+**Symptom.** `ResolveKey` answered `NOT_STORED` for a committed record, and the retry stored it twice.
+
+**Cause.** [The omitted fence of a kept append](bug-recovery-chain-fence-hides-kept-append.md) stays in its segment. A restore filters it by the epoch's `lost_fence_time`, but a recovery did so only in packs.
+
+**Fix.** A recovery applies the same filter to segments.
+
+**Test.** `TestSecondRecoveryOmitsAFenceThatTheFirstHasOmitted`.
+
+**Cost.** A recovered log uploads its fences again. A second recovery without a replica loses those that it has not uploaded yet, as a restore does.
