@@ -188,7 +188,11 @@ func (l *logSalvage) mergeChained(chained *groupstate.Log) {
 		log.Start = chained.Start
 	}
 	if !l.hasAllAppends(chained) {
-		log.Archive = chained.Archive
+		adopted := *chained.Archive
+		if !l.lacksChain && chained.EndOffset <= log.EndOffset { // The stored appends need not be skipped, and a segment can be damaged.
+			adopted.LocalStart = log.GetArchive().LocalStart
+		}
+		log.Archive = &adopted
 	}
 	// The lost members can have redacted any segment by this trim and by the key horizon.
 	log.Start = groupstate.SelectLater(log.Start, chained.Start)

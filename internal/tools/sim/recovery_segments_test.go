@@ -108,3 +108,25 @@ func TestRecoveryDoesNotWaitForDamagedContentThatTheSurvivorHas(t *testing.T) {
 		})
 	}
 }
+
+// c does not learn of the commit of its last append, so the recovery adopts the chain.
+func TestRecoveryEvictsNothingOfALogThatReachesTheEndOfItsChain(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		expected := s.getLocalStartOffset()
+		s.settings.archive.LocalAge = time.Hour
+		s.restartAllNodes()
+		s.appendRecords(2)
+		s.moveLeader(s.c)
+		s.advance(time.Second)
+		s.dropMessages(s.a, raftpb.MsgAppResp)
+		s.dropMessages(s.b, raftpb.MsgAppResp)
+		s.submitTo(s.c, s.newPayment())
+		s.advance(20 * time.Millisecond)
+		s.healNetwork()
+		s.c.setIsolated(true)
+		s.waitForChainWithoutC()
+		s.loseAllButC()
+		s.assertTrue(s.getLocalStartOffset() == expected, "local start = %d, expected %d", s.getLocalStartOffset(), expected)
+	})
+}
