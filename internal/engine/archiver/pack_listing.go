@@ -42,8 +42,14 @@ func (s *Service) ListPackedParts(tenants []*metadatapb.Tenant, done func(map[ui
 
 func (l *packListing) listPacks() {
 	var names []string
+	a, nonce := l.service.archive.WithRetries(recoveryAttemptCount), l.service.config.Metadata.GetArchiveLocation().GetNonce()
 	l.service.runJob(func() (err error) {
-		names, err = l.service.archive.WithRetries(recoveryAttemptCount).ListAllPacks()
+		if nonce != 0 {
+			if err := a.CheckLocation(nonce); err != nil {
+				return err
+			}
+		}
+		names, err = a.ListAllPacks()
 		return err
 	}, func(err error) {
 		l.unreadNames = slices.DeleteFunc(names, func(name string) bool { return l.readNames[name] })

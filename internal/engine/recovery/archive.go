@@ -22,6 +22,7 @@ type Archive interface {
 	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
 	ReadSegmentKeys(chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error))
 	// ListPackedParts passes done the parts of tenants in the undamaged packs of all groups, by tenant ID.
+	// It fails in a bucket that the cluster has left, so it must precede the other methods.
 	ListPackedParts(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error))
 	// FindPackedLog does the same for archive.Archive.FindPackedLog. Damage gives nil, and no error.
 	FindPackedLog(tenantID uint64, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error))

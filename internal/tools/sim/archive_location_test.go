@@ -137,3 +137,18 @@ func TestUploadsAndEvictionsDoNotWaitForTheVerificationOfEvictedSegments(t *test
 		s.expectCompleteRestore()
 	})
 }
+
+func TestRecoveryWaitsWhileItsBucketLacksTheLocation(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		name := fmt.Sprintf("%s/locations/%016x", s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().GetNonce())
+		object, err := s.bucket.GetSuffix(name, 1<<20)
+		mustSucceed(err)
+		mustSucceed(s.bucket.Delete(name))
+		s.loseAllButC()
+		s.advance(3 * time.Second)
+		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used a bucket without %s", name)
+		mustSucceed(s.bucket.Memory.Put(name, object))
+		s.appendRecords(1)
+	})
+}
