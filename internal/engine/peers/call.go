@@ -178,13 +178,14 @@ func (s *Set) handleRequest(callerID uint32, request *peerpb.Request) {
 		if response == nil {
 			response = &peerpb.Response{}
 		}
-		if request.Method == peerpb.Request_FETCH_RECORDS && !s.hasMemoryForPage(response) {
+		isMove := request.TenantId != 0
+		if request.Method == peerpb.Request_FETCH_RECORDS && !s.hasMemoryForPage(callerID, isMove, response) {
 			response = &peerpb.Response{}
 			failure = fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "the queue of pages is full").WithRetryAfter(largePageRetryDelay)
 		}
 		response.Id, response.Failure = request.Id, failure
 		if needsParts(request, response) {
-			s.queuePage(s.GetPeer(callerID), response)
+			s.queuePage(s.GetPeer(callerID), isMove, response)
 			return
 		}
 		s.SendEnvelope(callerID, getTransportClass(request.Method), &peerpb.Envelope{Response: response})

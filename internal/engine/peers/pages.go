@@ -27,6 +27,7 @@ type outgoingPage struct {
 	response  *peerpb.Response
 	sentBytes int
 	queuedAt  time.Duration
+	isMove    bool
 }
 
 func isFetch(method peerpb.Request_Method) bool {
@@ -40,26 +41,28 @@ func needsParts(request *peerpb.Request, response *peerpb.Response) bool {
 	return request.AcceptsParts && len(response.Data) > 0 && !isExempt
 }
 
-// hasMemoryForPage reports whether response is small, the only large page, or fits beside the others.
-func (s *Set) hasMemoryForPage(response *peerpb.Response) bool {
+// hasMemoryForPage reports whether response is small, or fits beside the other large pages. A receiver can always have
+// one for its moves and one for its other copies, so that a slow snapshot stops no other receiver and no sealed tenant.
+func (s *Set) hasMemoryForPage(receiverID uint32, isMove bool, response *peerpb.Response) bool {
 	if len(response.Data) <= largePageBytes {
 		return true
 	}
-	queuedBytes := 0
+	queuedBytes, isFirst := 0, true
 	for _, p := range s.peers {
 		for _, page := range p.pages {
 			if sizeBytes := len(page.response.Data); sizeBytes > largePageBytes {
 				queuedBytes += sizeBytes
+				isFirst = isFirst && (p.ID != receiverID || page.isMove != isMove)
 			}
 		}
 	}
-	return queuedBytes == 0 || queuedBytes+len(response.Data) <= s.config.Host.GetMaxPageBytes()
+	return isFirst || queuedBytes+len(response.Data) <= s.config.Host.GetMaxPageBytes()
 }
 
-func (s *Set) queuePage(p *Peer, response *peerpb.Response) {
+func (s *Set) queuePage(p *Peer, isMove bool, response *peerpb.Response) {
 	s.calls.nextID++
 	response.PageId = s.calls.nextID
-	p.pages = append(p.pages, outgoingPage{response: response, queuedAt: s.config.Loop.Now()})
+	p.pages = append(p.pages, outgoingPage{response: response, queuedAt: s.config.Loop.Now(), isMove: isMove})
 }
 
 // takePart returns the next part, of up to maxBytes. The last one has the other fields of the response.

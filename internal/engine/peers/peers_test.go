@@ -232,6 +232,29 @@ func TestLargePagesAreRefusedBeyondTheirMemory(t *testing.T) {
 	}
 }
 
+func TestPagesOfOneReceiversSnapshotsStarveNeitherAMoveNorAnotherReceiver(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	network.connectNodes(3, 2)
+	network.nodes[2].respond = func(respond Responder) { respond(&peerpb.Response{Data: make([]byte, 4<<20)}, nil) }
+	var actual []int
+	for index, fetch := range []struct {
+		callerID      uint32
+		movedTenantID uint64
+	}{{1, 0}, {1, 0}, {1, 7}, {3, 0}, {1, 0}, {1, 8}, {3, 0}} {
+		request := &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS, TenantId: fetch.movedTenantID}
+		network.nodes[fetch.callerID].set.Call(2, request, time.Second, func(response *peerpb.Response) {
+			if response.Failure.GetReason() == fairlogv1.Reason_THROTTLED {
+				actual = append(actual, index)
+			}
+		})
+		network.loop.Advance(time.Millisecond)
+	}
+	if expected := []int{4, 5, 6}; !slices.Equal(actual, expected) {
+		t.Fatalf("indexes of the throttled pages = %v, expected %v", actual, expected)
+	}
+}
+
 func TestPageIsAssembledOnlyFromAllPartsOfOneResponse(t *testing.T) {
 	splitPage := func(pageID uint64, data string) (parts []*peerpb.Response) {
 		page := outgoingPage{response: &peerpb.Response{PageId: pageID, Data: []byte(data), Cursor: []byte(data)}}
