@@ -86,8 +86,9 @@ func (s *Set) StartListed() {
 	maps.DeleteFunc(s.moves, func(_ uint64, m *move) bool { return !m.target.IsOpen() })
 	for _, record := range s.metadata.GetMovingTenants() {
 		isCommitted := record.Move != nil && !record.Move.Cancelable
+		// A move of format version 1 has no state, and its release can have sealed it without regard to memory.
 		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil ||
-			!isCommitted && (len(s.moves) >= maxGroupMoves || !s.host.HasMemoryForMove()) {
+			!isCommitted && (len(s.moves) >= maxGroupMoves || record.Move != nil && !s.host.HasMemoryForMove()) {
 			continue
 		}
 		m := &move{set: s, target: s.term.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress()}

@@ -103,6 +103,20 @@ func TestCommittedMoveStartsBesideTheLimitOfOtherMoves(t *testing.T) {
 	}
 }
 
+type hostWithoutMemory struct{ *pausedSource }
+
+func (hostWithoutMemory) HasMemoryForMove() bool { return false }
+
+func TestMoveOfFormatVersion1WaitsForNoMemoryBecauseItCanBeSealed(t *testing.T) {
+	f, source := startMoves(t, "a", "b")
+	expected := f.Metadata.GetTenantByName("b")
+	expected.Move = nil
+	NewSet(leadertest.GroupID, f.Term, f.Loop, f.Metadata, hostWithoutMemory{source}).StartListed()
+	if len(source.rounds) != 1 || source.rounds[0].LogID != expected.LogId {
+		t.Fatalf("rounds = %+v, expected one for log %d", source.rounds, expected.LogId)
+	}
+}
+
 func TestNextLeaderResumesTheKeysAndThenCopiesTheNewerOnes(t *testing.T) {
 	f, source := startMoves(t, "a")
 	NewSet(leadertest.GroupID, f.Term, f.Loop, f.Metadata, source).StartListed()
