@@ -5,6 +5,20 @@ Found by the model that built [the gate](processor-isolation.md). While a tenant
 **Fixed for unary and HTTP appends.** They have a call of their own, so they now wait up to a second for a key check, ahead of the streams. Test: `TestAppendWithItsOwnCallWaitsForAKeyCheck`.
 The cost is that their refusal can take that much longer.
 
-**Open on `AppendStream`.** A stream that waits would stop the other tenants on it, and parking the append needs memory for each refused one, which is what the pool bounds.
+**Narrowed on a stream with the token of one tenant.** Such a stream stops no other tenant, so it now waits for key checks, for up to 250 ms in each second, and while it can reserve its window in the first half of `unread_bytes`.
+Tests: `TestStreamOfOneTenantWaitsForAKeyCheck`, `TestWaitOfAStreamForAKeyCheckIsBounded`. The cost is that its later appends wait too.
+
+One node on a busy machine, `limit_rate` 1 MB/s, and four gRPC streams that ignore their windows and offer 500,000 appends in 5 s, one in 100 a retry. Three alternating runs:
+
+| | Throttled retries, of those answered |
+|---|---|
+| Before | 434 of 2,854; 139 of 1,959; 638 of 2,796 |
+| After | 105 of 4,787; 0 of 3,880; 0 of 4,885 |
+
+The others had no answer when the node closed their connection or the run ended after a minute.
+
+**Discarded attempt.** Waits of a second for each 64 appends did as well in such runs. But by its code, slow key checks could then hold one message for minutes, and turn its refusals into timeouts.
+
+**Open** beyond that wait, and with a token for all tenants, which includes forwarded appends. A stream that waits would stop the other tenants on it, and parking the append needs memory for each refused one, which is what the pool bounds.
 Answering `UNKNOWN` would take the guarantee of a refusal from every append of a flood. The refusal is true of its own attempt, and the SDK keeps the outcome `UNKNOWN` and retries.
 `TestStreamAppendOfAThrottledTenantAlwaysGetsAKeyCheck` shows the gap.

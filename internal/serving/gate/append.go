@@ -19,6 +19,8 @@ const (
 	maxKeyCheckWait = time.Second
 	// maxThrottleTime is the default of Gate.MaxThrottleTime.
 	maxThrottleTime = 250 * time.Millisecond
+	// maxStreamWaitTime is the default of Gate.MaxStreamWaitTime.
+	maxStreamWaitTime = 250 * time.Millisecond
 
 	// The windows of a backlogged tenant keep what it is served in targetQueueTime queued in the node, and
 	// at most maxQueuedBytes. That outlasts a round trip to the client, so the tenant never loses its turn.
@@ -56,7 +58,12 @@ func (t *throttle) isActive(now time.Duration, metadataVersion uint64) bool {
 // The append of a throttled tenant may be the retry of a stored one. So while the tenant has key checks
 // left, the append is admitted with its Refusal set, and the engine only looks its key up.
 func (a *Account) AdmitAppend(request *Append, costBytes int, now time.Duration) *fairlogv1.Failure {
-	if a.tryReserve(request, costBytes, now) {
+	return a.AdmitAppendOrWait(request, costBytes, now, func() bool { return false })
+}
+
+// AdmitAppendOrWait is AdmitAppend, but calls acquireKeyCheck before a refusal. That reports whether it has acquired one of KeyChecks.
+func (a *Account) AdmitAppendOrWait(request *Append, costBytes int, now time.Duration, acquireKeyCheck func() bool) *fairlogv1.Failure {
+	if a.tryReserve(request, costBytes, now) || acquireKeyCheck() {
 		return nil
 	}
 	return a.countRefusal(request)

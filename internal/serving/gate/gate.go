@@ -51,6 +51,9 @@ type Options struct {
 type Gate struct {
 	// MaxThrottleTime is the longest time for which a refusal is repeated without asking the engine. It is fixed at the first append.
 	MaxThrottleTime time.Duration
+	// MaxStreamWaitTime is how long a stream waits for key checks in each second. Longer waits would turn the refusals of its
+	// unread appends into timeouts. It is fixed at the first append.
+	MaxStreamWaitTime time.Duration
 
 	options       Options
 	pools         [resourceCount]pool
@@ -92,6 +95,7 @@ type Account struct {
 // New returns a Gate whose pools are empty.
 func New(options Options) *Gate {
 	g := &Gate{MaxThrottleTime: maxThrottleTime, options: options, accounts: map[uint64]*Account{}, pruneCount: minPrunedCount}
+	g.MaxStreamWaitTime = maxStreamWaitTime
 	g.createPools()
 	g.inbox.initialize(options.Loop, options.Engine)
 	g.shared, g.anonymous, g.handshakes = g.newAccount(0), g.newAccount(math.MaxUint64), g.newAccount(math.MaxUint64)

@@ -43,6 +43,8 @@ type appendSubmitter struct {
 	refusals      []streamRefusal
 	request       fairlogv1.AppendRequest // Reused for decoding, as is timestamp.
 	timestamp     timestamppb.Timestamp
+
+	waitPeriodEndTime, remainingWaitTime time.Duration // Of awaitKeyCheck.
 }
 
 // streamTenant is a tenant that the stream's token covers. The sender of results reads its account, which never changes.
@@ -130,7 +132,8 @@ func (s *appendSubmitter) addAppend(batch *submission, encoded *encodedAppend) {
 // admitAppend asks the tenant's account before it copies, decodes or digests anything.
 func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend, tenant *streamTenant) *fairlogv1.Failure {
 	pending, costBytes := streamAppendPool.Get(), fairlogv1.ComputeCost(len(encoded.data), encoded.recordCount)
-	if failure := tenant.account.AdmitAppend(&pending.Append, costBytes, batch.now); failure != nil {
+	acquireKeyCheck := func() bool { return s.awaitKeyCheck(batch, tenant.account) }
+	if failure := tenant.account.AdmitAppendOrWait(&pending.Append, costBytes, batch.now, acquireKeyCheck); failure != nil {
 		pending.recycle()
 		return failure
 	}
@@ -160,6 +163,34 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 	pending.isByName = s.stream.caller.isAddressedByName(encoded.tenantID)
 	s.admitted = append(s.admitted, &pending.Append)
 	return nil
+}
+
+// awaitKeyCheck reports whether it has acquired a key check of account. It does not stop a stream that other tenants share.
+func (s *appendSubmitter) awaitKeyCheck(batch *submission, account *gate.Account) bool {
+	if account != s.stream.caller.account {
+		return false
+	}
+	if batch.now >= s.waitPeriodEndTime {
+		s.waitPeriodEndTime, s.remainingWaitTime = batch.now+time.Second, s.server.gate.MaxStreamWaitTime
+	}
+	// The windows of many waiting streams must leave gate.UnreadBytes to the calls of other tenants.
+	if s.remainingWaitTime <= 0 || !account.GetHolder(gate.UnreadBytes).HasHeadroom() {
+		return false
+	}
+	release, failure := s.stream.caller.stream.reserveWindow(account, streamWindowBytes)
+	if failure != nil {
+		return false
+	}
+	defer release()
+	s.finishSubmission(batch) // Its appends may hold the key checks.
+	batch.referenceCount = 0
+	ctx, cancel := context.WithTimeout(s.ctx, s.remainingWaitTime)
+	defer cancel()
+	startTime := gate.ReadClock()
+	err := account.GetHolder(gate.KeyChecks).Acquire(ctx, 1)
+	batch.now = gate.ReadClock()
+	s.remainingWaitTime -= batch.now - startTime
+	return err == nil
 }
 
 // decodeAppend validates data and fills pending, whose records then alias it.
