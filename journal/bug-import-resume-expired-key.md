@@ -12,6 +12,13 @@ Found by a model that tested the clients. An import was interrupted after 600 li
 **Rejected.** One marker after the first append expires together with the first key. Refusing every unknown ID in a tenant that has forgotten keys would refuse all daily imports.
 
 **Limit.** The page check needs a token that can read, and covers 1 MiB. Without it, the appends of a killed process's last 100 ms are missed if the log is trimmed to exactly there.
+After a pause of its input, the last marker is as old as that pause, so any trim into the pause counts.
+
+**Failed attempt at the limit.** Refusing a named import whose token cannot read, in a tenant that has forgotten keys. The killed import was then stored once, but an ID that had never been used was refused too,
+so such a token could not start any named import once its tenant had forgotten a key. `TestNewImportIDIsAcceptedWithATokenThatCannotRead` failed.
+
+**Not built.** A marker ahead of its appends is older than they are, and keys expire in order, so it is gone whenever it is needed. Only the last append's own key is certain to remain, and finding
+that without a read takes a lookup for each record of an input of any length. A fix needs a new request: an append that renews a fence atomically, or a lookup by key prefix.
 
 **Tests.** `import_progress_test.go` in the importer.
 

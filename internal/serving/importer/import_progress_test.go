@@ -128,3 +128,12 @@ func TestInputThatEndsAtARunBoundaryDiffersFromALongerImport(t *testing.T) {
 	requireImportError(t, node, "a\nb\n", nil)
 	checkRecords(t, node, "a", "b")
 }
+
+func TestNewImportIDIsAcceptedWithATokenThatCannotRead(t *testing.T) {
+	node := mocknode.Start(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "the token lacks the scope read")
+	}})
+	node.ExpireKey("unrelated", time.Now())
+	requireImportError(t, node, "a\n", nil)
+	checkRecords(t, node, "a")
+}
