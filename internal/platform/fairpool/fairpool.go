@@ -24,6 +24,7 @@ const (
 type Pool struct {
 	capacity      int64
 	used          atomic.Int64
+	holderCount   atomic.Int32 // Of the holders that have a reservation.
 	newcomerCount atomic.Int32 // The length of newcomers.
 
 	mutex     sync.Mutex
@@ -62,6 +63,9 @@ func (p *Pool) GetCapacity() int { return int(p.capacity) }
 
 // GetUsed returns the sum of all reservations.
 func (p *Pool) GetUsed() int { return int(p.used.Load()) }
+
+// GetMeanUsed returns the mean of Holder.GetUsed over the holders that have a reservation.
+func (p *Pool) GetMeanUsed() int { return p.GetUsed() / max(int(p.holderCount.Load()), 1) }
 
 // limitAmount lets a reservation of any size be granted, without taking the whole capacity.
 func (p *Pool) limitAmount(amount int) int64 { return min(int64(amount), p.capacity-p.capacity/4) }
@@ -157,7 +161,9 @@ func (h *Holder) growReservation(ownAmount, amount int64) bool {
 			return false
 		}
 		if p.used.CompareAndSwap(poolUsed, poolUsed+amount) {
-			h.used.Add(amount)
+			if h.used.Add(amount) == amount && amount > 0 {
+				p.holderCount.Add(1)
+			}
 			return true
 		}
 	}
@@ -203,7 +209,9 @@ func (h *Holder) Shrink(amount, newAmount int) {
 	p := h.Pool
 	limited := p.limitAmount(amount) - p.limitAmount(newAmount)
 	p.used.Add(-limited)
-	h.used.Add(-limited)
+	if h.used.Add(-limited) == 0 && limited > 0 {
+		p.holderCount.Add(-1)
+	}
 	if h.IsDelayingOthers() {
 		p.mutex.Lock()
 		if first := p.getFirstWaiter(); first != nil {

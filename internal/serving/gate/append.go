@@ -114,7 +114,8 @@ func (a *Account) reserveAppend(sizeBytes int, now time.Duration) *fairlogv1.Fai
 // mayUseScarcePool divides the last quarter of AppendBytes. The pool's own reserve is 3/(n+3), which hundreds of
 // floods reduce to a few appends.
 //
-// A tenant may hold one append, or a burst of its share. The last eighth is not for tenants over their shares.
+// A tenant may hold one append, half as much as the mean holder, or a burst of its share.
+// The last eighth is not for tenants over their shares.
 // New floods are not yet known as such, so in the last sixteenth both bounds shrink with what is free. Any number of
 // floods then leaves room for an append that is smaller than theirs.
 func (a *Account) mayUseScarcePool(sizeBytes int, now time.Duration) bool {
@@ -127,7 +128,8 @@ func (a *Account) mayUseScarcePool(sizeBytes int, now time.Duration) bool {
 	if heldBytes == 0 && float64(min(sizeBytes, fairlogv1.MaxPointCost)) <= scale*fairlogv1.MaxPointCost {
 		return true
 	}
-	return float64(heldBytes+sizeBytes) <= scale*a.getShareBytes(shareBurstTime)
+	meanBytes := float64(min(pool.GetMeanUsed(), fairlogv1.MaxPointCost))
+	return float64(heldBytes+sizeBytes) <= scale*max(meanBytes/2, a.getShareBytes(shareBurstTime))
 }
 
 // getShareBytes returns the cost that the tenant's share covers in duration. A new leader has had no result of

@@ -30,14 +30,25 @@ func TestNewLeaderAdmitsABurstOfTheAnnouncedShare(t *testing.T) {
 // The payer's append exceeds 250 ms of its guaranteed rate.
 func TestNewFloodsLeaveMemoryForASmallerFirstAppend(t *testing.T) {
 	for _, floodBytes := range []int{60_000, 8000, 2000} {
-		g := startScarceGate(0)
-		g.pruneCount = math.MaxInt // The metadata has none of the tenants.
-		floodID := uint64(2000)
-		for request := new(Append); request.Refusal == nil; floodID++ {
-			g.GetAccount(floodID).AdmitAppend(request, floodBytes, 0)
-		}
-		if refusal := submitAppends(g, 1, 1, 0).Refusal; refusal != nil {
+		if refusal := submitAppends(startFloodedGate(floodBytes), 1, 1, 0).Refusal; refusal != nil {
 			t.Errorf("refusal of a first append of 1000 bytes beside floods of %d bytes = %v, expected none", floodBytes, refusal)
 		}
+	}
+}
+
+// startFloodedGate admits one append of floodBytes for each new tenant, until one is refused.
+func startFloodedGate(floodBytes int) *Gate {
+	g := startScarceGate(0)
+	g.pruneCount = math.MaxInt // The metadata has none of the tenants.
+	floodID := uint64(2000)
+	for request := new(Append); request.Refusal == nil; floodID++ {
+		g.GetAccount(floodID).AdmitAppend(request, floodBytes, 0)
+	}
+	return g
+}
+
+func TestFloodsOfLargeAppendsLeaveMemoryForOverlappingSmallOnes(t *testing.T) {
+	if refusal := submitAppends(startFloodedGate(30_000), 1, 5, 0).Refusal; refusal != nil {
+		t.Errorf("refusal of the fifth append of 1000 bytes = %v, expected none", refusal)
 	}
 }
