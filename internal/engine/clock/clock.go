@@ -153,7 +153,12 @@ func (c *Clock) findAgreedOffset(ownOffset time.Duration, isOnlyNode bool) (offs
 	for _, peer := range c.peers {
 		offsets = append(offsets, time.Duration(peer.wallTime)-peer.receivedAt)
 	}
-	if offset = findLowerMedian(offsets); isClose(offset, ownOffset) {
+	offset = findLowerMedian(offsets)
+	// The last commit decides between two clocks, if it refutes only one. SettleTime exceeds the delay of any reading.
+	if commitOffset := time.Duration(c.lastCommitTime) - c.source.Now(); len(offsets) == 2 && isRefuted(offset, offsets[1], commitOffset) {
+		offset = offsets[1]
+	}
+	if isClose(offset, ownOffset) {
 		offset = ownOffset // It has no network delay.
 	}
 	return offset, isOnlyNode || len(offsets) > 2 || len(offsets) == 2 && isClose(offsets[0], offsets[1])
@@ -167,11 +172,16 @@ func (c *Clock) followAgreement(now, agreedOffset time.Duration) {
 	hasLasted := now-c.agreedSince >= SettleTime
 	// A cluster that started long before its own last commit had wrong clocks, and need not wait to correct that.
 	commitOffset := time.Duration(c.lastCommitTime) - now
-	isCorrection := !c.isSettled && c.trustedOffset+SettleTime < commitOffset && commitOffset <= agreedOffset+Tolerance
+	isCorrection := !c.isSettled && isRefuted(c.trustedOffset, agreedOffset, commitOffset)
 	if hasLasted || isCorrection || isClose(agreedOffset, c.trustedOffset) {
 		c.trustedOffset, c.confirmedDuration = agreedOffset, now-c.agreedSince
 	}
 	c.isSettled = c.isSettled || hasLasted
+}
+
+// isRefuted reports whether offset is over SettleTime before commitOffset, and alternativeOffset is not before it.
+func isRefuted(offset, alternativeOffset, commitOffset time.Duration) bool {
+	return offset+SettleTime < commitOffset && commitOffset <= alternativeOffset+Tolerance
 }
 
 func isClose(a, b time.Duration) bool { return (a - b).Abs() <= Tolerance }

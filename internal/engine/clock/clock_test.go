@@ -3,6 +3,8 @@ package clock
 import (
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 const (
@@ -139,6 +141,24 @@ func TestCorrectionOfAClusterThatStartedBeforeItsLastCommitAppliesAtOnce(t *test
 	c.checkError(time.Minute, -year)
 	c.setSkews(0, 0, 0)
 	c.checkError(time.Minute, 0)
+}
+
+func TestLastCommitDecidesBetweenTheClocksOfTwoStartingNodes(t *testing.T) {
+	for _, skew := range []time.Duration{-year, -time.Hour, year} {
+		c := startCluster(t, 0, skew)
+		for _, node := range c.nodes {
+			node.clock.ObserveCommitTime(int64(startTime - time.Minute))
+		}
+		c.checkError(time.Minute, 0)
+	}
+}
+
+func TestOneOfTwoStartingNodesWhoseClockIsSlightlyBehindDoesNotDecideTheTime(t *testing.T) {
+	c := startCluster(t, 0, -5*time.Minute)
+	c.nodes[0].clock.ObserveCommitTime(int64(startTime - time.Hour))
+	c.exchangeReadings(0)
+	actual := time.Duration(c.nodes[0].clock.UnixNano()) - startTime
+	knownissue.ExpectFailure(t, "one-slow-clock-decides-time-of-two-nodes", actual != 0, "error of the time = %v, expected 0", actual)
 }
 
 func TestNodeThatMissedACorrectionFollowsItsPeers(t *testing.T) {
