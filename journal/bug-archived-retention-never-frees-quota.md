@@ -4,10 +4,12 @@
 
 **Cause.** Retention trims archived records by whole blocks, because each search downloads one. Its limit advances only with appends, which the quota refused before the block's end.
 
-**Fix.** An append that leaves less room in the quota than the rest of that block ends the wait, so retention searches again within a second. That also covers `retention_age`.
+**Fix.** If the quota has no room for the rest of the block and the largest append, retention waits only until the next append expires.
+
+**Failed attempt.** An append near the quota caused one search. A model that reviewed it showed that records which expired between two appends still got the second refused.
 
 **Rejected.** Not counting the block against the quota would let a tenant exceed it with records that have not expired.
 
-**Test.** `TestRetentionOfArchivedRecordsKeepsATenantBelowItsQuota`.
+**Tests.** `TestRetentionOfArchivedRecordsKeepsATenantBelowItsQuota`, `TestArchivedRecordsThatExpireBetweenTwoAppendsFreeTheQuota`.
 
-**Cost.** Up to one block download a second for a tenant that appends that close to its quota.
+**Cost.** Up to one block download a second for a tenant that close to its quota, while its appends expire.

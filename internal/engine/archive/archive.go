@@ -207,6 +207,9 @@ func encodeBoundary(b logstore.Boundary) *archivepb.Boundary {
 	return &archivepb.Boundary{Offset: b.Offset, Byte: b.Byte, PreviousCommitTime: b.PreviousCommitTime}
 }
 
+// NextBoundaries has the ends of the append and of the block that follow a boundary.
+type NextBoundaries struct{ AppendEnd, BlockEnd logstore.Boundary }
+
 // AdvanceBoundary returns the end of stored, which starts at start.
 func AdvanceBoundary(start logstore.Boundary, stored *record.Append) logstore.Boundary {
 	return logstore.Boundary{

@@ -71,29 +71,28 @@ func (s *Service) ReadAppends(log *groupstate.Log, offset uint64, maxBytes int, 
 	})
 }
 
-// FindBoundary is logstore.Store.FindBoundary for a limit that selects only a part of log's chain. blockEnd is the
-// next boundary that a search in another block can return.
+// FindBoundary is logstore.Store.FindBoundary for a limit that selects only a part of log's chain.
 func (s *Service) FindBoundary(
-	log *groupstate.Log, limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, err error),
+	log *groupstate.Log, limit logstore.BoundaryLimit, done func(found logstore.Boundary, next archive.NextBoundaries, err error),
 ) {
 	limit.Offset = max(limit.Offset, log.Start.Offset)
 	s.findBlock(log, limit, func(_ *reader, block *cachedBlock, err error) {
 		if err != nil {
-			done(logstore.Boundary{}, logstore.Boundary{}, err)
+			done(logstore.Boundary{}, archive.NextBoundaries{}, err)
 			return
 		}
 		found := archive.DecodeBoundary(block.Start)
 		if len(block.appends) == 0 || block.appends[0].FirstOffset > found.Offset { // A redaction has removed trimmed appends.
 			found = log.Start
 		}
+		next := archive.NextBoundaries{BlockEnd: archive.DecodeBoundary(block.End)}
 		for index := range block.appends {
-			end := archive.AdvanceBoundary(found, &block.appends[index])
-			if !limit.SelectsAppend(found, end) {
+			if next.AppendEnd = archive.AdvanceBoundary(found, &block.appends[index]); !limit.SelectsAppend(found, next.AppendEnd) {
 				break
 			}
-			found = end
+			found = next.AppendEnd
 		}
-		done(found, archive.DecodeBoundary(block.End), nil)
+		done(found, next, nil)
 	})
 }
 

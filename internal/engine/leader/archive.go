@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -17,7 +18,7 @@ type Archive interface {
 	// ReadAppends returns at least the append that contains offset.
 	ReadAppends(log *groupstate.Log, offset uint64, maxBytes int, done func(appends []record.Append, err error))
 	// FindBoundary also returns the end of the block that it had to download.
-	FindBoundary(log *groupstate.Log, limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, err error))
+	FindBoundary(log *groupstate.Log, limit logstore.BoundaryLimit, done func(found logstore.Boundary, next archive.NextBoundaries, err error))
 }
 
 // GetElapsed returns the group's elapsed clock.
@@ -51,13 +52,13 @@ func (t *tenant) checkArchiveResult(err error) *fairlogv1.Failure {
 		t.set.nodeID).WithRetryAfter(time.Second)
 }
 
-// findBoundary is logstore.Store.FindBoundary for the whole log. A search of the archive also returns the end of its block.
+// findBoundary is logstore.Store.FindBoundary for the whole log. A search of the archive also sets next.
 func (t *tenant) findBoundary(
-	limit logstore.BoundaryLimit, done func(found, blockEnd logstore.Boundary, failure *fairlogv1.Failure),
+	limit logstore.BoundaryLimit, done func(found logstore.Boundary, next archive.NextBoundaries, failure *fairlogv1.Failure),
 ) {
 	if endsInArchive(t.getApplied(), limit) {
-		t.set.archive.FindBoundary(t.getApplied(), limit, func(found, blockEnd logstore.Boundary, err error) {
-			done(groupstate.SelectLater(t.getApplied().Start, found), blockEnd, t.checkArchiveResult(err))
+		t.set.archive.FindBoundary(t.getApplied(), limit, func(found logstore.Boundary, next archive.NextBoundaries, err error) {
+			done(groupstate.SelectLater(t.getApplied().Start, found), next, t.checkArchiveResult(err))
 		})
 		return
 	}
@@ -66,7 +67,7 @@ func (t *tenant) findBoundary(
 			t.findBoundary(limit, done)
 			return
 		}
-		done(groupstate.SelectLater(t.getApplied().GetLocalStart(), found), logstore.Boundary{}, t.checkStorageResult(err))
+		done(groupstate.SelectLater(t.getApplied().GetLocalStart(), found), archive.NextBoundaries{}, t.checkStorageResult(err))
 	})
 }
 
@@ -74,7 +75,7 @@ func (t *tenant) findBoundary(
 func (t *tenant) readSince(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	searched := *t.getApplied()
 	t.findBoundary(logstore.BoundaryLimit{CommitTime: searched.Timeline.Cuts.FindCommitTime(request.SinceTime)},
-		func(found, _ logstore.Boundary, failure *fairlogv1.Failure) {
+		func(found logstore.Boundary, _ archive.NextBoundaries, failure *fairlogv1.Failure) {
 			if failure != nil {
 				done(nodeapi.ReadResult{}, failure)
 				return

@@ -2,6 +2,7 @@ package leader
 
 import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -18,7 +19,7 @@ func (s *Set) CheckDeletion(
 			ageNs := int64(request.RetentionAge.AsDuration())
 			limit := t.computeRetentionLimit(ageNs, request.RetentionBytes)
 			limit.Offset = request.TrimOffset
-			t.findBoundary(limit, func(start, _ logstore.Boundary, failure *fairlogv1.Failure) {
+			t.findBoundary(limit, func(start logstore.Boundary, _ archive.NextBoundaries, failure *fairlogv1.Failure) {
 				log := t.getApplied()
 				response := &fairlogv1.CheckDeletionResponse{StartOffset: log.Start.Offset, EndOffset: log.EndOffset}
 				if start.Offset > log.Start.Offset {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -35,9 +36,9 @@ func (s *Set) Trim(request nodeapi.TrimRequest, done func(startOffset uint64, fa
 
 // trimTo drops the whole appends that limit selects. settings, if not nil, is the record whose retention gave limit.
 func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenant, done func(*fairlogv1.Failure)) {
-	t.findBoundary(limit, func(start, blockEnd logstore.Boundary, failure *fairlogv1.Failure) {
+	t.findBoundary(limit, func(start logstore.Boundary, next archive.NextBoundaries, failure *fairlogv1.Failure) {
 		if settings != nil {
-			t.retention.settings, t.retention.start, t.retention.blockEnd = settings, start, blockEnd
+			t.retention.settings, t.retention.start, t.retention.next = settings, start, next
 		}
 		proposeTrim := func(failure *fairlogv1.Failure) {
 			term, record := t.term, t.set.metadata.GetTenant(t.record.Id)
@@ -153,15 +154,28 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 type retentionState struct {
 	isTrimming bool
 	settings   *metadatapb.Tenant
-	// blockEnd is set if start is in the archive. Retention then advances by whole blocks, since each search downloads one.
-	start, blockEnd logstore.Boundary
+	start      logstore.Boundary
+	next       archive.NextBoundaries // Set if start is in the archive.
+}
+
+// getAwaitedBoundary returns the boundary up to which the log must have expired before the next search. A search of the
+// archive downloads a block, so retention advances by whole blocks if the quota has room for one and the largest append.
+func (t *tenant) getAwaitedBoundary() logstore.Boundary {
+	r := &t.retention
+	if r.next.BlockEnd.Byte <= r.start.Byte || t.storageQuota == 0 {
+		return r.next.BlockEnd
+	}
+	if storedBytes := t.endByte - r.start.Byte; storedBytes+(r.next.BlockEnd.Byte-r.start.Byte)+fairlogv1.MaxPayloadBytes > t.storageQuota {
+		return r.next.AppendEnd
+	}
+	return r.next.BlockEnd
 }
 
 func (t *tenant) applyRetention(log *groupstate.Log) {
 	ageNs, sizeBytes := metadata.GetRetention(t.record)
 	limit := t.computeRetentionLimit(ageNs, sizeBytes)
 	r := &t.retention
-	isWithinBlock := r.settings == t.record && log.Start.Offset >= r.start.Offset && !limit.SelectsAllBelow(r.blockEnd)
+	isWithinBlock := r.settings == t.record && log.Start.Offset >= r.start.Offset && !limit.SelectsAllBelow(t.getAwaitedBoundary())
 	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !r.isTrimming && !isWithinBlock {
 		r.isTrimming = true
 		t.trimTo(limit, t.record, func(*fairlogv1.Failure) { r.isTrimming = false })

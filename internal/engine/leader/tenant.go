@@ -12,7 +12,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
-	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -175,12 +174,7 @@ func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
 	}
 	if quota := t.storageQuota; quota > 0 {
 		envelope := op.makeEnvelope()
-		storedBytes := t.endByte - t.getApplied().Start.Byte
-		requiredBytes := storedBytes + uint64(envelope.GetStoredSize())
-		if r := &t.retention; r.blockEnd.Byte > r.start.Byte && requiredBytes+r.blockEnd.Byte-r.start.Byte > quota {
-			r.blockEnd = logstore.Boundary{} // The quota has no room for retention to wait for the rest of that block.
-		}
-		if requiredBytes > quota {
+		if storedBytes := t.endByte - t.getApplied().Start.Byte; storedBytes+uint64(envelope.GetStoredSize()) > quota {
 			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "tenant %q stores %d bytes, and %d more would exceed its storage_quota of %d",
 				t.record.Name, storedBytes, envelope.GetStoredSize(), quota)
 		}

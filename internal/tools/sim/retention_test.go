@@ -80,3 +80,20 @@ func TestRetentionOfArchivedRecordsKeepsATenantBelowItsQuota(t *testing.T) {
 		}
 	})
 }
+
+func TestArchivedRecordsThatExpireBetweenTwoAppendsFreeTheQuota(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		const recordBytes = objectBytes / 20
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(100 * time.Second), StorageQuota: 30 * recordBytes, GroupId: scriptGroupID})
+		s.bucket.isDown = true // So that the appends share a block.
+		for range 25 {
+			s.store(s.newWrite(s.tenant, 1, recordBytes))
+			s.advance(time.Second)
+		}
+		s.bucket.isDown = false
+		s.advance(85 * time.Second)
+		localBytes := s.getAppliedLog().GetLocalBytes()
+		s.assertTrue(localBytes < 12*recordBytes, "local bytes = %d, expected an evicted block with unexpired appends", localBytes)
+		s.submitTo(s.getTenantLeader(), s.newWrite(s.tenant, 1, 8*recordBytes)).expectSuccess()
+	})
+}
