@@ -4,13 +4,14 @@
 
 **Cause.** A holder that had nothing only had to fit, even while another waited. Each tenant took back what it had just released, so the free space never grew.
 
-**Fix.** The reservations that overtake the first waiter may together hold only what fits beside it. It is granted at the latest when those that preceded it have ended.
+**Fix.** Once the reservations that preceded the first waiter leave room for it, new ones may together hold only what fits beside it.
 
 | Rejected | Why |
 |---|---|
 | Strict order | A large request behind a slow holder would stop every small one |
 | One atomic sum for the pool, built first | It carried over to the next waiter, and a larger one could then stop every small request |
+| That limit from the start of the wait, built second | A model that reviewed it showed that a slow upload then delayed a third tenant's append by 9 s, without a gain for the waiter |
 
-**Test.** `TestSmallReservationsOvertakeALargeOneWithoutStarvingIt`.
+**Tests.** `TestSmallReservationsOvertakeALargeOneWithoutStarvingIt`, `TestWaiterBehindSlowHoldersDelaysNoReservationThatFits`.
 
 **Cost.** While a request waits, reservations take the pool's lock, and the others have its size less to use.

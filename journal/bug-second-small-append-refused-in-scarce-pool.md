@@ -8,6 +8,8 @@
 
 **Rejected on paper.** A fixed allowance of 64 KiB: floods of small appends would take it too, before they are known as floods. All of the mean: the mean would rise with each tenant that reaches it.
 
+**Result.** In the finder's script, none of 3,763 payments was refused, and 3 of 944 appends in bursts. Those were not traced. They are listed with [the bursts](bug-bursts-within-a-share-wait.md).
+
 **Test.** `TestFloodsOfLargeAppendsLeaveMemoryForOverlappingSmallOnes`.
 
 **Cost.** One more atomic operation when a holder takes its first reservation or ends its last.

@@ -3,7 +3,7 @@
 // A holder may grow to a third of what is free, as with the dynamic thresholds of a shared-memory
 // switch. So n holders take at most n/(n+3) of the capacity, and the rest is a reserve for those
 // that hold nothing, whose first reservation only has to fit. Such reservations overtake a larger one
-// that waits only as far as it fits beside them, so they cannot starve it.
+// that waits. Once it waits only for them, they must leave room for it, so they cannot starve it.
 package fairpool
 
 import (
@@ -51,8 +51,8 @@ type waiter struct {
 	granted chan struct{}
 
 	// What holders have reserved since this became the first newcomer's reservation, and still hold.
-	overtakingAmounts map[*Holder]int64
-	overtakingSum     int64
+	fitting reservationSet // Fits into the capacity beside amount.
+	excess  reservationSet // Granted only while the preceding reservations alone leave no room for amount.
 }
 
 // New returns a Pool. capacity must be at least 1.
@@ -122,13 +122,21 @@ func (h *Holder) growWithoutWaiting(ownAmount, amount int64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	first := p.getFirstWaiter()
-	if first == nil || ownAmount > 0 && first.overtakingAmounts[h] == 0 { // The reservation precedes the wait.
+	if first == nil || ownAmount > 0 && first.fitting.amounts[h]+first.excess.amounts[h] == 0 { // It precedes the wait.
 		return h.growReservation(ownAmount, amount)
 	}
-	if first.overtakingSum+amount+first.amount > p.capacity || !h.growReservation(ownAmount, amount) {
+	spareAmount, precedingAmount := p.capacity-first.amount, p.used.Load()-first.fitting.sum-first.excess.sum
+	wasExcess := first.excess.amounts[h] > 0
+	isFitting := !wasExcess && first.fitting.sum+amount <= spareAmount
+	if !isFitting && !wasExcess && precedingAmount <= spareAmount || !h.growReservation(ownAmount, amount) {
 		return false
 	}
-	first.setOvertakingAmount(h, ownAmount+amount)
+	if isFitting {
+		first.fitting.setAmount(h, ownAmount+amount)
+	} else {
+		first.fitting.setAmount(h, 0)
+		first.excess.setAmount(h, ownAmount+amount)
+	}
 	return true
 }
 
@@ -140,13 +148,26 @@ func (p *Pool) getFirstWaiter() *waiter {
 	return p.newcomers.Front().Value.(*Holder).queue.Load().waiters.Front().Value.(*waiter)
 }
 
-func (w *waiter) setOvertakingAmount(holder *Holder, amount int64) {
-	if w.overtakingAmounts == nil {
-		w.overtakingAmounts = map[*Holder]int64{}
+// reservationSet has some holders' amounts, and their sum.
+type reservationSet struct {
+	amounts map[*Holder]int64
+	sum     int64
+}
+
+func (s *reservationSet) setAmount(holder *Holder, amount int64) {
+	if s.amounts == nil {
+		s.amounts = map[*Holder]int64{}
 	}
-	w.overtakingSum += amount - w.overtakingAmounts[holder]
-	if w.overtakingAmounts[holder] = amount; amount == 0 {
-		delete(w.overtakingAmounts, holder)
+	s.sum += amount - s.amounts[holder]
+	if s.amounts[holder] = amount; amount == 0 {
+		delete(s.amounts, holder)
+	}
+}
+
+// applyRelease lowers the amount of holder to what it still holds.
+func (s *reservationSet) applyRelease(holder *Holder) {
+	if held := holder.used.Load(); held < s.amounts[holder] {
+		s.setAmount(holder, held)
 	}
 }
 
@@ -215,7 +236,8 @@ func (h *Holder) Shrink(amount, newAmount int) {
 	if h.IsDelayingOthers() {
 		p.mutex.Lock()
 		if first := p.getFirstWaiter(); first != nil {
-			first.setOvertakingAmount(h, min(first.overtakingAmounts[h], h.used.Load()))
+			first.fitting.applyRelease(h)
+			first.excess.applyRelease(h)
 		}
 		p.grantWaiters(h)
 		p.mutex.Unlock()

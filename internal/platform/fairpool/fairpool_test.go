@@ -101,6 +101,27 @@ func TestSmallReservationsOvertakeALargeOneWithoutStarvingIt(t *testing.T) {
 	})
 }
 
+func TestWaiterBehindSlowHoldersDelaysNoReservationThatFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := New(100)
+		slow, large, medium, small := &Holder{Pool: pool}, &Holder{Pool: pool}, &Holder{Pool: pool}, &Holder{Pool: pool}
+		slow.TryAcquire(40)
+		go func() { _ = large.Acquire(t.Context(), 75) }()
+		synctest.Wait()
+		if !medium.TryAcquire(1) || !medium.TryGrow(1, 35) {
+			t.Error("a reservation that fits beside the slow holder was refused, expected it to be granted")
+		}
+		slow.Release(40)
+		if !small.TryAcquire(5) {
+			t.Error("a reservation that fits beside the waiter was refused, expected it to be granted")
+		}
+		medium.Release(35)
+		if actual := large.GetUsed(); actual != 75 {
+			t.Errorf("the large holder has %d, expected 75", actual)
+		}
+	})
+}
+
 func TestConcurrentUseLosesNoWakeupAndLeaksNothing(t *testing.T) {
 	pool := New(64)
 	holders := []*Holder{{Pool: pool}, {Pool: pool}, {Pool: pool}, {Pool: pool, IsShared: true}}
