@@ -128,11 +128,15 @@ func forwardThrough[Request, Response any](
 		startTime := time.Now()
 		response, err := method(core, attemptContext, request)
 		failure := clientcore.GetFailure(err)
+		// Only a client that is closed returns at once.
+		mayRepeat := hasDeadline && ctx.Err() == nil && min(time.Until(deadline), time.Since(startTime)) >= unavailableRetryDelay
+		if _, isRead := any(request).(*fairlogv1.ReadRequest); isRead && mayRepeat && failure.GetReason() == fairlogv1.Reason_TIMEOUT {
+			continue // It has no effect, and can wait at the leader for longer than an attempt.
+		}
 		if !isMisrouted(failure) || failure.Outcome != fairlogv1.Outcome_NOT_STORED {
 			return response, s.convertRemoteFailure(ctx, failure)
 		}
-		// The attempt has ended without a leader. Only a client that is closed returns at once.
-		if !hasDeadline || ctx.Err() != nil || min(time.Until(deadline), time.Since(startTime)) < unavailableRetryDelay {
+		if !mayRepeat { // The attempt has ended without a leader.
 			return nil, failure.CloneVT().WithRetryAfter(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay))
 		}
 	}

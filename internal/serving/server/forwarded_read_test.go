@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,24 @@ func TestForwardedPageIsFetchedOnlyIntoAReservation(t *testing.T) {
 	}
 	if !proto.Equal(must(f.leader.log.Read(f.admin, request)), expected) {
 		t.Error("reserved_bytes changed a client's page")
+	}
+	f.waitUntilReleased()
+}
+
+func TestForwardedReadIsRepeatedUntilItsDeadline(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", "x")))
+	answers := make(chan func(), 1)
+	f.runOnLoop(func() { f.leader.mock.readAnswers = answers })
+	go func() {
+		answer := <-answers
+		f.loop.Post(func() { f.leader.mock.readAnswers = nil })
+		// The first read outlasts one attempt of the forwarding client.
+		time.AfterFunc(5500*time.Millisecond, func() { f.loop.Post(answer) })
+	}()
+	if page := f.callHTTP(f.follower, f.adminToken, "GET /v1/tenants/alpha/records?timeout=50s", ""); page.statusCode != http.StatusOK {
+		t.Errorf("response = %d %s, expected 200", page.statusCode, page.text)
 	}
 	f.waitUntilReleased()
 }
