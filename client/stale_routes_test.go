@@ -216,26 +216,51 @@ func TestGetTenantStaysWithinItsTotalTimeout(t *testing.T) {
 	})
 }
 
+// startTail returns the error of the first batch, or errTailDone if it has records.
+func startTail(t *testing.T, c *client.Client, offsets map[string]uint64) <-chan error {
+	ctx, result := newContext(t), make(chan error, 1)
+	go func() {
+		result <- c.Tail(ctx, client.TailRequest{Offsets: offsets}, func(batch client.TailBatch) error { return cmp.Or(batch.Err, errTailDone) })
+	}()
+	return result
+}
+
 func TestIdleTailDoesNotContinueInARecreatedTenant(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
-	cluster.createTenant("second", 1)
-	lookups := make(chan string, 10)
-	cluster.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+	cluster.createTenant("refused", 1)
+	cluster.setUnaryHook(func(_ context.Context, _ uint32, request any) (err error) {
 		if lookup, ok := request.(*fairlogv1.KeyRequest); ok {
-			lookups <- lookup.Tenant
+			cluster.update(func() {
+				if cluster.eventCounts[lookup.Tenant]++; lookup.Tenant == "refused" || cluster.eventCounts["a"] == 1 {
+					err = newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "too many calls"))
+				}
+			})
+		}
+		return err
+	})
+	result := startTail(t, cluster.newClient(client.Config{}), map[string]uint64{"a": 0, "refused": 0})
+	// One lookup can be of a first stream that lacked "a". The third round follows the results of the second.
+	cluster.waitUntil("the third round of lookups", func() bool { return cluster.eventCounts["refused"] >= 4 })
+	cluster.createTenant("a", 1)
+	cluster.storeRecord("a", "new", nil)
+	requireEqual(t, "reason", client.GetFailure(<-result).Reason, fairlogv1.Reason_TENANT_NOT_FOUND)
+}
+
+func TestTailConfirmsTenantIDsConcurrently(t *testing.T) {
+	cluster, offsets := startCluster(t), map[string]uint64{}
+	for index := range 200 {
+		cluster.createTenant(fmt.Sprint(index), 1)
+		offsets[fmt.Sprint(index)] = 0
+	}
+	cluster.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
+		if _, ok := request.(*fairlogv1.KeyRequest); ok {
+			cluster.update(func() { cluster.eventCounts["open lookups"]++ })
+			<-ctx.Done()
+			cluster.update(func() { cluster.eventCounts["open lookups"]-- })
 		}
 		return nil
 	})
-	c, ctx, result := cluster.newClient(client.Config{}), newContext(t), make(chan error, 1)
-	requireNoError(t, c.LoadRoutes(ctx, "a", "second"))
-	go func() {
-		result <- c.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"a": 0, "second": 0}}, func(batch client.TailBatch) error {
-			return cmp.Or(batch.Err, errTailDone)
-		})
-		close(lookups)
-	}()
-	confirmed, _ := <-lookups, <-lookups // The second lookup follows the result of the first.
-	cluster.createTenant(confirmed, 1)
-	cluster.storeRecord(confirmed, "new", nil)
-	requireEqual(t, "reason", client.GetFailure(<-result).Reason, fairlogv1.Reason_TENANT_NOT_FOUND)
+	startTail(t, cluster.newClient(client.Config{}), offsets)
+	cluster.waitUntil("64 open lookups", func() bool { return cluster.eventCounts["open lookups"] >= 64 })
 }

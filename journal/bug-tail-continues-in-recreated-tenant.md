@@ -9,9 +9,11 @@
 | Rejected | Why |
 |---|---|
 | Fix the ID at the start | A stale route would again give `TENANT_NOT_FOUND` for a tenant that exists |
+| One lookup at a time, without a retry, built first | A model that reviewed it showed that 600 tenants at a round trip of 100 ms were confirmed only after a minute |
 | An empty first response | Released nodes send none, and released programs expect none |
 | A read before the stream | It delays the start, and sends the first append twice |
 
 **Test.** `TestIdleTailDoesNotContinueInARecreatedTenant`.
 
-**Cost.** One `LookupKey` for each idle tenant that is given without its ID, one at a time for each stream. A recreation before that lookup counts as preceding the call.
+**Cost.** One `LookupKey` for each idle tenant that is given without its ID, 64 at a time for each stream. A recreation before that lookup counts as preceding the call:
+for 10,000 tenants at one leader, that is the first 157 round trips.

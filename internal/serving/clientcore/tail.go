@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -16,6 +17,9 @@ import (
 
 // tailRestartDelay collects the tenants that arrive at a node, so that its stream is restarted once for all of them.
 const tailRestartDelay = 5 * time.Millisecond
+
+// maxTailLookupCount limits the concurrent calls of confirmTenantIDs for one stream.
+const maxTailLookupCount = 64
 
 var unlimitedRetry = &RetryPolicy{Attempts: math.MaxInt}
 
@@ -233,19 +237,32 @@ func (t *tail) startStream(node *node, cursors []*tailCursor) {
 	go t.confirmTenantIDs(ctx, stream, request)
 }
 
-// confirmTenantIDs looks up a key of each tenant whose ID is unconfirmed, one at a time, until ctx ends. The stream
-// itself gives no response for an idle tenant, so it does not show that the tenant existed at the call's start.
+// confirmTenantIDs looks up a key of each tenant whose ID is unconfirmed, until ctx ends. The stream itself
+// gives no response for an idle tenant, so it does not show that the tenant existed at the call's start.
 func (t *tail) confirmTenantIDs(ctx context.Context, stream *tailStream, request *fairlogv1.TailRequest) {
 	connection, err := t.client.getConnection(stream.node, laneMain)
-	if err != nil {
-		return
-	}
-	for index, position := range request.Positions {
-		if confirmed := &stream.cursors[index].confirmedTenantID; confirmed.Load() == 0 && ctx.Err() == nil {
-			lookup := &fairlogv1.KeyRequest{Tenant: position.Tenant, TenantId: position.TenantId, IdempotencyKey: "tail"}
-			if _, err := fairlogv1.NewLogServiceClient(connection).LookupKey(ctx, lookup); err == nil {
-				confirmed.CompareAndSwap(0, position.TenantId)
+	for retryDelay := t.client.config.SilenceTimeout; err == nil; retryDelay *= 2 {
+		var lookups errgroup.Group
+		lookups.SetLimit(maxTailLookupCount)
+		for index, position := range request.Positions {
+			if confirmed := &stream.cursors[index].confirmedTenantID; confirmed.Load() == 0 && ctx.Err() == nil {
+				lookups.Go(func() error {
+					lookup := &fairlogv1.KeyRequest{Tenant: position.Tenant, TenantId: position.TenantId, IdempotencyKey: "tail"}
+					_, err := fairlogv1.NewLogServiceClient(connection).LookupKey(ctx, lookup)
+					if err == nil {
+						confirmed.CompareAndSwap(0, position.TenantId)
+					}
+					return err
+				})
 			}
+		}
+		if lookups.Wait() == nil {
+			return
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return
 		}
 	}
 }
