@@ -51,7 +51,7 @@ type erasureState struct {
 func (s *Store) DescribeErasure() (logCount int, oldestAge time.Duration) {
 	dropped := s.Logs.ListDroppedLogs()
 	if logCount = len(dropped); logCount > 0 {
-		oldestAge = max(time.Duration(s.loop.UnixNano()-dropped[0].DropTime), 0)
+		oldestAge = dropped[0].GetAge(s.loop)
 	}
 	if s.hasQuarantined {
 		logCount++

@@ -97,3 +97,23 @@ func TestErasureInAnEpochThatStartsASegmentLeavesAValidWAL(t *testing.T) {
 	}
 	f.requireAllAppendsDurable()
 }
+
+type skewedLoop struct {
+	*disktest.Loop
+	skew time.Duration
+}
+
+func (l skewedLoop) UnixNano() int64 { return l.Loop.UnixNano() + int64(l.skew) }
+
+func TestWallClockJumpDoesNotChangeTheAgeOfAnErasure(t *testing.T) {
+	for _, skew := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+		f := startFixture(t)
+		f.writeBothLogs(1)
+		f.Logs.Drop(erasedLogID)
+		f.loop.Advance(time.Millisecond)
+		f.Store.loop = skewedLoop{f.loop, skew}
+		if _, actual := f.DescribeErasure(); actual != time.Millisecond {
+			t.Errorf("age after a jump of %v = %v, expected 1ms", skew, actual)
+		}
+	}
+}

@@ -3,6 +3,9 @@ package logstore
 import (
 	"errors"
 	"slices"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
 // UnknownLogID is the DroppedLog.ID that stands for the logs which were dropped under manifest version 1.
@@ -12,6 +15,21 @@ const UnknownLogID = 1<<64 - 1
 type DroppedLog struct {
 	ID       uint64
 	DropTime int64 // Unix nanoseconds.
+
+	monotonicTime     time.Duration
+	isFromThisProcess bool // Only then is monotonicTime set.
+}
+
+func (s *Store) newDroppedLog(logID uint64) DroppedLog {
+	return DroppedLog{ID: logID, DropTime: s.loop.UnixNano(), monotonicTime: s.loop.Now(), isFromThisProcess: true}
+}
+
+// GetAge uses the wall clock only for a drop that preceded the start of the process.
+func (d DroppedLog) GetAge(loop eventloop.Loop) time.Duration {
+	if d.isFromThisProcess {
+		return loop.Now() - d.monotonicTime
+	}
+	return max(time.Duration(loop.UnixNano()-d.DropTime), 0)
 }
 
 // erasure removes from the files all appends that were trimmed or dropped at its start.

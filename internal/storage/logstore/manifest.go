@@ -65,7 +65,7 @@ func decodeManifest(data []byte) (manifestContent, error) {
 		return tableHandle{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUint32()}
 	})
 	if decoded.isVersion1 = isVersion1; !isVersion1 {
-		decoded.dropped = decodeList(&reader, func() DroppedLog { return DroppedLog{reader.ReadUvarint(), int64(reader.ReadUvarint())} })
+		decoded.dropped = decodeList(&reader, func() DroppedLog { return DroppedLog{ID: reader.ReadUvarint(), DropTime: int64(reader.ReadUvarint())} })
 	}
 	if reader.Err() != nil || reader.Len() > 0 {
 		return manifestContent{}, fmt.Errorf("%w: offset index manifest of %d bytes is malformed", vfs.ErrCorrupt, len(data))

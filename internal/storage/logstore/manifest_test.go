@@ -10,7 +10,7 @@ func TestManifestsOfEveryVersionDecode(t *testing.T) {
 	const version1Body = "\x01\x02\x03" + "\x01\x09\x01\x04\x05\x06\x07" + "\x01\x02\x08\x10\x2a\x00\x00\x00"
 	for body, dropped := range map[string][]DroppedLog{
 		"FLLM\x01\x00\x00\x00" + version1Body:                  nil,
-		"FLLM\x02\x00\x00\x00" + version1Body + "\x01\x0b\x0c": {{11, 12}},
+		"FLLM\x02\x00\x00\x00" + version1Body + "\x01\x0b\x0c": {{ID: 11, DropTime: 12}},
 	} {
 		encoded := binary.LittleEndian.AppendUint32([]byte(body), computeChecksum([]byte(body)))
 		expected := manifestContent{

@@ -156,7 +156,7 @@ func (s *Store) loadManifest(manifest []byte) error {
 	}
 	s.counters, s.dropped = content.counters, content.dropped
 	if content.isVersion1 {
-		s.dropped = []DroppedLog{{UnknownLogID, s.loop.UnixNano()}}
+		s.dropped = []DroppedLog{s.newDroppedLog(UnknownLogID)}
 	}
 	for _, bounds := range content.logs {
 		s.insertLog(bounds)
@@ -263,7 +263,7 @@ func (s *Store) SetStartBoundary(logID uint64, start Boundary) {
 
 // Drop forgets the log and its retention. It adds the log to ListDroppedLogs. The same ID can be filled again.
 func (s *Store) Drop(logID uint64) {
-	s.dropped = append(s.dropped, DroppedLog{logID, s.loop.UnixNano()})
+	s.dropped = append(s.dropped, s.newDroppedLog(logID))
 	s.recordFreeingChange()
 	log := s.logsByID.Get(logID)
 	if log == nil {
