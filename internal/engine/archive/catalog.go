@@ -18,6 +18,9 @@ const (
 	lostDirectory     = "lost/"
 )
 
+// ErrLocationMissing reports a bucket without the object of PutLocation.
+var ErrLocationMissing = errors.New("the cluster has continued in another copy of it: give this node the new --archive-url")
+
 var rootPattern = regexp.MustCompile(`^[0-9a-f]{16}/$`)
 
 // FormatID returns the archive ID for a random number.
@@ -59,8 +62,7 @@ func (a *Archive) PutLocation(nonce uint64) error {
 func (a *Archive) CheckLocation(nonce uint64) error {
 	_, err := a.bucket.GetSuffix(a.root+getLocationName(nonce), 1)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		return fmt.Errorf("the bucket lacks %s%s, so the cluster has continued in another copy of it: give this node the new --archive-url",
-			a.root, getLocationName(nonce))
+		return fmt.Errorf("the bucket lacks %s%s, so %w", a.root, getLocationName(nonce), ErrLocationMissing)
 	}
 	return err
 }

@@ -34,13 +34,39 @@ func (c Chain) VerifyNextSegment(v Verification) (Verification, error) {
 	if err != nil {
 		return v, err
 	}
-	for _, block := range s.listBlocks(slices.Concat(s.KeyBlocks, s.AppendBlocks)) {
-		if _, err := c.Archive.ReadContent(block); err != nil {
-			return v, err
-		}
+	if err := c.Archive.verifyBlocks(s); err != nil {
+		return v, err
 	}
 	if len(s.links) == 1 {
 		return Verification{hasHead: true}, nil
 	}
 	return Verification{hasHead: true, next: s.links[len(s.links)-2]}, nil
+}
+
+func (a *Archive) verifyBlocks(s segment) error {
+	for _, block := range s.listBlocks(slices.Concat(s.KeyBlocks, s.AppendBlocks)) {
+		if _, err := a.ReadContent(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifySegments downloads the unexpired segments of log's chain, from the first that reaches firstEndOffset to the
+// first that reaches lastEndOffset, or else to the head.
+func (a *Archive) VerifySegments(log *groupstate.Log, firstEndOffset, lastEndOffset uint64) error {
+	chain := Chain{Archive: a.withoutCachedManifests(), TenantID: log.TenantID, Head: log.Archive.Head}
+	for sequence := uint64(0); sequence < chain.Head.Sequence; {
+		s, err := chain.findSegment(func(link *archivepb.Link) bool {
+			return link.Sequence > sequence && link.End.GetOffset() >= firstEndOffset && isNeeded(link, log)
+		})
+		if err == nil {
+			err = a.verifyBlocks(s)
+		}
+		if err != nil || s.getLink().End.GetOffset() >= lastEndOffset {
+			return err
+		}
+		sequence = s.getLink().Sequence
+	}
+	return nil
 }

@@ -16,7 +16,7 @@ import (
 
 // A copy of the bucket has the marker too, so nodes with different URLs could split the chains between the two.
 // A node with a new URL therefore stores an object and names it in the metadata before it uploads a log, and every node
-// uses only a bucket that has this object.
+// uses only a bucket that has this object. A node with the earlier URL records the change in its bucket, for recoveries.
 //
 // The copy can lack what was uploaded after it had been made. So a log from before the change counts as archived only
 // once it has a new segment, which has the content of its packs and follows a verified chain. The nonce of that segment
@@ -52,13 +52,21 @@ func (u *upload) markLocation(id *groupstate.SegmentID, p *part) {
 // probeArchive sets isAvailable if the bucket has the archive and its current location.
 func (s *Service) probeArchive(probed *archive.Archive) {
 	s.isProbing = true
-	nonce := s.config.Metadata.GetArchiveLocation().GetNonce()
+	location, recordedNonce := s.config.Metadata.GetArchiveLocation(), s.recordedNonce
+	nonce := location.GetNonce()
+	hasEarlierURL := s.hasAnnouncedURL && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) // Both can name one bucket.
 	s.runJob(func() error {
 		if err := probed.CheckCreated(); err != nil || nonce == 0 {
 			return err
 		}
-		return probed.CheckLocation(nonce)
+		err := probed.CheckLocation(nonce)
+		isEarlierBucket := hasEarlierURL || errors.Is(err, archive.ErrLocationMissing)
+		if isEarlierBucket && recordedNonce != nonce && probed.PutURLChange(location) == nil {
+			recordedNonce = nonce
+		}
+		return err
 	}, func(err error) {
+		s.recordedNonce = recordedNonce
 		isCurrent := probed == s.getArchive()
 		s.isProbing, s.isAvailable, s.verifiedNonce, s.missingArchiveID = false, err == nil && isCurrent, nonce, ""
 		if errors.Is(err, objectstore.ErrMarkerMissing) {
@@ -82,7 +90,13 @@ func (s *Service) announceLocation(a *archive.Archive) {
 	// A repeated attempt stores the same object, and another node with this URL stores another.
 	nonce := xxhash.Sum64(codec.AppendUvarints(nil, s.verifiedNonce, urlHash, uint64(s.config.NodeID))) | 1
 	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: nonce}
-	s.runJob(func() error { return a.PutLocation(nonce) }, func(err error) {
+	isUpgrade := s.verifiedNonce == 0 && s.config.Metadata.GetArchiveLocation() != nil
+	s.runJob(func() error {
+		if err := a.PutLocation(nonce); err != nil || !isUpgrade {
+			return err
+		}
+		return a.PutURLChange(request.Location) // No earlier bucket is known, so no recovery waits for its copy.
+	}, func(err error) {
 		if s.isAnnouncing = err == nil; s.isAnnouncing {
 			s.announceArchive(request, func() { s.isAnnouncing = false })
 		}

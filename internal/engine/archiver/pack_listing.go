@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
@@ -16,6 +17,7 @@ const maxManifestReadCount = 8
 // in which groups a tenant has been.
 type packListing struct {
 	service   *Service
+	tenants   []*metadatapb.Tenant
 	parts     map[uint64][]archive.Part // Has an element for each of the tenants.
 	readNames map[string]bool
 	done      func(map[uint64][]archive.Part, error)
@@ -33,7 +35,7 @@ func (s *Service) ListPackedParts(tenants []*metadatapb.Tenant, done func(map[ui
 		done(nil, errNoBucket)
 		return
 	}
-	l := &packListing{service: s, parts: map[uint64][]archive.Part{}, readNames: map[string]bool{}, done: done}
+	l := &packListing{service: s, tenants: tenants, parts: map[uint64][]archive.Part{}, readNames: map[string]bool{}, done: done}
 	for _, tenant := range tenants {
 		l.parts[tenant.Id] = nil
 	}
@@ -42,12 +44,15 @@ func (s *Service) ListPackedParts(tenants []*metadatapb.Tenant, done func(map[ui
 
 func (l *packListing) listPacks() {
 	var names []string
-	a, nonce := l.service.archive.WithRetries(recoveryAttemptCount), l.service.config.Metadata.GetArchiveLocation().GetNonce()
+	a, location := l.service.archive.WithRetries(recoveryAttemptCount), l.service.config.Metadata.GetArchiveLocation()
+	isVerified := func(head groupstate.SegmentID) bool { return (head.Nonce^location.GetNonce())&locationNonceMask == 0 }
+	hasUnannouncedURL := l.service.needsLocation() && location.GetNonce() != 0
 	l.service.runJob(func() (err error) {
-		if nonce != 0 {
-			if err := a.CheckLocation(nonce); err != nil {
-				return err
-			}
+		if err := a.CheckURLChanges(location, l.tenants, isVerified); err != nil {
+			return err
+		}
+		if hasUnannouncedURL {
+			return errors.New("the metadata does not name this node's --archive-url yet")
 		}
 		names, err = a.ListAllPacks()
 		return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 // recoveryAttemptCount makes a failed read rare. One starts the salvage of a group again, which can need thousands.
@@ -55,6 +56,22 @@ func (s *Service) ReadSegmentKeys(chained *groupstate.Log, query archive.Segment
 		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(tenant, chained, query)
 		return err
 	}, func(err error) { done(keys, err) })
+}
+
+// VerifySegments implements recovery.Archive.
+func (s *Service) VerifySegments(chained *groupstate.Log, firstEndOffset, lastEndOffset uint64, done func(error)) {
+	a := s.archive.WithRetries(recoveryAttemptCount)
+	s.runJob(func() error { return a.VerifySegments(chained, firstEndOffset, lastEndOffset) }, done)
+}
+
+// FindChainedBlocks implements recovery.Archive.
+func (s *Service) FindChainedBlocks(chained *groupstate.Log, offset uint64, done func([]archive.Block, error)) {
+	chain := archive.Chain{Archive: s.archive.WithRetries(recoveryAttemptCount), TenantID: chained.TenantID, Head: chained.Archive.Head}
+	var location archive.Location
+	s.runJob(func() (err error) {
+		location, err = chain.FindBlocks(logstore.BoundaryLimit{Offset: offset})
+		return err
+	}, func(err error) { done(location.Blocks, err) })
 }
 
 // FindPackedLog implements recovery.Archive.

@@ -106,6 +106,7 @@ type Service struct {
 	nextProbeAt             time.Duration
 	missingArchiveID        string // The archive whose marker the last probe found to be missing.
 	verifiedNonce           uint64 // Of the location that the last probe looked for.
+	recordedNonce           uint64 // Of the last location that a probe has passed to PutURLChange.
 	// hasAnnouncedURL is set once the cluster's location has had this node's URL. Nodes whose URLs differ thus do not
 	// keep replacing it.
 	hasAnnouncedURL bool

@@ -3,12 +3,16 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -21,6 +25,10 @@ type Archive interface {
 	InspectChain(log groupstate.Log, done func(archive.ChainCondition, error))
 	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
 	ReadSegmentKeys(chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error))
+	// VerifySegments does the same for archive.Archive.VerifySegments.
+	VerifySegments(chained *groupstate.Log, firstEndOffset, lastEndOffset uint64, done func(error))
+	// FindChainedBlocks passes done the block of chained with the append at offset, and the later ones of its segment.
+	FindChainedBlocks(chained *groupstate.Log, offset uint64, done func([]archive.Block, error))
 	// ListPackedParts passes done the parts of tenants in the undamaged packs of all groups, by tenant ID.
 	// It fails in a bucket that the cluster has left, so it must precede the other methods.
 	ListPackedParts(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error))
@@ -95,13 +103,26 @@ func findAppendBelow(appends []record.Append, offset uint64) *record.Append {
 	return nil
 }
 
-// replaceLog starts the log's salvage again without its stored records and keys.
+// replaceLog starts the log's salvage again without its stored records and keys, once it has verified the whole chain.
 func (l *logSalvage) replaceLog() {
-	log := l.State.Logs[l.id]
-	clearLog(l.Indexes, l.id, log)
-	log.Phase = groupstate.Importing // So that a repeated Salvage reads all keys too.
-	l.log = *log
-	l.adoptStart()
+	replace := func(err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		log := l.State.Logs[l.id]
+		clearLog(l.Indexes, l.id, log)
+		log.Phase = groupstate.Importing // So that a repeated Salvage reads all keys too.
+		l.log = *log
+		l.adoptStart()
+	}
+	l.Archive.FindChainedLog(l.log.TenantID, groupstate.SegmentID{}, func(chained *groupstate.Log, err error) {
+		if chained == nil {
+			replace(err)
+		} else {
+			l.Archive.VerifySegments(chained, 0, math.MaxUint64, replace)
+		}
+	})
 }
 
 // verifyAgainstChain replaces the log by the chain, unless one of them continues the other.
@@ -142,8 +163,10 @@ func (l *logSalvage) importMissingKeys(chained *groupstate.Log) {
 // importKeys puts the keys of the segments that follow afterSequence.
 func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 	if afterSequence >= chained.Archive.Head.Sequence {
-		l.mergeChained(chained)
-		l.adoptPacks()
+		l.chooseLocalStart(chained, func(localStart logstore.Boundary) {
+			l.mergeChained(chained, localStart)
+			l.adoptPacks()
+		})
 		return
 	}
 	query := archive.SegmentQuery{AfterSequence: afterSequence, OmitsAppends: l.hasAllAppends(chained)}
@@ -183,16 +206,63 @@ func (l *logSalvage) putKeys(appends []record.Append) {
 	}
 }
 
-func (l *logSalvage) mergeChained(chained *groupstate.Log) {
+// chooseLocalStart passes next the start of the appends that the node stores if the log adopts chained. It evicts a
+// stored append only after it has read that append's segment.
+func (l *logSalvage) chooseLocalStart(chained *groupstate.Log, next func(logstore.Boundary)) {
+	if !l.lacksChain && chained.EndOffset <= l.log.EndOffset {
+		next(l.log.GetArchive().LocalStart)
+		return
+	}
+	storedStart := groupstate.SelectLater(l.log.GetLocalStart(), l.localStart)
+	startOffset, endOffset := max(storedStart.Offset, chained.Start.Offset), min(l.log.EndOffset, chained.EndOffset)
+	if startOffset >= endOffset {
+		next(chained.Archive.LocalStart)
+		return
+	}
+	l.Archive.VerifySegments(chained, startOffset+1, endOffset, func(err error) {
+		switch {
+		case err == nil:
+			next(chained.Archive.LocalStart)
+		case errors.Is(err, archive.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound):
+			// With a lower time than the true one, a search by time would skip evicted appends.
+			storedStart.PreviousCommitTime = max(storedStart.PreviousCommitTime, l.firstCopiedTime)
+			l.importChainedRecords(chained, func() { next(storedStart) })
+		default:
+			l.done(err)
+		}
+	})
+}
+
+// importChainedRecords extends the stored log, which can have no gap, to the end of chained.
+func (l *logSalvage) importChainedRecords(chained *groupstate.Log, next func()) {
+	if l.log.EndOffset >= chained.EndOffset {
+		next()
+		return
+	}
+	l.Archive.FindChainedBlocks(chained, l.log.EndOffset, func(blocks []archive.Block, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		previousOffset := l.log.EndOffset
+		l.importRecords(blocks, nil, func() {
+			if l.log.EndOffset == previousOffset {
+				l.done(fmt.Errorf("segment %s lacks offset %d of log %d", blocks[0].ObjectName, previousOffset, l.id))
+			} else {
+				l.importChainedRecords(chained, next)
+			}
+		})
+	})
+}
+
+func (l *logSalvage) mergeChained(chained *groupstate.Log, localStart logstore.Boundary) {
 	log := &l.log
 	if log.Phase == groupstate.Importing { // Its start is where the copy began.
 		log.Start = chained.Start
 	}
 	if !l.hasAllAppends(chained) {
 		adopted := *chained.Archive
-		if !l.lacksChain && chained.EndOffset <= log.EndOffset { // The stored appends need not be skipped, and a segment can be damaged.
-			adopted.LocalStart = log.GetArchive().LocalStart
-		}
+		adopted.LocalStart = localStart
 		log.Archive = &adopted
 	}
 	// The lost members can have redacted any segment by this trim and by the key horizon.

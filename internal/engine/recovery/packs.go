@@ -90,7 +90,10 @@ func (l *logSalvage) importPacks(packed *archive.PackedLog) {
 func (i *packImport) importKeys(blocks []archive.Block) {
 	if len(blocks) == 0 {
 		i.mergePacked()
-		i.importRecords(i.packed.Blocks, nil)
+		i.importRecords(i.packed.Blocks, nil, func() {
+			i.CommittedOffsets[i.id] = max(i.CommittedOffsets[i.id], i.packed.Log.EndOffset)
+			i.adoptTrim()
+		})
 		return
 	}
 	i.Archive.ReadContent(blocks[0], func(content archive.BlockContent, err error) {
@@ -118,44 +121,43 @@ func (i *packImport) mergePacked() {
 }
 
 // importRecords appends the records of blocks that follow the log's end to pending, and stores that in pages.
-func (i *packImport) importRecords(blocks []archive.Block, pending []byte) {
-	for len(blocks) > 0 && blocks[0].End.GetOffset() <= i.log.EndOffset {
+func (l *logSalvage) importRecords(blocks []archive.Block, pending []byte, next func()) {
+	for len(blocks) > 0 && blocks[0].End.GetOffset() <= l.log.EndOffset {
 		blocks = blocks[1:]
 	}
 	switch {
 	case len(pending) >= readBytes || len(pending) > 0 && len(blocks) == 0:
-		i.storeRecords(pending, func() { i.importRecords(blocks, nil) })
+		l.storeRecords(pending, func() { l.importRecords(blocks, nil, next) })
 	case len(blocks) == 0:
-		i.CommittedOffsets[i.id] = max(i.CommittedOffsets[i.id], i.packed.Log.EndOffset)
-		i.adoptTrim()
+		next()
 	default:
-		i.Archive.ReadContent(blocks[0], func(content archive.BlockContent, err error) {
+		l.Archive.ReadContent(blocks[0], func(content archive.BlockContent, err error) {
 			for index, rest := 0, content.Data; index < len(content.Appends) && err == nil; index++ {
 				stored := &content.Appends[index]
 				sizeBytes := stored.GetStoredSize()
-				if stored.FirstOffset == i.log.EndOffset {
+				if stored.FirstOffset == l.log.EndOffset {
 					pending = append(pending, rest[:sizeBytes]...)
-					i.log.EndOffset, i.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(sizeBytes)
-				} else if stored.GetEndOffset() > i.log.EndOffset {
-					err = fmt.Errorf("pack %s continues log %d at offset %d, expected %d", blocks[0].ObjectName, i.id, stored.FirstOffset, i.log.EndOffset)
+					l.log.EndOffset, l.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(sizeBytes)
+				} else if stored.GetEndOffset() > l.log.EndOffset {
+					err = fmt.Errorf("object %s continues log %d at offset %d, expected %d", blocks[0].ObjectName, l.id, stored.FirstOffset, l.log.EndOffset)
 				}
 				rest = rest[sizeBytes:]
 			}
 			if err != nil {
-				i.done(err)
+				l.done(err)
 			} else {
-				i.importRecords(blocks[1:], pending)
+				l.importRecords(blocks[1:], pending, next)
 			}
 		})
 	}
 }
 
-func (i *packImport) storeRecords(data []byte, next func()) {
-	ingestion := i.Indexes.Logs.NewIngestion()
-	ingestion.Write(data, []logstore.IngestedPart{{LogID: i.id, SizeBytes: len(data)}}, func(writeErr error) {
+func (l *logSalvage) storeRecords(data []byte, next func()) {
+	ingestion := l.Indexes.Logs.NewIngestion()
+	ingestion.Write(data, []logstore.IngestedPart{{LogID: l.id, SizeBytes: len(data)}}, func(writeErr error) {
 		ingestion.Commit(func() bool { return true }, func(err error) {
 			if err = cmp.Or(writeErr, err); err != nil {
-				i.done(err)
+				l.done(err)
 			} else {
 				next()
 			}

@@ -13,6 +13,7 @@ type deferredAppend struct {
 	envelope record.Append
 	// skippingMachine, if set, has not applied the append. Its log keeps the offsets only if it skips them as trimmed.
 	skippingMachine *machine
+	targetLogID     uint64 // Of that log.
 }
 
 func (s *simulation) deferAppend(t *tenant, envelope record.Append) {
@@ -37,7 +38,7 @@ func (s *simulation) observeAdoptedAppends() {
 			}
 			s.model.applyingGroupID = a.groupID
 			s.ObserveAppend(a.tenantID, a.envelope)
-		case s.isSkippedBySource(&a):
+		case s.isSkippedBySource(&a) || s.isCopiedToSource(&a):
 			s.model.applyingGroupID = s.metadata.GetTenant(a.tenantID).GroupId
 			s.ObserveAppend(a.tenantID, a.envelope)
 		case s.metadata.GetGroup(a.groupID).GetRecovery() != nil:
@@ -56,4 +57,12 @@ func (s *simulation) isLostInAdoption(a *deferredAppend) bool {
 func (s *simulation) isSkippedBySource(a *deferredAppend) bool {
 	current, m := s.metadata.GetTenant(a.tenantID), a.skippingMachine
 	return m != nil && current != nil && s.metadata.GetGroup(current.GroupId).GetRecovery() != nil && !s.isLostInAdoption(a)
+}
+
+// isCopiedToSource reports whether the survivor's last entries have added a to the target of its tenant's move,
+// from which the recovery of the tenant's group must copy it.
+func (s *simulation) isCopiedToSource(a *deferredAppend) bool {
+	current, m := s.metadata.GetTenant(a.tenantID), a.skippingMachine
+	return m != nil && current != nil && s.metadata.GetGroup(current.GroupId).GetRecovery() != nil &&
+		a.envelope.GetEndOffset() <= m.process.store.Logs.GetEndOffset(a.targetLogID)
 }

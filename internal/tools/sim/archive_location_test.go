@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // continueInCopy restarts all nodes with another URL, whose bucket lacks the object with name. It returns that object.
@@ -150,5 +152,78 @@ func TestRecoveryWaitsWhileItsBucketLacksTheLocation(t *testing.T) {
 		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used a bucket without %s", name)
 		mustSucceed(s.bucket.Memory.Put(name, object))
 		s.appendRecords(1)
+	})
+}
+
+// changeURLWithoutC restarts machines with another URL while c is isolated. It then leaves the shared bucket as the old
+// one would be, without the new location.
+func (s *script) changeURLWithoutC(machines ...*machine) (restoreLocation func()) {
+	s.archiveSegments(1)
+	s.isolateWithUncommittedAppends(s.c, 0)
+	s.settings.archive.URL = "copy"
+	for _, m := range machines {
+		m.stopNode(false)
+	}
+	for _, m := range machines {
+		m.restartNode()
+	}
+	oldNonce := s.metadata.GetArchiveLocation().GetNonce()
+	s.waitFor("the new location", func() bool { return s.metadata.GetArchiveLocation().GetNonce() != oldNonce })
+	restoreLocation = s.damageObject(fmt.Sprintf("%s/locations/%016x", s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().GetNonce()), true)
+	for _, m := range machines {
+		m.stopNode(false)
+	}
+	s.advance(time.Second)
+	return restoreLocation
+}
+
+func TestRecoveryWaitsAfterARollingChangeOfTheURLThatTheSurvivorHasMissed(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		restoreLocation := s.changeURLWithoutC(s.a)
+		s.settings.archive.URL = ""
+		s.loseAllButC()
+		s.advance(3 * time.Second)
+		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used the old bucket")
+		restoreLocation()
+		s.appendRecords(1)
+	})
+}
+
+func TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.changeURLWithoutC(s.a, s.b)
+		s.settings.archive.URL = ""
+		s.loseAllButC()
+		s.advance(3 * time.Second)
+		isWaiting := s.metadata.GetGroup(scriptGroupID).Recovery != nil
+		knownissue.ExpectFailure(t, "recovery-reads-abandoned-bucket", !isWaiting, "isWaiting = %t in the old bucket, expected true", isWaiting)
+	})
+}
+
+func TestRecoveryWaitsForTheSecondCopyOfTheBucket(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.isolateWithUncommittedAppends(s.c, 0)
+		s.store(s.newWrite(s.tenant, 1, objectBytes))
+		s.waitForChainWithoutC()
+		archivedOffset := s.tenant.endOffset
+		s.settings.archive.URL = "copy"
+		s.c.stopNode(false)
+		s.c.restartNode()
+		for _, m := range []*machine{s.a, s.b} {
+			m.eraseDisk()
+			m.restartNode()
+		}
+		s.c.setIsolated(false)
+		s.advance(3 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.recoverLostGroups()
+		copySegment := s.damageObject(fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, s.listSegments(s.tenant)[0]), true)
+		s.advance(5 * time.Second)
+		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used an outdated copy")
+		copySegment()
+		mustSucceed(s.openBucketView().archive.PutURLChange(s.metadata.GetArchiveLocation()))
+		s.appendRecords(1)
+		s.expectReadable(0, archivedOffset+1)
 	})
 }

@@ -210,6 +210,9 @@ func TestRecoveryUnderLoadWithAnArchive(t *testing.T) {
 // In this run the survivor ends at offset 437, and the key of that offset is in a segment that ends below it.
 func TestRecoveryImportsTheKeysOfATrimThatSpansSegments(t *testing.T) { runArchivedQuorumLoss(t, 251) }
 
+// In this run the survivor's unapplied entries extend the target of a move, whose source it has no replica of.
+func TestRecoveryCopiesTheUnappliedAppendsOfAMoveTarget(t *testing.T) { runArchivedQuorumLoss(t, 367) }
+
 func runArchivedQuorumLoss(t *testing.T, seed uint64) {
 	random := newRandom(seed)
 	sizes := drawSettings(random)

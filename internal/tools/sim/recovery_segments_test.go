@@ -130,3 +130,76 @@ func TestRecoveryEvictsNothingOfALogThatReachesTheEndOfItsChain(t *testing.T) {
 		s.assertTrue(s.getLocalStartOffset() == expected, "local start = %d, expected %d", s.getLocalStartOffset(), expected)
 	})
 }
+
+// archiveLocalSegments adds three segments whose appends stay on the disks, and returns the name of the first.
+func (s *script) archiveLocalSegments() string {
+	s.settings.archive.LocalAge = time.Hour
+	s.restartAllNodes()
+	for range 3 {
+		s.store(s.newWrite(s.tenant, 1, objectBytes))
+		s.waitForArchive()
+	}
+	return fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, s.listSegments(s.tenant)[2])
+}
+
+// damageObject deletes or truncates the object with name.
+func (s *script) damageObject(name string, isDeleted bool) (repair func()) {
+	original, err := s.bucket.GetSuffix(name, 4*objectBytes)
+	mustSucceed(err)
+	s.tenant.hasLostAppends = true // The audit would report the object.
+	if mustSucceed(s.bucket.Delete(name)); !isDeleted {
+		mustSucceed(s.bucket.Memory.Put(name, original[:len(original)/2]))
+	}
+	return func() { mustSucceed(s.bucket.Memory.Put(name, original)) }
+}
+
+func TestRecoveryKeepsTheStoredAppendsOfAnUnreadableSegment(t *testing.T) {
+	for description, c := range map[string]struct {
+		evictedCount, missedCount int // Of segments.
+		isDeleted                 bool
+	}{
+		"first segment is missing":             {0, 0, true},
+		"longer chain lacks first segment":     {0, 3, true},
+		"longer chain lacks middle segment":    {2, 3, true},
+		"longer chain has a truncated segment": {2, 3, false},
+	} {
+		t.Run(description, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.trimAt(s.a, s.tenant.endOffset).expectSuccess()
+				startOffset := s.tenant.endOffset
+				if c.evictedCount > 0 {
+					s.archiveSegments(c.evictedCount)
+				}
+				name := s.archiveLocalSegments()
+				s.isolateWithUncommittedAppends(s.c, 0)
+				for range c.missedCount {
+					s.store(s.newWrite(s.tenant, 1, objectBytes))
+				}
+				s.waitForChainWithoutC()
+				endOffset, repair := s.tenant.endOffset, s.damageObject(name, c.isDeleted)
+				s.recoverFromC()
+				s.expectReadable(startOffset, endOffset+1)
+				repair()
+			})
+		})
+	}
+}
+
+// The last append of c contradicts the chain.
+func TestRecoveryReplacesNoLogByAnUnreadableChain(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		localOffset, name := s.tenant.endOffset, s.archiveLocalSegments()
+		s.isolateWithUncommittedAppends(s.c, 1)
+		s.appendRecords(1)
+		s.waitForChainWithoutC()
+		repair := s.damageObject(name, true)
+		s.loseAllButC()
+		s.advance(3 * time.Second)
+		logs, logID := s.c.process.store.Logs, s.metadata.GetTenant(s.tenant.id).LogId
+		s.assertTrue(logs.GetStartOffset(logID) <= localOffset && localOffset < logs.GetEndOffset(logID),
+			"node C stores offsets %d to %d, expected offset %d", logs.GetStartOffset(logID), logs.GetEndOffset(logID), localOffset)
+		repair()
+		s.appendRecords(1)
+	})
+}

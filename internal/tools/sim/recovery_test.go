@@ -62,7 +62,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
-			s.deferImportedAppends(m.process, t, record, command)
+			s.deferImportedAppends(m.process, t, command)
 			s.discardAppendsFrom(t, max(s.findRecoveredEnd(m.process, record), s.findSurvivingTargetEnd(record, command)))
 			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(s.metadata.GetTenant(t.id).LogId)
 		}
@@ -106,17 +106,17 @@ func (s *simulation) findSurvivingTargetEnd(record *metadatapb.Tenant, command *
 	return endOffset
 }
 
-// deferImportedAppends covers the target of a move other than kept, which p's unapplied entries can still complete.
-func (s *simulation) deferImportedAppends(p *process, t *tenant, kept *metadatapb.Tenant, command *metadatapb.RecoverGroups) {
+// deferImportedAppends covers the target of a move, which p's unapplied entries can still extend or complete.
+func (s *simulation) deferImportedAppends(p *process, t *tenant, command *metadatapb.RecoverGroups) {
 	record := s.metadata.GetTenant(t.id)
 	isTarget := func(group *metadatapb.RecoverGroups_LostGroup) bool { return group.Id == record.TargetGroupId }
-	if record.TargetLogId == 0 || record.TargetLogId == kept.LogId || !slices.ContainsFunc(command.Groups, isTarget) {
+	if record.TargetLogId == 0 || !slices.ContainsFunc(command.Groups, isTarget) {
 		return
 	}
 	for _, stored := range t.appends {
 		envelope := stored.Append
 		envelope.Key, envelope.Headers = stored.attempt.write.key.name, stored.attempt.encodeHeaders()
-		deferred := deferredAppend{tenantID: t.id, groupID: record.TargetGroupId, envelope: envelope}
+		deferred := deferredAppend{tenantID: t.id, groupID: record.TargetGroupId, targetLogID: record.TargetLogId, envelope: envelope}
 		if stored.FirstOffset >= p.store.Logs.GetEndOffset(record.TargetLogId) {
 			deferred.skippingMachine = p.machine
 		}
