@@ -23,6 +23,11 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 	}
 	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
 	t.expectsChain, t.contradictingGroupID = false, 0
+	t.discardFences()
+}
+
+func (t *tenant) discardFences() {
+	t.expectsFences = false
 	for _, k := range t.keys {
 		k.fenceToken = 0
 	}

@@ -47,6 +47,7 @@ type tenant struct {
 	isGone               bool   // Its deletion has been acknowledged, or its name is in use again.
 	hasLostAppends       bool   // In a recovery.
 	expectsChain         bool   // The last recovery is expected to keep archived or moved appends that its survivor lacks.
+	expectsFences        bool   // The last recovery is expected to keep archived fences.
 	contradictingGroupID uint32 // See isReplacedByCopy.
 
 	appends            []*storedAppend
@@ -133,6 +134,9 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 		return
 	}
 	stored := &storedAppend{Append: envelope, attempt: s.model.findAttempt(&envelope)}
+	if t.expectsFences && (s.isApplyingWholeLog() || s.metadata.GetGroup(s.model.applyingGroupID).GetRecovery() != nil) {
+		t.discardFences() // The survivor has an append beyond the archive that may be uncommitted.
+	}
 	s.checkNewAppend(t, stored)
 	t.endOffset, t.endByte = envelope.GetEndOffset(), envelope.FirstByte+uint64(envelope.GetStoredSize())
 	stored.Key, stored.Headers = nil, nil

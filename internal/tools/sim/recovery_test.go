@@ -63,7 +63,11 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
 			s.deferImportedAppends(m.process, t, command)
+			fenceTokens := s.findArchivedFences(t)
 			s.discardAppendsFrom(t, max(s.findRecoveredEnd(m.process, record), s.findSurvivingTargetEnd(record, command)))
+			for k, token := range fenceTokens {
+				k.fenceToken, t.expectsFences = token, true
+			}
 			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(s.metadata.GetTenant(t.id).LogId)
 		}
 	}
