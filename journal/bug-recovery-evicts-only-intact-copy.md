@@ -10,4 +10,4 @@
 
 **Test.** `TestRecoveryEvictsNothingOfALogThatReachesTheEndOfItsChain`.
 
-**Not done.** A chain that is longer than the stored log still replaces it, because a stored log has no gaps. The ordinary eviction does not read a segment again either: the upload has read it back.
+A missing segment and a longer chain needed [another fix](bug-recovery-evicts-copy-of-missing-segment.md).

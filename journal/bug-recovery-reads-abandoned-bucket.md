@@ -10,4 +10,16 @@
 
 **Test.** `TestRecoveryWaitsWhileItsBucketLacksTheLocation`.
 
-**Limit.** A survivor whose metadata precedes the change cannot know of it.
+## A survivor whose metadata precedes the change
+
+It found its location in the old bucket, and recovered from that.
+
+**Fix.** A node that still has the old URL when it learns of the change stores `url-changes/NEXT_ID-NONCE` in its bucket. A recovery requires the location that such an object names, unless its own is later.
+If the new bucket is lost, the operator deletes the object, as the status says.
+
+**Test.** `TestRecoveryWaitsAfterARollingChangeOfTheURLThatTheSurvivorHasMissed`.
+
+**Open.** If all other nodes get the new URL at once, or the old bucket is read-only, nothing writes to it, so the survivor can reach no evidence of the change.
+`TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed` is expected to fail.
+
+**Rejected.** Storing the earlier URL so that a restarted node writes the object: its credentials are those of the new bucket, and the operator has withdrawn that URL.

@@ -200,30 +200,46 @@ func TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed(t
 	})
 }
 
+// recoverInOutdatedCopy starts the recovery of c with another URL, whose bucket lacks the segment that c has missed.
+func (s *script) recoverInOutdatedCopy() (copySegment func()) {
+	s.archiveSegments(1)
+	s.isolateWithUncommittedAppends(s.c, 0)
+	s.store(s.newWrite(s.tenant, 1, objectBytes))
+	s.waitForChainWithoutC()
+	s.settings.archive.URL = "copy"
+	s.c.stopNode(false)
+	s.c.restartNode()
+	for _, m := range []*machine{s.a, s.b} {
+		m.eraseDisk()
+		m.restartNode()
+	}
+	s.c.setIsolated(false)
+	s.advance(3 * time.Second)
+	s.metadata = s.c.process.metadata
+	s.recoverLostGroups()
+	return s.damageObject(fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, s.listSegments(s.tenant)[0]), true)
+}
+
 func TestRecoveryWaitsForTheSecondCopyOfTheBucket(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		s.archiveSegments(1)
-		s.isolateWithUncommittedAppends(s.c, 0)
-		s.store(s.newWrite(s.tenant, 1, objectBytes))
-		s.waitForChainWithoutC()
+		copySegment := s.recoverInOutdatedCopy()
 		archivedOffset := s.tenant.endOffset
-		s.settings.archive.URL = "copy"
-		s.c.stopNode(false)
-		s.c.restartNode()
-		for _, m := range []*machine{s.a, s.b} {
-			m.eraseDisk()
-			m.restartNode()
-		}
-		s.c.setIsolated(false)
-		s.advance(3 * time.Second)
-		s.metadata = s.c.process.metadata
-		s.recoverLostGroups()
-		copySegment := s.damageObject(fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, s.listSegments(s.tenant)[0]), true)
 		s.advance(5 * time.Second)
 		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used an outdated copy")
 		copySegment()
 		mustSucceed(s.openBucketView().archive.PutURLChange(s.metadata.GetArchiveLocation()))
 		s.appendRecords(1)
 		s.expectReadable(0, archivedOffset+1)
+	})
+}
+
+func TestRecoveryWaitsForASecondCopyInAnyOrder(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.recoverInOutdatedCopy()
+		s.advance(5 * time.Second)
+		mustSucceed(s.openBucketView().archive.PutURLChange(s.metadata.GetArchiveLocation()))
+		s.advance(5 * time.Second)
+		isWaiting := s.metadata.GetGroup(scriptGroupID).Recovery != nil
+		knownissue.ExpectFailure(t, "recovery-reads-unverified-copy", !isWaiting, "isWaiting = %t during the copy, expected true", isWaiting)
 	})
 }
