@@ -126,7 +126,7 @@ func (s *script) changeKeysRandomly(writes []*write, excluded ...*machine) []*wr
 		}
 		writes = append(writes, w)
 	}
-	s.advance(drawElement[time.Duration](s.random, 0, 10, 300, 300, 300) * archiveInterval)
+	s.advance(time.Duration(drawElement(s.random, 0, 10, 300, 300, 300)) * archiveInterval)
 	return writes
 }
 
