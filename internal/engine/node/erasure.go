@@ -15,25 +15,32 @@ type erasureWatch struct {
 	isConfirming bool
 }
 
-// hasUnlistedLog reports whether a replica has, or may yet receive, a log that the metadata does not name.
-func (n *Node) hasUnlistedLog() bool {
-	isUnlisted := func(logID uint64) bool { return n.metadata.GetTenantByLog(logID) == nil }
-	return slices.ContainsFunc(n.groups, func(g *group) bool {
-		return g.copies.IsReceiving() || slices.ContainsFunc(append(g.copies.ListCopiedLogs(), g.state.ListLogIDs()...), isUnlisted)
-	})
-}
-
-// findDroppedVersion returns the last deletion that all of this node's replicas have passed, or 0. No later entry has
-// data of the tenant. An earlier one can, in any group that it was ever moved to, and without having been applied here.
+// findDroppedVersion returns the last deletion that all of this node's replicas have passed, and whose logs they have
+// dropped, or 0. No later entry has data of the tenant. An earlier one can, in any group that it was ever moved to, and
+// without having been applied here.
 func (n *Node) findDroppedVersion() (version uint64) {
-	for _, deletion := range n.metadata.ListUnerased(n.id) {
-		if slices.ContainsFunc(n.groups, func(g *group) bool { return g.state.MetadataVersion < deletion.Version }) {
+	deletions := n.metadata.ListUnerased(n.id)
+	if len(deletions) == 0 {
+		return 0
+	}
+	isUnlisted := func(logID uint64) bool { return n.metadata.GetTenantByLog(logID) == nil }
+	hasUnlistedLog := map[uint64]bool{} // By tenant ID.
+	for _, g := range n.groups {
+		if g.copies.IsReceiving() || slices.ContainsFunc(g.copies.ListCopiedLogs(), isUnlisted) { // Those logs can be of any tenant.
+			return 0
+		}
+		for logID, log := range g.state.Logs {
+			if isUnlisted(logID) {
+				hasUnlistedLog[log.TenantID] = true
+			}
+		}
+	}
+	for _, deletion := range deletions {
+		precedesDeletion := func(g *group) bool { return g.state.MetadataVersion < deletion.Version }
+		if hasUnlistedLog[deletion.TenantId] || slices.ContainsFunc(n.groups, precedesDeletion) {
 			break
 		}
 		version = deletion.Version
-	}
-	if version == 0 || n.hasUnlistedLog() {
-		return 0
 	}
 	return version
 }

@@ -83,3 +83,38 @@ func TestErasureCoversEntriesThatWereNeverApplied(t *testing.T) {
 		s.assertTrue(len(paths) == 0, "files of node A with the tenant = %v, expected none", paths)
 	})
 }
+
+// Each node has the source of some finished move at all times. The erasure of the first sources precedes the deletion,
+// so the pause after that erasure takes about half of the steps.
+func TestMovesOfOtherTenantsDoNotPreventTheReportOfAnErasure(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 2
+	runScriptWith(t, sizes, func(s *script) {
+		moved := []*tenant{s.tenant}
+		for range 4 {
+			moved = append(moved, s.addTenant(&fairlogv1.CreateTenantRequest{}))
+		}
+		deleted := moved[1]
+		w := s.newWrite(deleted, 1, 100)
+		w.records[0] = []byte("the record of the deleted tenant")
+		w.digest, w.bodyBytes = record.DigestRecords(w.records)
+		s.store(w)
+		var deletions []*fairlogv1.Deletion
+		for step := 0; len(deletions) == 0 || deletions[0].EraseTime == nil; step++ {
+			s.assertTrue(step < 2000, "deletions = %v, expected an erase time", deletions)
+			for _, next := range moved {
+				if entry := s.metadata.GetTenant(next.id); entry != nil && entry.TargetGroupId == 0 {
+					s.moveTenant(next, 3-entry.GroupId)
+				}
+			}
+			if s.advance(100 * time.Millisecond); step == 30 {
+				s.deleteTenant(deleted, nil)
+			}
+			deletions, _ = s.metadata.ListDeletions("", 0, 1)
+		}
+		for _, m := range s.machines {
+			paths := m.findFilesWith([]*write{w})
+			s.assertTrue(len(paths) == 0, "files of node %d with the tenant = %v, expected none", m.id, paths)
+		}
+	})
+}
