@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -46,22 +47,46 @@ If the archived cluster had this cluster's key, earlier tokens are suspended unt
 			return err
 		}
 		run := &restore.Restore{Source: source, Client: connection, StallTimeout: globalFlags.timeout}
-		stopProgress := startProgress(func() string {
-			return fmt.Sprintf("restored %d of %d tenants, %s", run.FinishedCount.Load(), run.TenantCount.Load(),
-				humanize.Bytes(run.SentBytes.Load()))
-		})
-		results, err := run.Run(command.Context())
-		stopProgress()
-		// The suspension precedes the first tenant, so it also follows a failure. The status reports it later too.
-		if status, _ := connection.Cluster().GetStatus(command.Context(), &fairlogv1.GetStatusRequest{}); status.GetTokensSuspended() {
-			fmt.Fprintln(command.ErrOrStderr(), "Every earlier token is suspended: repeat the last revocations, then run 'fairlog token accept-earlier'.")
-		}
+		results, err := runRestore(command, run)
 		if err != nil {
 			return err
 		}
 		return printRestoreResults(command, source.ID, results)
 	})
 	return command
+}
+
+// runRestore shows the progress of run, and reports a suspension of the tokens as soon as it begins.
+func runRestore(command *cobra.Command, run *restore.Restore) ([]restore.Result, error) {
+	getProgressText := func() string {
+		return fmt.Sprintf("restored %d of %d tenants, %s", run.FinishedCount.Load(), run.TenantCount.Load(),
+			humanize.Bytes(run.SentBytes.Load()))
+	}
+	stopProgress := startProgress(getProgressText)
+	defer func() { stopProgress() }()
+	var printedNotice string
+	printNotice := func(notice string) {
+		if notice != printedNotice {
+			stopProgress()
+			fmt.Fprintf(command.ErrOrStderr(), "%s: repeat the last revocations, then run 'fairlog token accept-earlier'.\n", notice)
+			printedNotice, stopProgress = notice, startProgress(getProgressText)
+		}
+	}
+	checkStatus := func(ctx context.Context) error {
+		status, err := run.Client.Cluster().GetStatus(ctx, &fairlogv1.GetStatusRequest{})
+		if status.GetTokensSuspended() {
+			printNotice("Every earlier token is suspended")
+		}
+		return err
+	}
+	run.CheckSuspension = func(ctx context.Context, isCommitted bool) {
+		if err := checkStatus(ctx); printedNotice == "" && (err != nil || !isCommitted) {
+			printNotice("Every earlier token may be suspended")
+		}
+	}
+	results, err := run.Run(command.Context())
+	_ = checkStatus(command.Context()) // The first status can be that of a lagging node.
+	return results, err
 }
 
 func printRestoreResults(command *cobra.Command, archiveID string, results []restore.Result) error {

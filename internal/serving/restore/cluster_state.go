@@ -4,11 +4,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
+
+// suspensionGracePeriod bounds the time for which a cancelled restore waits to learn whether it has suspended the tokens.
+const suspensionGracePeriod = 3 * time.Second
 
 // clusterStateSender sends the revoked tokens and deleted names of catalogs to the cluster.
 type clusterStateSender struct {
@@ -16,12 +21,39 @@ type clusterStateSender struct {
 	sentVersion  uint64 // Of the newest catalog that has been sent.
 	sentTokenIDs map[string]bool
 	sentNames    map[deletedNameKey]bool
+
+	checkSuspension func(ctx context.Context, isCommitted bool) // See Restore.CheckSuspension.
 }
 
 type deletedNameKey struct{ nameHash, hashSpan, endOffset uint64 }
 
 func makeDeletedNameKey(name *metadatapb.DeletedName) deletedNameKey {
 	return deletedNameKey{name.NameHash, name.HashSpan, name.EndOffset}
+}
+
+func sendClusterState(ctx context.Context, cluster fairlogv1.ClusterServiceClient, state *metadatapb.RestoreClusterState) error {
+	encoded, err := state.MarshalVT()
+	if err == nil {
+		_, err = cluster.RestoreTenant(ctx, &fairlogv1.RestoreTenantRequest{ClusterState: encoded})
+	}
+	return err
+}
+
+// sendDescription makes the request that can suspend the tokens. It continues for suspensionGracePeriod after ctx ends.
+func (s *clusterStateSender) sendDescription(
+	ctx context.Context, cluster fairlogv1.ClusterServiceClient, description *metadatapb.RestoreClusterState,
+) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	graceContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(suspensionGracePeriod, cancel) })()
+	err := sendClusterState(graceContext, cluster, description)
+	if s.checkSuspension != nil && (err == nil || clientcore.MayHaveEffect(err) || graceContext.Err() != nil) {
+		s.checkSuspension(graceContext, err == nil)
+	}
+	return err
 }
 
 // sendCatalog returns nil once the cluster has those of catalog, or of a newer one.
@@ -36,16 +68,10 @@ func (s *clusterStateSender) sendCatalog(
 	if s.sentTokenIDs == nil {
 		s.sentTokenIDs, s.sentNames = map[string]bool{}, map[deletedNameKey]bool{}
 	}
-	sendBatch := func(state *metadatapb.RestoreClusterState) error {
-		encoded, err := state.MarshalVT()
-		if err == nil {
-			_, err = cluster.RestoreTenant(ctx, &fairlogv1.RestoreTenantRequest{ClusterState: encoded})
-		}
-		return err
-	}
+	sendBatch := func(state *metadatapb.RestoreClusterState) error { return sendClusterState(ctx, cluster, state) }
 	if s.sentVersion == 0 { // The cluster decides whether it must suspend its tokens.
 		description := &metadatapb.RestoreClusterState{ArchiveId: archiveID, MetadataVersion: catalog.MetadataVersion, HashSecret: catalog.HashSecret}
-		if err := sendBatch(description); err != nil {
+		if err := s.sendDescription(ctx, cluster, description); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,9 @@ type Restore struct {
 	// StallTimeout is how long a tenant is retried without progress. 0 selects DefaultStallTimeout. An attempt ends once
 	// its node has been silent for half of it.
 	StallTimeout time.Duration
+	// CheckSuspension, unless it is nil, follows each request that can have suspended the cluster's tokens, also in a
+	// cancelled Run. isCommitted is false if the request's outcome is unknown. The calls are not concurrent.
+	CheckSuspension func(ctx context.Context, isCommitted bool)
 
 	// The progress, which may be read during Run.
 	TenantCount, FinishedCount, SentBytes atomic.Uint64
@@ -68,6 +71,7 @@ func (r *Restore) Run(ctx context.Context) ([]Result, error) {
 		return nil, err
 	}
 	r.TenantCount.Store(uint64(len(r.Source.tenants)))
+	r.clusterState.checkSuspension = r.CheckSuspension
 	var mutex sync.Mutex
 	var results []Result
 	firstCatalog := r.Source.getCatalog()
