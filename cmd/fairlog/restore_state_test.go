@@ -2,11 +2,13 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -175,6 +177,24 @@ func TestDamagedPackStopsOnlyTheRestoresThatMayNeedIt(t *testing.T) {
 	target.checkCommand("restore payments --archive-url "+address, "", exitFailure, filepath.Base(packs[0]))
 }
 
+func TestRestoreRefusesABucketWithoutThePackOfAFence(t *testing.T) {
+	source, address := startSourceWithOneRecord(t)
+	pattern := strings.TrimPrefix(address, "file://") + "/*/packs/1/*"
+	recordPacks, _ := filepath.Glob(pattern)
+	source.checkCommand("resolve payments fenced", "", 0, "")
+	source.waitForUploads()
+	packs, _ := filepath.Glob(pattern)
+	source.checkCommand("append payments", "second\n", 0, "")
+	source.waitForUploads()
+	source.applyToNodes(source.Kill, 1)
+	for _, pack := range packs {
+		if !slices.Contains(recordPacks, pack) {
+			source.requireNoError(os.Remove(pack))
+		}
+	}
+	startRestoreTarget(t).checkCommand("restore --archive-url "+address, "", exitFailure, "in a missing object")
+}
+
 func TestRestoreKeepsRevocationsAndTheOffsetsOfDeletedTenants(t *testing.T) {
 	source, address := startSourceWithOneRecord(t)
 	source.checkCommand("tenant create deleted", "", 0, "")
@@ -327,6 +347,34 @@ func TestRestoreUnderTheSameKeySuspendsTheEarlierTokens(t *testing.T) {
 	c.checkCommand("token accept-earlier", "", 0, "")
 	c.checkCommand("restore --archive-url file://"+bucket, "", 0, "")
 	c.checkStdout(commandLine, "first\n")
+}
+
+func TestInterruptedRestoreHasReportedTheSuspension(t *testing.T) {
+	c, address := startSourceWithOneRecord(t)
+	c.applyToNodes(c.Reinitialize, 1) // A new cluster with the same key.
+	c.applyToNodes(c.Restart, 1)
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	bucket, err := objectstore.Open(address)
+	c.requireNoError(err)
+	ctx, cancel := context.WithCancel(c.newContext())
+	defer cancel()
+	var stderr strings.Builder
+	var outputAtDownload string
+	source, err := restore.OpenSource(interceptedBucket{bucket, func(_ string, isManifest bool) error {
+		if !isManifest {
+			outputAtDownload = stderr.String()
+			cancel()
+		}
+		return nil
+	}}, restore.Selection{})
+	c.requireNoError(err)
+	command := newRestoreCommand()
+	command.SetContext(ctx)
+	command.SetErr(&stderr)
+	_, err = runRestore(command, &restore.Restore{Source: source, Client: c.sdk})
+	if expected := "Every earlier token is suspended"; !errors.Is(err, context.Canceled) || !strings.Contains(outputAtDownload, expected) {
+		t.Errorf("error = %v, stderr at the first download = %q, expected a cancellation and %q", err, outputAtDownload, expected)
+	}
 }
 
 func TestRestoreUnderAnotherKeySuspendsNoToken(t *testing.T) {

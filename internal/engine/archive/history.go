@@ -27,9 +27,16 @@ type History struct {
 }
 
 // FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
-// a pack that has been deleted since is then covered by the chain.
+// a pack that has been deleted since is then covered by the chain. It returns ErrCorrupt if a part continues a missing one.
 func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*History, error) {
-	return a.findHistory(tenant, packed, 0)
+	h, err := a.findHistory(tenant, packed, 0)
+	if err == nil {
+		err = h.checkKeyGaps()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
 }
 
 // findHistory needs no part for the appends below knownOffset.

@@ -37,6 +37,9 @@ func (p Part) GetProgress() groupstate.Progress {
 		return groupstate.Progress{}
 	}
 	log := p.DecodeLog()
+	if log.Phase == groupstate.Importing { // Its keys are exported after the import.
+		log.LastTime = 0
+	}
 	return groupstate.Progress{
 		End: logstore.Boundary{Offset: log.EndOffset}, KeyTime: log.LastTime, StartOffset: log.Start.Offset, KeyHorizon: log.KeyHorizon,
 	}

@@ -3,7 +3,10 @@ package archiver
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
@@ -45,6 +48,15 @@ func (e *keyExport) isSelected(_ keyindex.Hash, value keyindex.Value) bool {
 		return value.CommitTime > e.from.KeyTime
 	}
 	return value.FirstOffset < e.log.Start.Offset && (value.FirstOffset >= e.from.End.Offset || e.from.KeyTime == 0)
+}
+
+// hashCursor identifies the keys that e has exported so far. It returns 0 before the first page and after the last.
+func (e *keyExport) hashCursor() uint64 {
+	if e.cursor == nil {
+		return 0
+	}
+	selection := codec.AppendUvarints(nil, e.from.End.Offset, uint64(e.from.KeyTime), e.log.Start.Offset, uint64(e.log.LastTime))
+	return xxhash.Sum64(append(selection, e.cursor...)) | 1
 }
 
 // exportQueue lets many exports share a checkpoint.

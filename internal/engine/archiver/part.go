@@ -43,7 +43,7 @@ func (u *upload) newPart(t *tracker) *part {
 	}
 	p.manifest = &archivepb.Part{
 		TenantId: p.log.TenantID, LogEpoch: metadata.GetLogEpoch(u.config.Metadata.GetTenant(p.log.TenantID)),
-		PreviousOffset: from.End.Offset,
+		PreviousOffset: from.End.Offset, PreviousKeyTime: new(from.KeyTime), PreviousKeyCursorHash: p.hashCursor(),
 	}
 	_, p.manifest.LacksKeys = p.findSinceTime()
 	return p
@@ -136,6 +136,7 @@ func (p *part) finish(err error) {
 		p.progress.KeyHorizon = p.log.KeyHorizon
 	}
 	p.manifest.Log, p.manifest.EndOffset = p.log.Encode(nil), p.progress.End.Offset
+	p.manifest.KeyCursorHash = p.hashCursor()
 	u.config.Loop.Go(func() { u.builder.FlushAppends(p.manifest) }, u.startNextPart)
 }
 

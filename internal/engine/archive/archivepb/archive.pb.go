@@ -112,9 +112,15 @@ type Part struct {
 	// Pages of the key index, with fences and with the keys of the appends that are left out.
 	KeyBlocks []*Block `protobuf:"bytes,9,rep,name=key_blocks,json=keyBlocks,proto3" json:"key_blocks,omitempty"`
 	// Some of those keys follow in later parts.
-	LacksKeys     bool `protobuf:"varint,10,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksKeys bool `protobuf:"varint,10,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
+	// Earlier parts have the fences up to this commit time. Releases before format version 3 set none of the next fields.
+	PreviousKeyTime *int64 `protobuf:"varint,11,opt,name=previous_key_time,json=previousKeyTime,proto3,oneof" json:"previous_key_time,omitempty"`
+	// If the keys of one state take several parts, key_cursor_hash of each equals previous_key_cursor_hash of the next.
+	// Otherwise they are 0.
+	PreviousKeyCursorHash uint64 `protobuf:"fixed64,12,opt,name=previous_key_cursor_hash,json=previousKeyCursorHash,proto3" json:"previous_key_cursor_hash,omitempty"`
+	KeyCursorHash         uint64 `protobuf:"fixed64,13,opt,name=key_cursor_hash,json=keyCursorHash,proto3" json:"key_cursor_hash,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -215,6 +221,27 @@ func (x *Part) GetLacksKeys() bool {
 		return x.LacksKeys
 	}
 	return false
+}
+
+func (x *Part) GetPreviousKeyTime() int64 {
+	if x != nil && x.PreviousKeyTime != nil {
+		return *x.PreviousKeyTime
+	}
+	return 0
+}
+
+func (x *Part) GetPreviousKeyCursorHash() uint64 {
+	if x != nil {
+		return x.PreviousKeyCursorHash
+	}
+	return 0
+}
+
+func (x *Part) GetKeyCursorHash() uint64 {
+	if x != nil {
+		return x.KeyCursorHash
+	}
+	return 0
 }
 
 // Block is one Zstandard frame.
@@ -547,7 +574,7 @@ const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05parts\x18\x02 \x03(\v2\x15.fairlog.archive.PartR\x05parts\x12+\n" +
 	"\x05links\x18\x03 \x03(\v2\x15.fairlog.archive.LinkR\x05links\x122\n" +
-	"\acatalog\x18\x04 \x01(\v2\x18.fairlog.archive.CatalogR\acatalog\"\xe5\x02\n" +
+	"\acatalog\x18\x04 \x01(\v2\x18.fairlog.archive.CatalogR\acatalog\"\x8d\x04\n" +
 	"\x04Part\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x02 \x01(\x04R\blogEpoch\x12\x10\n" +
@@ -562,7 +589,11 @@ const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
 	"key_blocks\x18\t \x03(\v2\x16.fairlog.archive.BlockR\tkeyBlocks\x12\x1d\n" +
 	"\n" +
 	"lacks_keys\x18\n" +
-	" \x01(\bR\tlacksKeys\"\xa0\x01\n" +
+	" \x01(\bR\tlacksKeys\x12/\n" +
+	"\x11previous_key_time\x18\v \x01(\x03H\x00R\x0fpreviousKeyTime\x88\x01\x01\x127\n" +
+	"\x18previous_key_cursor_hash\x18\f \x01(\x06R\x15previousKeyCursorHash\x12&\n" +
+	"\x0fkey_cursor_hash\x18\r \x01(\x06R\rkeyCursorHashB\x14\n" +
+	"\x12_previous_key_time\"\xa0\x01\n" +
 	"\x05Block\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -637,6 +668,7 @@ func file_internal_engine_archive_archivepb_archive_proto_init() {
 	if File_internal_engine_archive_archivepb_archive_proto != nil {
 		return
 	}
+	file_internal_engine_archive_archivepb_archive_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

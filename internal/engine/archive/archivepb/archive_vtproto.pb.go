@@ -65,6 +65,8 @@ func (m *Part) CloneVT() *Part {
 	r.EndOffset = m.EndOffset
 	r.LastKeyTime = m.LastKeyTime
 	r.LacksKeys = m.LacksKeys
+	r.PreviousKeyCursorHash = m.PreviousKeyCursorHash
+	r.KeyCursorHash = m.KeyCursorHash
 	if rhs := m.Log; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -88,6 +90,10 @@ func (m *Part) CloneVT() *Part {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.KeyBlocks = tmpContainer
+	}
+	if rhs := m.PreviousKeyTime; rhs != nil {
+		tmpVal := *rhs
+		r.PreviousKeyTime = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -318,6 +324,23 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyCursorHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyCursorHash))
+		i--
+		dAtA[i] = 0x69
+	}
+	if m.PreviousKeyCursorHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousKeyCursorHash))
+		i--
+		dAtA[i] = 0x61
+	}
+	if m.PreviousKeyTime != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PreviousKeyTime))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.LacksKeys {
 		i--
@@ -770,6 +793,15 @@ func (m *Part) SizeVT() (n int) {
 	}
 	if m.LacksKeys {
 		n += 2
+	}
+	if m.PreviousKeyTime != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PreviousKeyTime))
+	}
+	if m.PreviousKeyCursorHash != 0 {
+		n += 9
+	}
+	if m.KeyCursorHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1370,6 +1402,46 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksKeys = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousKeyTime", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PreviousKeyTime = &v
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousKeyCursorHash", wireType)
+			}
+			m.PreviousKeyCursorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousKeyCursorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCursorHash", wireType)
+			}
+			m.KeyCursorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyCursorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2577,6 +2649,46 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksKeys = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousKeyTime", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PreviousKeyTime = &v
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousKeyCursorHash", wireType)
+			}
+			m.PreviousKeyCursorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousKeyCursorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCursorHash", wireType)
+			}
+			m.KeyCursorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyCursorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
