@@ -103,12 +103,12 @@ func shouldForward(ctx context.Context, failure *fairlogv1.Failure) bool {
 func forwardRequest[Request, Response any](
 	ctx context.Context, s *Server, method func(*clientcore.Client, context.Context, Request) (*Response, error), request Request,
 ) (*Response, *fairlogv1.Failure) {
-	return forwardThrough(ctx, s, s.peers, method, request)
+	return forwardThrough(ctx, s, s.peers, method, request, false)
 }
 
 func forwardThrough[Request, Response any](
 	ctx context.Context, s *Server, peers *peerClient,
-	method func(*clientcore.Client, context.Context, Request) (*Response, error), request Request,
+	method func(*clientcore.Client, context.Context, Request) (*Response, error), request Request, isSingleAttempt bool,
 ) (*Response, *fairlogv1.Failure) {
 	core, failure := peers.getClient()
 	if failure = cmp.Or(s.checkMembership(s.options.NodeID), failure); failure != nil {
@@ -129,7 +129,7 @@ func forwardThrough[Request, Response any](
 		response, err := method(core, attemptContext, request)
 		failure := clientcore.GetFailure(err)
 		// Only a client that is closed returns at once.
-		mayRepeat := hasDeadline && ctx.Err() == nil && min(time.Until(deadline), time.Since(startTime)) >= unavailableRetryDelay
+		mayRepeat := !isSingleAttempt && hasDeadline && ctx.Err() == nil && min(time.Until(deadline), time.Since(startTime)) >= unavailableRetryDelay
 		if _, isRead := any(request).(*fairlogv1.ReadRequest); isRead && mayRepeat && failure.GetReason() == fairlogv1.Reason_TIMEOUT {
 			continue // It has no effect, and can wait at the leader for longer than an attempt.
 		}

@@ -54,7 +54,7 @@ func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequ
 	request = request.CloneVT()
 	request.ReservedBytes = uint32(min(max(target.reservedBytes, freeForwardedBytes), math.MaxUint32))
 	request.SkipsArchive = mode.skipsArchive // A leader of an earlier release ignores it.
-	response, failure := forwardThrough(ctx, s, peers, (*clientcore.Client).ForwardRead, request)
+	response, failure := forwardThrough(ctx, s, peers, (*clientcore.Client).ForwardRead, request, mode.isSingleAttempt)
 	if failure != nil {
 		return 0, failure
 	}

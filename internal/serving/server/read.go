@@ -46,7 +46,10 @@ type page struct {
 }
 
 // readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
-type readMode struct{ isTailing, skipsArchive bool }
+type readMode struct {
+	isTailing, skipsArchive bool
+	isSingleAttempt         bool // A forwarded read is not repeated until the deadline.
+}
 
 func (p *page) release() {
 	if p.reservedBytes > 0 {

@@ -39,6 +39,7 @@ type tailStream struct {
 	activeCount  atomic.Int64
 	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
 	archiveQueue archiveQueue
+	retryQueue   archiveQueue // For the forwarded positions whose leader has not answered.
 
 	mutex sync.Mutex
 	ready []*tailPosition
@@ -51,6 +52,7 @@ type tailPosition struct {
 	offset     uint64
 	isRemote   bool // Another node leads the tenant.
 	isArchived bool // The next read goes through the archiveQueue.
+	isRetried  bool // The next read goes through the retryQueue.
 	// nextWatchTime is the time until which the position polls, after its leader has refused a watch.
 	nextWatchTime time.Time
 	// hasAwaitedWork is set if the next read has waited for its tenant's processor time.
@@ -116,13 +118,15 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	}
 	runWorker := func() { endStream(stream.servePositions()) }
 	workerCount := max(min(positionCount/positionsPerWorker, maxTailWorkerCount), 1)
-	stream.archiveQueue.maxWorkerCount, stream.archiveQueue.servePosition = workerCount, stream.servePosition
-	stream.archiveQueue.startWorker = func(serve func() error) {
-		workers.Go(func() {
-			if err := serve(); err != nil {
-				endStream(err)
-			}
-		})
+	for _, queue := range []*archiveQueue{&stream.archiveQueue, &stream.retryQueue} {
+		queue.maxWorkerCount, queue.servePosition = workerCount, stream.servePosition
+		queue.startWorker = func(serve func() error) {
+			workers.Go(func() {
+				if err := serve(); err != nil {
+					endStream(err)
+				}
+			})
+		}
 	}
 	for range workerCount - 1 {
 		workers.Go(runWorker)
@@ -226,6 +230,8 @@ func (t *tailStream) servePositions() error {
 		}
 		if position := t.takeReady(); position != nil && position.isArchived {
 			t.archiveQueue.addPosition(position)
+		} else if position != nil && position.isRetried {
+			t.retryQueue.addPosition(position)
 		} else if position != nil {
 			if err := t.servePosition(position); err != nil {
 				return err
@@ -285,7 +291,9 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		MaxBytes: min(position.readBytes, t.maxBytes),
 	}
 	// The read that finds the log's identity is linearizable, so that a replaced leader cannot supply a deleted log.
-	result, failure := t.server.readPage(t.ctx, request, readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived})
+	mode := readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived, isSingleAttempt: true}
+	result, failure := t.server.readPage(t.ctx, request, mode)
+	position.isRetried = t.caller.mayForward && (isMisrouted(failure) || failure.GetReason() == fairlogv1.Reason_TIMEOUT)
 	if failure != nil {
 		return t.handleFailure(position, failure)
 	}

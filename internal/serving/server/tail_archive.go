@@ -4,6 +4,7 @@ import "sync"
 
 // archiveQueue serves the positions of one Tail that read from the archive. It has its own workers, because each such
 // read waits for seconds while the bucket does not answer, and must not delay the Tail's other positions.
+// A second one does the same for the positions whose leader does not answer.
 type archiveQueue struct {
 	maxWorkerCount int
 	startWorker    func(serve func() error)

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
@@ -66,4 +67,44 @@ func TestRefusedWatchIsNotRepeatedAtEachPoll(t *testing.T) {
 	if actual, expected := time.Since(startTime), (pollCount-1)*tailPollInterval; actual < expected {
 		t.Errorf("%d polls took %v, expected at least %v", pollCount, actual, expected)
 	}
+}
+
+// openTailWithoutLeader opens a forwarded Tail of alpha and beta, and returns during its first attempt to read alpha,
+// which has no leader. The result appends to beta and receives that record.
+func openTailWithoutLeader(t *testing.T) (passRecord func(key string)) {
+	var readCount atomic.Int32
+	f := startFixtureWithReadHook(t, func(f *fixture, request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		isAlpha := request.TenantID == f.leader.metadata.GetTenantByName("alpha").Id
+		if isAlpha {
+			readCount.Add(1)
+		}
+		if isAlpha && readCount.Load()%2 == 1 { // The follower's own read. The leader never answers.
+			done(nodeapi.ReadResult{}, f.follower.mock.checkLeader())
+		}
+		return isAlpha
+	})
+	tail := openTail(f.admin, f.follower.log, "alpha", "beta")
+	f.waitUntil("alpha has been read", func() bool { return readCount.Load() > 0 })
+	return func(key string) {
+		must(f.leader.log.Append(f.admin, newAppend("beta", key, "x")))
+		if response, err := tail.Recv(); response.GetTenant() != "beta" {
+			t.Fatalf("response after key %s = %v, error = %v, expected a page of beta", key, response, err)
+		}
+	}
+}
+
+func TestForwardedTailServesOtherTenantsBesideOneWithoutALeader(t *testing.T) {
+	t.Parallel()
+	passRecord := openTailWithoutLeader(t)
+	for index := range 100 { // An attempt of 5 s before each would exceed testTimeout.
+		passRecord(fmt.Sprint(index))
+	}
+}
+
+func TestFirstAttemptOfAForwardedTailDelaysNoOtherTenant(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	openTailWithoutLeader(t)("key")
+	actual := time.Since(startTime)
+	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", actual > 4*time.Second, "delay = %v, expected less than an attempt", actual)
 }
