@@ -15,3 +15,6 @@
 **Tests.** `TestSmallReservationsOvertakeALargeOneWithoutStarvingIt`, `TestWaiterBehindSlowHoldersDelaysNoReservationThatFits`.
 
 **Cost.** While a request waits, reservations take the pool's lock, and the others have its size less to use.
+
+**Open.** The waiter can wait for two generations of reservations. A second reviewer showed that at 512 MiB, beside ten uploads of 8 s each, 5 of 8 attempts of 16 MB were refused after 10 s; with the second design (835c402), none of 4.
+The pool cannot know how long a holder will take. This design was kept because it delays the large request, and not a third tenant. Neither case showed at 1 GiB. `TestWaiterWaitsOnlyForThePrecedingReservations` is expected to fail.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func acquireAll(holder *Holder) int {
@@ -152,4 +154,19 @@ func TestConcurrentUseLosesNoWakeupAndLeaksNothing(t *testing.T) {
 			t.Errorf("pool has %d and holder %d, expected 0 and no waiter", pool.GetUsed(), holder.GetUsed())
 		}
 	}
+}
+
+func TestWaiterWaitsOnlyForThePrecedingReservations(t *testing.T) {
+	var actual int
+	synctest.Test(t, func(t *testing.T) {
+		pool := New(100)
+		preceding, large, later := &Holder{Pool: pool}, &Holder{Pool: pool}, &Holder{Pool: pool}
+		preceding.TryAcquire(40)
+		go func() { _ = large.Acquire(t.Context(), 75) }()
+		synctest.Wait()
+		later.TryAcquire(35)
+		preceding.Release(40)
+		actual = large.GetUsed()
+	})
+	knownissue.ExpectFailure(t, "large-request-starves-in-pool", actual == 0, "the large holder has %d, expected 75", actual)
 }
