@@ -58,7 +58,11 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			reader, scanned = codec.NewReader(payload[scanned[count-1].end:]), scanned[count:]
 			continue
 		}
-		switch kind, subject := reader.ReadUvarint(), reader.ReadUvarint(); kind {
+		kind, subject := reader.ReadUvarint(), reader.ReadUvarint()
+		if s.skipsLog(subject) && changesLog(kind) && skipFields(&reader, kind) {
+			continue
+		}
+		switch kind {
 		case commandAppend:
 			if err := indexes.scanFrom(&indexes.scan, payload, start); err != nil {
 				panic(fmt.Sprintf("committed append at index=%d, term=%d: %v", index, term, err))
@@ -90,7 +94,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			if log := s.Logs[subject]; s.KeepsLogs && log != nil && log.Phase != Importing {
 				break
 			}
-			if log := s.Logs[subject]; log != nil {
+			if log := s.Logs[subject]; log != nil && s.RecordsDrops() {
 				s.recordDrop(log.TenantID)
 			}
 			if !indexes.RetainLog(s, subject) {
@@ -115,6 +119,18 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 	if err := reader.Err(); err != nil {
 		panic(fmt.Sprintf("committed entry at index=%d, term=%d: %v", index, term, err))
 	}
+}
+
+// skipsLog reports whether a recovery has removed the log logID before it applies the remaining entries.
+func (s *State) skipsLog(logID uint64) bool { return s.KeepsLogs && s.Logs[logID] == nil }
+
+// changesLog reports whether the subject of a command of kind is the ID of an existing log.
+func changesLog(kind uint64) bool {
+	switch kind {
+	case commandChunk, commandAbort, commandCreateLog, commandRecordDeletion, commandSetElapsed, commandRequireMetadata, commandMetadata:
+		return false
+	}
+	return true
 }
 
 // ComputeAppendCost returns the cost of an encoded append, whose body has a length prefix of at least one byte for each record.

@@ -28,12 +28,18 @@ func (s *State) MayHaveDroppedLog(tenantID, version uint64) bool {
 // ForgetDrops records that any log can have been dropped up to MetadataVersion.
 func (s *State) ForgetDrops() { s.drops, s.unrecordedVersion = nil, s.MetadataVersion }
 
+// RecordsDrops is false until the first RecordDeletion. Below format version 3, a leader confirms deletions without one.
+func (s *State) RecordsDrops() bool { return len(s.drops) > 0 }
+
 func (s *State) recordDrop(tenantID uint64) {
 	s.drops = append(s.drops, drop{tenantID, pendingDropVersion})
 }
 
 // setDropVersions gives the pending drops MetadataVersion, and forgets the oldest ones beyond maxDropCount.
 func (s *State) setDropVersions() {
+	if !s.RecordsDrops() {
+		s.ForgetDrops()
+	}
 	for index := len(s.drops) - 1; index >= 0 && s.drops[index].version == pendingDropVersion; index-- {
 		s.drops[index].version = s.MetadataVersion
 	}

@@ -27,13 +27,24 @@ func TestForgottenDropCountsForEveryTenant(t *testing.T) {
 	expectDrop(t, state, otherTenantID, 20, false)
 }
 
+func TestEntryOfFormatVersion2MayHaveConfirmedAnyDeletion(t *testing.T) {
+	const otherTenantID = 1 << 20
+	state := New()
+	applyBatch(state, 2, 100, Batch(nil).RequireMetadata(10))
+	expectDrop(t, state, otherTenantID, 9, true)
+	applyBatch(state, 2, 100, Batch(nil).RecordDeletion(0).RequireMetadata(20))
+	applyBatch(state, 2, 100, Batch(nil).RequireMetadata(30))
+	expectDrop(t, state, otherTenantID, 9, true)
+	expectDrop(t, state, otherTenantID, 10, false)
+}
+
 func TestStateOfAnEarlierReleaseMayHaveDroppedAnyLog(t *testing.T) {
 	const metadataVersion = 9
 	state, err := Decode([]byte{0, metadataVersion, 0, 0, 0})
 	if err != nil {
 		t.Fatal(err)
 	}
-	applyBatch(state, 2, 100, Batch(nil).RequireMetadata(metadataVersion+1))
+	applyBatch(state, 2, 100, Batch(nil).RecordDeletion(0).RequireMetadata(metadataVersion+1))
 	expectDrop(t, state, 1, metadataVersion-1, true)
 	expectDrop(t, state, 1, metadataVersion, false)
 }

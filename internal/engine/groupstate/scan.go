@@ -102,6 +102,9 @@ func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload 
 	}
 	for index := range appends {
 		logID := appends[index].logID
+		if s.skipsLog(logID) {
+			continue
+		}
 		logs[index] = s.getLog(logID)
 		cpucache.PrefetchValue(logs[index])
 		indexes.Keys.PrefetchLog(logID)
@@ -109,6 +112,9 @@ func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload 
 	}
 	for index := range appends {
 		a, log := &appends[index], logs[index]
+		if log == nil {
+			continue
+		}
 		key := a.key
 		envelope := a.getEnvelope()
 		isKeyValid := a.tenantID == log.TenantID && log.KeyHasher == nil

@@ -62,7 +62,7 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 // knew the tenant's settings.
 func (t *tenant) newDeletionBatch() groupstate.Batch {
 	if version := t.set.metadata.GetTenant(t.record.Id).GetRetentionVersion(); version > t.term.state.MetadataVersion {
-		return groupstate.Batch{}.RequireMetadata(version)
+		return t.term.enableDropRecords(nil).RequireMetadata(version)
 	}
 	return nil
 }
@@ -85,7 +85,7 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 	if term.spaceLevel != storage.SpaceFull {
 		term.recordIdleTime()
 		if term.state.MetadataVersion < term.set.metadata.GetPendingDeletionVersion() { // Erasures wait for this entry.
-			term.next.draft.Commands = term.next.draft.Commands.RequireMetadata(term.set.metadata.GetVersion())
+			term.next.draft.Commands = term.enableDropRecords(term.next.draft.Commands).RequireMetadata(term.set.metadata.GetVersion())
 		}
 	}
 	for _, logID := range term.state.ListLogIDs() {
@@ -111,13 +111,21 @@ func (term *Term) CommitMetadata(done func(*fairlogv1.Failure)) {
 		return
 	}
 	term.dropUnlistedLogs()
-	state, batch := term.set.metadata, groupstate.Batch{}
+	state, batch := term.set.metadata, term.enableDropRecords(nil)
 	if state.HasFormatVersion(metadata.FormatVersion3) { // Their names can be reused after this entry.
 		for _, tenantID := range state.ListUnconfirmedDeletions(term.groupID) {
 			batch = batch.RecordDeletion(tenantID)
 		}
 	}
 	term.AddCommands(batch.RequireMetadata(state.GetVersion()), done)
+}
+
+// enableDropRecords extends batch so that, from format version 3, the group records the drops that follow.
+func (term *Term) enableDropRecords(batch groupstate.Batch) groupstate.Batch {
+	if term.state.RecordsDrops() || !term.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+		return batch
+	}
+	return batch.RecordDeletion(0) // No tenant has this ID.
 }
 
 func (term *Term) dropUnlistedLogs() {
@@ -146,7 +154,7 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 	}
 	awaitsEndOffset := slices.Contains(s.metadata.ListUnconfirmedDeletions(term.groupID), tenantID)
 	if term.state.Logs[logID] != nil && !awaitsEndOffset {
-		term.next.draft.Commands = term.next.draft.Commands.DropLog(logID).RequireMetadata(s.metadata.GetVersion())
+		term.next.draft.Commands = term.enableDropRecords(term.next.draft.Commands).DropLog(logID).RequireMetadata(s.metadata.GetVersion())
 	}
 }
 

@@ -2,7 +2,7 @@ package logcopy
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -17,14 +17,14 @@ type RemoteSource struct {
 	Log *groupstate.DetachedLog
 }
 
-// ListRemoteSources passes done, by tenant ID, the sources on the other registered nodes that answer.
-// The error names a node that is in contact and has not answered.
-func (g *Group) ListRemoteSources(done func(map[uint64][]RemoteSource, error)) {
+// ListRemoteSources passes done, by tenant ID, the sources on the other registered nodes, and those nodes that have not answered.
+func (g *Group) ListRemoteSources(done func(sources map[uint64][]RemoteSource, failedNodeIDs []uint32)) {
 	sources, pendingCount := map[uint64][]RemoteSource{}, 1
-	var err error
+	var failedNodeIDs []uint32
 	endCall := func() {
 		if pendingCount--; pendingCount == 0 {
-			done(sources, err)
+			slices.Sort(failedNodeIDs)
+			done(sources, failedNodeIDs)
 		}
 	}
 	for _, node := range g.Metadata.GetNodes() {
@@ -36,9 +36,7 @@ func (g *Group) ListRemoteSources(done func(map[uint64][]RemoteSource, error)) {
 			defer endCall()
 			logs, reader := groupstate.RetainedLogs{}, codec.NewReader(response.Data)
 			if logs.Decode(&reader); response.Failure != nil || reader.Err() != nil {
-				if g.Host.IsNodeInContact(node.Id) {
-					err = fmt.Errorf("node %d is running, but does not list its logs: repair or stop it", node.Id)
-				}
+				failedNodeIDs = append(failedNodeIDs, node.Id)
 				return
 			}
 			for _, logID := range logs.ListIDs() {

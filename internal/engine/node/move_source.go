@@ -102,6 +102,26 @@ func (n *Node) serveActivatedLogs(request *peerpb.Request, respond peers.Respond
 	n.store.WAL.FlushAndNotify(func() { respond(response, nil) })
 }
 
+// isSourceToRetain reports whether the log logID of a group that this node rebuilds is the committed source of a move to
+// a group that it does not rebuild.
+func (g *group) isSourceToRetain(logID uint64) bool {
+	n, log := g.node, g.state.Logs[logID]
+	tenant := n.metadata.GetTenant(log.TenantID)
+	coversLog := func(end *metadatapb.LogEnd) bool { return end.LogId == logID && end.Offset >= log.EndOffset }
+	return tenant != nil && logID < tenant.LogId && !n.rebuildsGroup(tenant.GroupId) && recovery.StoresWholeLog(n.store.Logs, logID, log) &&
+		slices.ContainsFunc(n.metadata.GetGroup(g.id).GetRecovery().GetCommittedEnds(), coversLog)
+}
+
+// retainMoveSources keeps what a recovery of another group can need. It precedes applyWholeLog, whose appends can be uncommitted.
+func (g *group) retainMoveSources() {
+	freedLogIDs := g.copies.ListFreedLogs()
+	for _, logID := range g.state.ListLogIDs() {
+		if g.isSourceToRetain(logID) && !slices.Contains(freedLogIDs, logID) && g.node.indexes.RetainLog(g.state, logID) {
+			delete(g.state.Logs, logID)
+		}
+	}
+}
+
 // findMoveSource returns the log logID if a move may have ended it, the node stores all of it, and all of it is
 // committed. Otherwise it returns nil.
 func (n *Node) findMoveSource(logID uint64) *groupstate.DetachedLog {
@@ -109,7 +129,7 @@ func (n *Node) findMoveSource(logID uint64) *groupstate.DetachedLog {
 	for _, g := range n.groups {
 		log := g.state.Logs[logID]
 		isEnded := log != nil && (log.Phase == groupstate.Sealed || n.metadata.GetTenantByLog(logID) == nil)
-		if isEnded && !isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(g.id)) && !slices.Contains(g.copies.ListFreedLogs(), logID) {
+		if isEnded && (!n.rebuildsGroup(g.id) || g.isSourceToRetain(logID)) && !slices.Contains(g.copies.ListFreedLogs(), logID) {
 			source = g.state.DetachLog(logID)
 		}
 	}

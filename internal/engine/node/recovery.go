@@ -112,7 +112,9 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		n.membership.requiredVersion = metadataVersion
 		n.clearance.DissolveReplica(g.id)
 		g.replica.Dissolve()
-		if g.copies.AbandonSnapshot(); g.followsSnapshots() || !g.hasSnapshotData() {
+		g.copies.AbandonSnapshot()
+		appliesWholeLog := g.followsSnapshots() || !g.hasSnapshotData()
+		if g.retainMoveSources(); appliesWholeLog {
 			g.applyWholeLog()
 		}
 		for _, logID := range g.copies.ListFreedLogs() {

@@ -75,15 +75,16 @@ func (g *group) newSourceCopy(tenants []*metadatapb.Tenant, isRebuilt func(group
 	}
 }
 
+func (n *Node) rebuildsGroup(groupID uint32) bool {
+	return isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(groupID))
+}
+
 // copyMovedLogs calls done once the group's logs have all that the sources of their finished moves have on this node,
 // and all that the targets of their unfinished ones have.
 func (g *group) copyMovedLogs(done func()) {
 	n := g.node
 	g.state.CatchUpElapsed(n.loop.Now())
-	isRebuilt := func(groupID uint32) bool {
-		return isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(groupID))
-	}
-	g.newSourceCopy(n.metadata.ListGroupTenants(g.id), isRebuilt).Run(func(err error) {
+	g.newSourceCopy(n.metadata.ListGroupTenants(g.id), n.rebuildsGroup).Run(func(err error) {
 		if !g.retryRecoveryStep(err, func() { g.copyMovedLogs(done) }) {
 			g.copyMoveTargets(done)
 		}
@@ -92,7 +93,7 @@ func (g *group) copyMovedLogs(done func()) {
 
 // restoreCommittedOffsets calls done once g.committedOffsets covers what an earlier boot has copied from other nodes' sources.
 func (g *group) restoreCommittedOffsets(done func()) {
-	g.newSourceCopy(g.node.metadata.ListGroupTenants(g.id), nil).RestoreCommittedOffsets(func(err error) {
+	g.newSourceCopy(g.node.metadata.ListGroupTenants(g.id), g.node.rebuildsGroup).RestoreCommittedOffsets(func(err error) {
 		if !g.retryRecoveryStep(err, func() { g.restoreCommittedOffsets(done) }) {
 			done()
 		}

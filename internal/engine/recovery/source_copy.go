@@ -54,7 +54,8 @@ type sourceChoice struct {
 	tenant *metadatapb.Tenant
 	logID  uint64
 	log    *groupstate.DetachedLog
-	remote *logcopy.Copy // Nil if this node stores the log.
+	remote *logcopy.Copy     // Nil if this node stores the log.
+	start  logstore.Boundary // The latest trim of all sources.
 }
 
 // chooseSources returns the longest source of each tenant, unless the current log is longer.
@@ -70,9 +71,14 @@ func (c *SourceCopy) chooseSources(remoteSources map[uint64][]logcopy.RemoteSour
 				choice.logID, choice.log, endOffset = logID, sources[logID], logs.GetEndOffset(logID)
 			}
 		}
+		if choice.log != nil {
+			choice.start = choice.log.Start
+		}
 		for _, source := range remoteSources[tenant.Id] {
-			hasLaterKeys := choice.log == nil || source.Log.LastTime > choice.log.LastTime
-			isLonger := source.Log.EndOffset > endOffset || source.Log.EndOffset == endOffset && hasLaterKeys
+			choice.start = groupstate.SelectLater(choice.start, source.Log.Start)
+			isLater := choice.log == nil || source.Log.LastTime > choice.log.LastTime ||
+				source.Log.LastTime == choice.log.LastTime && source.Log.Phase == groupstate.Sealed && choice.log.Phase != groupstate.Sealed
+			isLonger := source.Log.EndOffset > endOffset || source.Log.EndOffset == endOffset && isLater
 			if isLonger && MayNeedSource(tenant, c.State, source.LogID) {
 				choice.logID, choice.log, choice.remote, endOffset = source.LogID, source.Log, &source.Copy, source.Log.EndOffset
 			}
@@ -126,7 +132,7 @@ func (c *SourceCopy) findRemoteSources(needsSource func(uint64, *groupstate.Log)
 		done(nil, nil)
 		return
 	}
-	c.Copies.ListRemoteSources(func(sources map[uint64][]logcopy.RemoteSource, err error) {
+	c.Copies.ListRemoteSources(func(sources map[uint64][]logcopy.RemoteSource, failedNodeIDs []uint32) {
 		earlierLogs := map[uint64][]logcopy.RemoteSource{}
 		for _, tenant := range tenants {
 			for _, source := range sources[tenant.Id] {
@@ -136,13 +142,31 @@ func (c *SourceCopy) findRemoteSources(needsSource func(uint64, *groupstate.Log)
 					c.CommittedOffsets[tenant.LogId] = max(c.CommittedOffsets[tenant.LogId], commonOffset)
 				}
 			}
-			if err != nil && len(earlierLogs[tenant.Id]) == 0 {
-				done(nil, fmt.Errorf("find the source of the move of tenant %q: %w", tenant.Name, err))
-				return
-			}
 		}
-		done(earlierLogs, nil)
+		done(earlierLogs, c.checkFailedNodes(tenants, earlierLogs, failedNodeIDs))
 	})
+}
+
+// checkFailedNodes returns an error if one of failedNodeIDs can have more of a tenant's log than this node and remoteSources.
+// Their silence proves nothing: they can be paused, or this node partitioned.
+func (c *SourceCopy) checkFailedNodes(tenants []*metadatapb.Tenant, remoteSources map[uint64][]logcopy.RemoteSource, failedNodeIDs []uint32) error {
+	if len(failedNodeIDs) == 0 {
+		return nil
+	}
+	hasSealedSource := map[uint64]bool{}
+	for _, choice := range c.chooseSources(remoteSources) {
+		hasSealedSource[choice.tenant.Id] = choice.log.Phase == groupstate.Sealed
+	}
+	isAnyRunning := slices.ContainsFunc(failedNodeIDs, c.Copies.Host.IsNodeInContact)
+	for _, tenant := range tenants {
+		log := c.State.Logs[tenant.LogId]
+		mayLackRecords := (log == nil || log.Phase == groupstate.Importing) && !hasSealedSource[tenant.Id]
+		if mayLackRecords || isAnyRunning && len(remoteSources[tenant.Id]) == 0 {
+			return fmt.Errorf("nodes %v do not answer, and can have the source of the move of tenant %q: start or repair them or, if their disks "+
+				"are lost, recover their other groups, start them on empty directories or remove them", failedNodeIDs, tenant.Name)
+		}
+	}
+	return nil
 }
 
 func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
@@ -155,6 +179,9 @@ func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 		current, endOffset := c.State.Logs[logID], c.Indexes.Logs.GetEndOffset(logID)
 		if source.log.EndOffset <= endOffset && (current == nil || current.EndOffset <= source.log.EndOffset) {
 			c.State.AttachLog(logID, source.log)
+			if source.start.Offset <= source.log.EndOffset {
+				c.State.Logs[logID].Start = source.start
+			}
 		}
 		c.CommittedOffsets[logID] = max(c.CommittedOffsets[logID], endOffset)
 		c.copySources(choices[1:], done)

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // findRemoteSourceEnd returns the highest end offset of the earlier logs of record that running nodes retain.
@@ -84,6 +87,21 @@ func TestRecoveryCopiesARemoteSourceDespiteFaults(t *testing.T) {
 			s.advance(3 * time.Second)
 			s.loseAllButC()
 			s.waitFor("the end of the recovery", func() bool { return s.metadata.GetGroup(scriptGroupID).Recovery == nil })
+		},
+		"partition during the copy": func(s *script, _ []*machine) {
+			s.dropRequests([]*machine{s.c}, peerpb.Request_FETCH_RECORDS)
+			s.loseAllButC()
+			s.c.setIsolated(true)
+			s.advance(15 * time.Second)
+			s.expectProblem(s.c, "recovery_waiting", "do not answer")
+		},
+		"restart during a partition": func(s *script, _ []*machine) {
+			s.dropRequests([]*machine{s.c}, peerpb.Request_FETCH_RECORDS)
+			s.loseAllButC()
+			s.c.setIsolated(true)
+			s.c.stopNode(false)
+			s.c.restartNode()
+			s.advance(15 * time.Second)
 		},
 		"lost requests": func(s *script, _ []*machine) {
 			s.dropRequests([]*machine{s.c}, peerpb.Request_LIST_SOURCES)
@@ -199,4 +217,98 @@ func TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed(t *testing.T) {
 		s.appendRecords(2)
 		s.expectReportedLoss(0)
 	})
+}
+
+func TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace(t *testing.T) {
+	runMissedMove(t, func(s *script, _ uint64) {
+		expected := s.tenant.endOffset
+		s.reduceFreeSpace(s.listMemberMachines(sourceGroupID))
+		s.loseAllButC()
+		actual := s.readLog(nodeapi.ReadRequest{}).EndOffset
+		knownissue.ExpectFailure(t, "recovery-after-move-loses-whole-log", actual < expected, "end offset = %d, expected %d", actual, expected)
+	})
+}
+
+// The only node that still has the source is down, and returns with or without its disk.
+func TestRecoveryWaitsForTheLastNodeWithASource(t *testing.T) {
+	for _, isDiskLost := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isDiskLost=%t", isDiskLost), func(t *testing.T) {
+			runMissedMove(t, func(s *script, _ uint64) {
+				sources, endOffset := s.listMemberMachines(sourceGroupID), s.tenant.endOffset
+				s.reduceFreeSpace(sources[1:])
+				s.dropRequests([]*machine{s.c}, peerpb.Request_LIST_SOURCES)
+				s.loseAllButC()
+				sources[0].stopNode(false)
+				s.healNetwork()
+				s.advance(15 * time.Second)
+				s.expectProblem(s.c, "recovery_waiting", fmt.Sprintf("nodes [%d] do not answer", sources[0].id))
+				if isDiskLost {
+					endOffset = 0
+					s.discardAppendsFrom(s.tenant, 0)
+					sources[0].eraseDisk()
+				}
+				sources[0].restartNode()
+				s.advance(15 * time.Second)
+				s.expectRecoveredLog(0, endOffset)
+			})
+		})
+	}
+}
+
+// The survivor of the source group has missed the move too, and has appends that were never committed.
+func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
+	for _, isSourceFirst := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isSourceFirst=%t", isSourceFirst), func(t *testing.T) {
+			runMoveLoss(t, func(s *script) {
+				survivor, endOffset := s.getTenantLeader(), s.tenant.endOffset
+				survivor.setIsolated(true)
+				s.submitTo(survivor, s.newPayment())
+				s.advance(3 * time.Second)
+				s.startMoveToScriptGroup()
+				s.advance(5 * time.Second)
+				s.dropGroupMessages(s.c, scriptGroupID)
+				s.c.setIsolated(false)
+				s.advance(3 * time.Second)
+				for _, m := range s.listMachines() {
+					if m != survivor && m != s.c {
+						m.stopForGood()
+					}
+				}
+				s.advance(time.Second)
+				s.healNetwork()
+				s.advance(4 * time.Second)
+				s.metadata = s.c.process.metadata
+				s.recoverGroupOn(s.c, metadata.GroupID)
+				if isSourceFirst {
+					s.recoverGroupOn(survivor, sourceGroupID)
+				} else { // Without discardLostHistory, which counts only retained sources.
+					plan, _ := s.surveyCluster().PlanRecovery(s.c.id)
+					p, result := s.c.process, &answer{script: s}
+					p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
+					result.expectSuccess()
+				}
+				s.advance(5 * time.Second)
+				s.recoverLostGroups()
+				s.advance(5 * time.Second)
+				s.expectRecoveredLog(0, endOffset)
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsATrimThatOnlyOneSourceHas(t *testing.T) {
+	const trimOffset = 2
+	for trimmedIndex := range 3 {
+		t.Run(fmt.Sprintf("trimmedIndex=%d", trimmedIndex), func(t *testing.T) {
+			runMissedMove(t, func(s *script, _ uint64) {
+				endOffset := s.tenant.endOffset
+				s.dropRequests(slices.Delete(s.listMemberMachines(sourceGroupID), trimmedIndex, trimmedIndex+1), peerpb.Request_LIST_ACTIVATED_LOGS)
+				s.trimAt(s.getTenantLeader(), trimOffset).expectSuccess()
+				s.advance(2 * time.Second)
+				s.loseAllButC()
+				s.healNetwork()
+				s.expectRecoveredLog(trimOffset, endOffset)
+			})
+		})
+	}
 }
