@@ -33,11 +33,12 @@ A recovery whose log of a moved tenant is missing or unfinished asks every regis
 | Retaining the source without a limit (the first build) | The old copy of a move must be erased within 24 hours. The limit is 6 hours of the cluster's time, which the checkpoint carries across restarts |
 | Asking the other nodes only before the copy (the first build) | After a crash at 11 of 16 points of the recovery, the records were kept, but the epoch began at offset 0. A resumed recovery now asks again |
 
-**What remains.** The source is unavailable if all its nodes are down during the recovery, were low on space, or have kept it for 6 hours, or below format version 3.
-Nor is a log used in which an earlier recovery began an epoch: a node that has been down since can have discarded records under the same ID. The loss is reported in each case.
+**What remains.** The source is unavailable if all its nodes were low on space or have kept it for 6 hours, or below format version 3.
+Nor is a log used in which an earlier recovery began an epoch: a node that has been down since can have discarded records under the same ID.
+The sealed source of an earlier move passes for that of the last one while the nodes with the latter are down. The loss is reported in each case.
 
 **Cost.** A source is freed up to a second later, and up to 6 hours later beside a dead member of the target. A recovery that asks takes a second longer if a node is down.
-If it finds no source, it waits for a node that sends statuses but does not answer.
+If it finds no source, it [waits for every node](bug-partition-ends-source-copy.md).
 
 **Tests.** `TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes` and the others in `recovery_remote_source_test.go`.
-`TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed` expected the loss from offset 0, and now expects it from the source's end. `TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed` has the former expectation, and shows what remains.
+`TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed` expected the loss from offset 0, and now expects it from the source's end. `TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed` has the former expectation. `TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace` is expected to fail, and shows what remains.
