@@ -8,12 +8,8 @@ Found by a model that tested the clients, with appends of 16 MiB and a memory li
 
 **Rejected.** Any bounded read-ahead in the client leaves one more page at the node. A separate allowance for tails would double a tenant's limit.
 
-**Another `Client`.** The clients of a process share their delayed reads by node and token subject, because that is who shares the memory. Sharing by node alone would let one tenant's archived reads suspend another's tail.
-On one real node with two tokens of a tenant, the blocked reads took 19.8 s before, and 0.4 s after.
+**Test.** `TestReadFromATailHandlerIsNotBlockedByTheNextPage`.
 
-**Tests.** `TestReadFromATailHandlerIsNotBlockedByTheNextPage`, `TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage`.
+**Cost.** One page is sent twice. A read through another `Client` still waits for the node to close the stalled connection.
 
-**Cost.** One page is sent twice.
-
-**Open.** A read of another process still waits for the node to close the stalled connection, as `TestReadOfAnotherProcessFromATailHandlerIsNotBlockedByTheNextPage` shows.
-Closing the stream whenever a handler is slow would cover it. That was not built: a new stream starts with pages of 32 KiB, so a handler with a fixed cost for each batch would never get large ones.
+**Expected to fail.** `TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage`.

@@ -46,7 +46,6 @@ func (c *Client) sweepCalls() {
 	nextTime := c.now + c.getSweepInterval()
 	suspicionTime, probeTime := c.now-c.getSuspicionDelay(), c.now-c.config.SilenceTimeout/2
 	var expiredCalls []*call
-	var delayedNodes []*node
 	for index := range c.activeCalls.entries {
 		entry := &c.activeCalls.entries[index]
 		if entry.call == nil {
@@ -63,14 +62,9 @@ func (c *Client) sweepCalls() {
 		}
 		if entry.sendTime <= probeTime && entry.call.isAtNode() {
 			c.probeIfSilent(entry.call.node, entry.call.getLane())
-			if entry.call.isPageRead() && !entry.call.hasResponseBegun.Load() && !slices.Contains(delayedNodes, entry.call.node) {
-				delayedNodes = append(delayedNodes, entry.call.node)
+			if entry.call.isPageRead() && !entry.call.hasResponseBegun.Load() {
+				entry.call.node.delayedReadTime.Store(int64(c.now))
 			}
-		}
-	}
-	for _, node := range delayedNodes {
-		if token := node.readToken.Load(); token != nil {
-			getDelayedReadCount(node.address, *token).Add(1)
 		}
 	}
 	c.sweepTime = never

@@ -99,8 +99,6 @@ type tailStream struct {
 	token   string
 	cancel  context.CancelFunc
 	cursors []*tailCursor
-
-	delayedReadCount *atomic.Uint32
 }
 
 // tailEvent is a response of a stream, or the error that ended it.
@@ -222,7 +220,6 @@ func (t *tail) restartStreams() {
 func (t *tail) startStream(node *node, cursors []*tailCursor) {
 	ctx, cancel := context.WithCancel(withoutForwarding(t.ctx))
 	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors}
-	stream.delayedReadCount = getDelayedReadCount(node.address, stream.token)
 	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
 	for _, cursor := range cursors {
 		cursor.stream = stream
@@ -298,21 +295,18 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 // postUnlessReadWaits is postEvent, but returns false if the handler is busy while a read waits at the stream's node.
 // The handler may be waiting for that read, and the read for the node's memory of the stream's next page.
 func (t *tail) postUnlessReadWaits(ctx context.Context, event tailEvent) bool {
-	delayedReadCount, initialCount := event.stream.delayedReadCount, uint32(0)
-	for isFirstInterval := true; ; isFirstInterval = false {
+	c := t.client
+	startTime := time.Since(c.startTime)
+	for time.Duration(event.stream.node.delayedReadTime.Load()) <= startTime+c.getSweepInterval() {
 		select {
 		case t.events <- event:
 			return true
 		case <-ctx.Done():
 			return true
-		case <-time.After(max(t.client.getSweepInterval(), minSweepGap)):
-		}
-		if isFirstInterval {
-			initialCount = delayedReadCount.Load()
-		} else if delayedReadCount.Load() != initialCount {
-			return false
+		case <-time.After(max(c.getSweepInterval(), minSweepGap)):
 		}
 	}
+	return false
 }
 
 func (t *tail) postEvent(ctx context.Context, event tailEvent) {
