@@ -150,6 +150,30 @@ func TestReadFromATailHandlerIsNotBlockedByTheNextPage(t *testing.T) {
 	requireEqual(t, "error of Tail", err, errTailDone)
 }
 
+func TestReadThatPrecedesATailHandlerDoesNotSuspendTheStream(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), newContext(t)
+	for index := range 3 * mockPageRecords {
+		cluster.storeRecord("a", fmt.Sprint(index), nil)
+	}
+	cluster.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
+		if _, isRead := request.(*fairlogv1.ReadRequest); isRead {
+			cluster.update(func() { cluster.eventCounts["reads"]++ })
+			<-ctx.Done()
+		}
+		return nil
+	})
+	c := cluster.newClient(client.Config{SilenceTimeout: 2 * time.Second})
+	go func() { _, _ = c.Read(ctx, client.ReadRequest{Tenant: "a"}) }()
+	cluster.waitUntil("the read arrives", func() bool { return cluster.eventCounts["reads"] > 0 })
+	err := c.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"a": 0}}, func(client.TailBatch) error {
+		cluster.waitUntil("the read's second attempt", func() bool { return cluster.eventCounts["reads"] > 1 })
+		requireEqual(t, "open tails", cluster.getEventCount("open tails of node 1"), 1)
+		return errTailDone
+	})
+	requireEqual(t, "error of Tail", err, errTailDone)
+}
+
 func TestCallsContinueWithARotatedToken(t *testing.T) {
 	cluster, ctx := startCluster(t), newContext(t)
 	var rotationCount atomic.Int32

@@ -91,6 +91,7 @@ type call struct {
 	hasResponseBegun atomic.Bool
 	hasSentLastChunk atomic.Bool
 
+	issueTime          time.Duration
 	dispatchTime       time.Duration
 	redirectTime       time.Duration // Of the first redirect.
 	attemptDeadline    time.Duration // never while no attempt is running.

@@ -38,6 +38,7 @@ func (c *Client) prepareCall(call *call) *fairlogv1.Failure {
 // activateCall registers a prepared call, and reports whether it should be dispatched. Otherwise it
 // has finished: with failure if that is not nil, or because its context has ended or the client is closed.
 func (c *Client) activateCall(call *call, failure *fairlogv1.Failure) bool {
+	call.issueTime = c.now
 	c.activeCalls.addCall(call)
 	if !c.isClosed && !call.isCounted {
 		call.isCounted = true

@@ -63,7 +63,8 @@ func (c *Client) sweepCalls() {
 		if entry.sendTime <= probeTime && entry.call.isAtNode() {
 			c.probeIfSilent(entry.call.node, entry.call.getLane())
 			if entry.call.isPageRead() && !entry.call.hasResponseBegun.Load() {
-				entry.call.node.delayedReadTime.Store(int64(c.now))
+				delayedReadTime := &entry.call.node.delayedReadTime
+				delayedReadTime.Store(max(delayedReadTime.Load(), int64(entry.call.issueTime)))
 			}
 		}
 	}

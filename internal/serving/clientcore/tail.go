@@ -48,12 +48,18 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(Tail
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t := &tail{
-		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes), handleBatch: handle,
+		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes),
 		cursors: cursors,
 		streams: map[*tailStream]bool{},
 		arrived: map[*node]bool{},
 		located: make(chan *call, len(cursors)),
 		events:  make(chan tailEvent),
+	}
+	t.handlerStartTime.Store(int64(never))
+	t.handleBatch = func(batch TailBatch) error {
+		t.handlerStartTime.Store(int64(time.Since(c.startTime)))
+		defer t.handlerStartTime.Store(int64(never))
+		return handle(batch)
 	}
 	for _, cursor := range t.cursors {
 		c.submitCall(t.newLocateCall(cursor))
@@ -73,6 +79,8 @@ type tail struct {
 	arrived map[*node]bool       // Nodes whose streams lack a tenant.
 	located chan *call           // Has room for the one locate call of each tenant.
 	events  chan tailEvent
+
+	handlerStartTime atomic.Int64 // never while handleBatch is not running. Any goroutine may read it.
 
 	hasStarted bool // The leader of some tenant has been located.
 }
@@ -292,12 +300,11 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 	return err
 }
 
-// postUnlessReadWaits is postEvent, but returns false if the handler is busy while a read waits at the stream's node.
+// postUnlessReadWaits is postEvent, but returns false if a read that was issued during the handler's call waits at the stream's node.
 // The handler may be waiting for that read, and the read for the node's memory of the stream's next page.
 func (t *tail) postUnlessReadWaits(ctx context.Context, event tailEvent) bool {
 	c := t.client
-	startTime := time.Since(c.startTime)
-	for time.Duration(event.stream.node.delayedReadTime.Load()) <= startTime+c.getSweepInterval() {
+	for event.stream.node.delayedReadTime.Load() < t.handlerStartTime.Load() {
 		select {
 		case t.events <- event:
 			return true

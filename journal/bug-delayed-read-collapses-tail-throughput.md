@@ -1,0 +1,11 @@
+# A slow read cut another tenant's tail to 5% of its throughput
+
+**Found by** a model that reviewed [the suspension of a tail](bug-read-in-tail-handler.md), which no release had: 2,250 records instead of 43,290, with a handler of 400 ms beside a read of a stalled bucket.
+
+**Cause.** Any delayed read in the process restarted the stream at each batch, and a new stream starts with pages of 32 KiB.
+
+**Fix.** Only a read of the same `Client` counts, and only if it was issued during the handler's current call.
+
+**Test.** `TestReadThatPrecedesATailHandlerDoesNotSuspendTheStream`.
+
+**Cost.** A handler's read through another `Client` waits again. An unrelated slow read of the same `Client` can still restart the stream once.
