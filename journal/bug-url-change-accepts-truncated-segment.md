@@ -7,7 +7,7 @@
 **Cause.** [The verification](bug-url-change-to-copy-splits-chains.md) only looked for each segment's name in a listing.
 
 **Fix.** The leader downloads every unexpired segment, and checks its manifest, frames and appends. That can take hours, so it runs beside the uploads, from the newest segment backwards.
-Evictions continue once it has passed the appends that the replicas store, and the lag ends once it has passed all. A node also evicts nothing before it has announced its new URL.
+Evictions continue once it has passed the appends that the replicas store ([or space is low](bug-verification-stops-evictions.md)), and the lag ends once it has passed all. A node also evicts nothing before it has announced its new URL.
 
 | Rejected | Why |
 |---|---|

@@ -158,7 +158,7 @@ func (g *Group) scanLogs(isRound bool) {
 		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) && !s.needsLocationSegment(t) {
 			packed = append(packed, t)
 		}
-		if mayEvict && s.hasVerifiedLocalAppends(t) {
+		if mayEvict && !g.awaitsVerification(t) {
 			g.evictArchived(t, elapsed)
 		}
 	}

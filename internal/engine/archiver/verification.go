@@ -1,11 +1,15 @@
 package archiver
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/platform/fifo"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
 // maxVerificationCount bounds the segments that a node verifies concurrently. Each takes the memory of one block.
@@ -16,15 +20,20 @@ const maxVerificationCount = 4
 type locationCheck struct {
 	nonce        uint64 // Of the location.
 	verification archive.Verification
+	// hasStarted is set once the leader can use the location. It has uploaded the chain from initialEndOffset on itself.
+	hasStarted       bool
+	initialEndOffset uint64
+	hasFoundDamage   bool // The next segment of verification is missing or corrupt.
 	// hasChainedPacks is set once the chain has the content of the packs that can be in an earlier bucket only.
 	hasChainedPacks bool
 	isScheduled     bool
 	retryAt         time.Duration
 }
 
-// verificationQueue lets the logs take turns, so that the newest segments of all are verified first.
+// verificationQueue has at most one entry for each locationCheck, which verifies one segment.
 type verificationQueue struct {
-	waiting      []func() // At most one for each locationCheck.
+	local        []func() // Segments whose appends the replicas store. Evictions wait for these, so they have priority.
+	evicted      []func()
 	runningCount int
 }
 
@@ -50,24 +59,47 @@ func (s *Service) needsLocationSegment(t *tracker) bool {
 }
 
 // hasVerifiedLocalAppends reports whether the current bucket is known to have the chained appends that the replicas store.
-func (s *Service) hasVerifiedLocalAppends(t *tracker) bool {
-	check := s.updateLocationCheck(t)
-	return check == nil || check.verification.CoversOffset(t.log.GetLocalStart().Offset)
+func (c *locationCheck) hasVerifiedLocalAppends(log *groupstate.Log) bool {
+	offset := log.GetLocalStart().Offset
+	return c.hasStarted && offset >= c.initialEndOffset || c.verification.CoversOffset(offset)
+}
+
+// awaitsVerification reports whether the evictions of t's log must wait. If space is low, only known damage stops them:
+// each segment was read back from the bucket that received it, and the lag tells the operator to keep that bucket.
+func (g *Group) awaitsVerification(t *tracker) bool {
+	check := g.service.updateLocationCheck(t)
+	if check == nil || check.hasVerifiedLocalAppends(t.log) {
+		return false
+	}
+	return !check.hasStarted || check.hasFoundDamage || g.term.GetSpaceLevel() == storage.SpaceAvailable
 }
 
 // queueVerification queues the next segment of a log that lacks the location, if one is due.
 func (g *Group) queueVerification(t *tracker) {
 	s := g.service
 	check := s.updateLocationCheck(t)
-	if check != nil && !check.isScheduled && s.config.Loop.Now() >= check.retryAt && !check.verification.IsComplete(t.log) {
-		check.isScheduled = true
-		s.verifications.waiting = append(s.verifications.waiting, func() { g.verifyNextSegment(t, check) })
+	if check == nil || !s.acceptsLogs() || !g.isArchivable(t) {
+		return
 	}
+	if !check.hasStarted {
+		check.hasStarted, check.initialEndOffset = true, t.log.GetArchive().Chained.End.Offset
+	}
+	if check.isScheduled || s.config.Loop.Now() < check.retryAt || check.verification.IsComplete(t.log) {
+		return
+	}
+	waiting := &s.verifications.local
+	if check.hasVerifiedLocalAppends(t.log) {
+		waiting = &s.verifications.evicted
+	}
+	check.isScheduled, *waiting = true, append(*waiting, func() { g.verifyNextSegment(t, check) })
 }
 
 func (s *Service) startVerifications() {
-	for q := &s.verifications; len(q.waiting) > 0 && q.runningCount < maxVerificationCount; {
-		fifo.PopFirst(&q.waiting)()
+	q := &s.verifications
+	for _, waiting := range []*[]func(){&q.local, &q.evicted} {
+		for len(*waiting) > 0 && q.runningCount < maxVerificationCount {
+			fifo.PopFirst(waiting)()
+		}
 	}
 }
 
@@ -89,6 +121,8 @@ func (g *Group) verifyNextSegment(t *tracker, check *locationCheck) {
 		if check.verification, check.isScheduled = verification, false; err != nil {
 			check.retryAt = s.config.Loop.Now() + s.config.Interval/roundsPerInterval
 		}
+		isDamaged := errors.Is(err, archive.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound)
+		check.hasFoundDamage = isDamaged || check.hasFoundDamage && err != nil
 		g.queueVerification(t)
 		s.startVerifications()
 	})
