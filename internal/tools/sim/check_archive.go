@@ -179,7 +179,7 @@ func (s *simulation) compareArchive() {
 		s.checkStartOffset(t, log.Start.Offset)
 		for _, k := range t.keys {
 			actual := keys[t.hashKey(k)]
-			isRestored := actual.RecordCount == 0 && (uint64(actual.CommitTime) >= k.fenceToken || t.hasLostAppends)
+			isRestored := actual.RecordCount == 0 && uint64(actual.CommitTime) >= k.fenceToken
 			if k.stored != nil {
 				isRestored = actual == k.stored.getKeyValue()
 			}
