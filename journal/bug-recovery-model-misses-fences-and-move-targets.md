@@ -5,6 +5,8 @@
 **Move targets.** The recovery kept 80 of 83 committed records, and the model expected 77. The system was right: the survivor's unapplied entries added three records to the target of a move, and the source's recovery copied them.
 The model counted such records only if the target was adopted. It now requires the source to have them. `TestRecoveryCopiesTheUnappliedAppendsOfAMoveTarget` runs that seed.
 
+**Move sources.** At seed 377 the recovery kept all 88 records, and the model expected 87. It counted a source only once its node had retained it, and now also while it is in a replica.
+
 **Fences.** The model forgot every fence at a recovery. It now keeps those that the archive has, unless the survivor has later appends that may be uncommitted.
 The workload also stored nearly every fenced key at once, and lost a quorum only once. `TestRepeatedRecoveriesWithArchivedFences` recovers a mostly idle tenant three times, and retries every key.
 

@@ -11,11 +11,12 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-// findRemoteSourceEnd returns the highest end offset of the earlier logs of record that running nodes retain.
+// findRemoteSourceEnd returns the highest end offset of the earlier logs of record that running nodes retain, or have in a replica.
 func (s *simulation) findRemoteSourceEnd(record *metadatapb.Tenant) (endOffset uint64) {
 	for _, m := range s.listMachines() {
 		if !m.process.isServing() {
@@ -24,6 +25,18 @@ func (s *simulation) findRemoteSourceEnd(record *metadatapb.Tenant) (endOffset u
 		for logID, retained := range m.process.engine.GetRetainedLogs() {
 			if retained.TenantID == record.Id && retained.Phase != groupstate.Importing && logID < record.LogId {
 				endOffset = max(endOffset, retained.EndOffset)
+			}
+		}
+		for _, group := range m.process.metadata.GetGroups() {
+			state := m.process.engine.GetGroupState(group.Id)
+			if state == nil {
+				continue
+			}
+			for logID, log := range state.Logs {
+				if log.TenantID == record.Id && log.Phase != groupstate.Importing && recovery.IsEarlierLog(s.metadata.GetTenant(record.Id), logID) &&
+					recovery.StoresWholeLog(m.process.store.Logs, logID, log) {
+					endOffset = max(endOffset, log.EndOffset)
+				}
 			}
 		}
 	}
