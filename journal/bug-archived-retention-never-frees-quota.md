@@ -12,4 +12,4 @@
 
 **Tests.** `TestRetentionOfArchivedRecordsKeepsATenantBelowItsQuota`, `TestArchivedRecordsThatExpireBetweenTwoAppendsFreeTheQuota`.
 
-**Cost.** Up to one block download a second for a tenant that close to its quota, while its appends expire.
+**Cost.** Up to one block download a second for a tenant that close to its quota, while its appends expire. 120 tenants at 2 MB of a quota of 15 MB downloaded about 500 MB instead of 8 MB, for 48 MB of appends.

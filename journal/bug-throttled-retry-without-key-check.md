@@ -15,7 +15,7 @@ One node on a busy machine, `limit_rate` 1 MB/s, and four gRPC streams that igno
 | Before | 434 of 2,854; 139 of 1,959; 638 of 2,796 |
 | After | 105 of 4,787; 0 of 3,880; 0 of 4,885 |
 
-The others had no answer when the node closed their connection or the run ended after a minute.
+The others had no answer when the node closed their connection or the run ended after a minute. A reviewer's floods at 256 MiB still had 10 to 12% throttled, against 15% before.
 
 **Discarded attempt.** Waits of a second for each 64 appends did as well in such runs. But by its code, slow key checks could then hold one message for minutes, and turn its refusals into timeouts.
 
