@@ -28,6 +28,11 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 	case peerpb.Request_PREPARE_REPLICAS:
 		n.servePrepareReplicas(n.loop.Now()+prepareReplicasTimeout, respond)
 	case peerpb.Request_LIST_SOURCES:
+		if n.metadata.GetVersion() < request.Version { // Only the metadata shows that an unsealed log has moved.
+			n.metadataCache.FetchIfNewer(callerID, request.Version)
+			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d lacks metadata version %d", n.id, request.Version))
+			return
+		}
 		n.serveSourceList(respond)
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
 		if logcopy.IsSourceFetch(request) {

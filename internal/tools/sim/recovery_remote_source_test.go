@@ -294,11 +294,8 @@ func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 				s.recoverGroupOn(s.c, metadata.GroupID)
 				if isSourceFirst {
 					s.recoverGroupOn(survivor, sourceGroupID)
-				} else { // Without discardLostHistory, which counts only retained sources.
-					plan, _ := s.surveyCluster().PlanRecovery(s.c.id)
-					p, result := s.c.process, &answer{script: s}
-					p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
-					result.expectSuccess()
+				} else {
+					s.recoverOnCWithoutLoss()
 				}
 				s.advance(5 * time.Second)
 				s.recoverLostGroups()
@@ -324,4 +321,41 @@ func TestRecoveryKeepsATrimThatOnlyOneSourceHas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecoveryWaitsUntilTheLastNodeWithASourceKnowsTheMove(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		stale, endOffset := s.getTenantLeader(), s.tenant.endOffset
+		others := slices.DeleteFunc(s.listMemberMachines(sourceGroupID), func(m *machine) bool { return m == stale })
+		stale.setIsolated(true)
+		s.dropGroupMessages(s.c, scriptGroupID)
+		s.dropGroupMessages(stale, sourceGroupID, metadata.GroupID)
+		s.dropRequests([]*machine{stale}, peerpb.Request_GET_METADATA)
+		s.advance(3 * time.Second)
+		s.startMoveToScriptGroup()
+		s.advance(5 * time.Second)
+		s.reduceFreeSpace(others)
+		s.c.setIsolated(false)
+		s.advance(3 * time.Second)
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.advance(5 * time.Second)
+		s.recoverOnCWithoutLoss()
+		stale.setIsolated(false)
+		s.advance(15 * time.Second)
+		s.expectProblem(s.c, "recovery_waiting", fmt.Sprintf("nodes [%d]", stale.id))
+		s.healNetwork()
+		s.advance(15 * time.Second)
+		s.recoverLostGroups()
+		s.expectRecoveredLog(0, endOffset)
+	})
+}
+
+// recoverOnCWithoutLoss omits discardLostHistory, which counts only the sources that are known as such.
+func (s *script) recoverOnCWithoutLoss() {
+	s.model.hasSoleVoters = true
+	plan, _ := s.surveyCluster().PlanRecovery(s.c.id)
+	p, result := s.c.process, &answer{script: s}
+	p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
+	result.expectSuccess()
 }
