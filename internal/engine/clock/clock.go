@@ -96,7 +96,7 @@ func (c *Clock) ObservePeer(nodeID uint32, wallTime, clusterTime int64) {
 	}
 }
 
-// ObserveCommitTime records a commit time that this node has applied.
+// ObserveCommitTime records a commit time that this node has applied, or has found in its WAL.
 func (c *Clock) ObserveCommitTime(commitTime int64) {
 	c.lastCommitTime = max(c.lastCommitTime, commitTime)
 }

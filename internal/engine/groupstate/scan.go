@@ -83,6 +83,42 @@ func (x *Indexes) scanFrom(scan *Scan, payload []byte, start int) error {
 	return nil
 }
 
+// FindLastCommitTime returns the highest commit time of the appends and fences in payload, or 0. It reads up to the
+// first command that belongs neither to a write nor to retention.
+func FindLastCommitTime(payload []byte) (lastTime int64) {
+	for reader := codec.NewReader(payload); reader.Len() > 0; {
+		switch kind, _ := reader.ReadUvarint(), reader.ReadUvarint(); kind {
+		case commandSetElapsed, commandRequireMetadata, commandAbort:
+		case commandSetHorizon:
+			reader.ReadUvarint()
+		case commandCreateLog, commandDateHorizon:
+			_, _ = reader.ReadUvarint(), reader.ReadUvarint()
+		case commandTrim:
+			readBoundary(&reader)
+		case commandChunk:
+			reader.ReadBytes()
+		case commandFence:
+			lastTime = max(lastTime, int64(reader.ReadUvarint()))
+			reader.ReadBytes()
+		case commandAppend, commandPublish:
+			if kind == commandPublish {
+				reader.ReadUvarint()
+			}
+			envelope, envelopeBytes, err := record.DecodeEnvelope(reader.PeekRest())
+			if err != nil {
+				return lastTime
+			}
+			lastTime = max(lastTime, envelope.CommitTime)
+			if reader.ReadRaw(uint64(envelopeBytes)); kind == commandAppend {
+				reader.ReadRaw(uint64(envelope.BodyBytes))
+			}
+		default:
+			return lastTime
+		}
+	}
+	return lastTime
+}
+
 // countConsecutive returns how many of the first appends follow each other in the payload, from the offset start.
 func countConsecutive(appends []scannedAppend, start int) (count int) {
 	for ; count < len(appends) && int(appends[count].commandStart) == start; count++ {

@@ -39,3 +39,18 @@ func TestFollowerScansWhatTheLeaderEncoded(t *testing.T) {
 		}
 	}
 }
+
+func TestFindLastCommitTimeReadsEachKindOfWrite(t *testing.T) {
+	records := [][]byte{[]byte("record")}
+	_, bodyBytes := record.DigestRecords(records)
+	envelope := record.Append{CommitTime: 10, RecordCount: 1, BodyBytes: uint32(bodyBytes), Key: []byte("key")}
+	prefix := Batch{}.RequireMetadata(3).CreateLog(7, 5, Active).SetElapsed(99).SetHorizon(7, 99).DateHorizon(7, 99, 99)
+	appended := prefix.AppendRecords(7, &envelope, records)
+	envelope.CommitTime = 20
+	published := appended.StageChunk(1, []byte("chunk")).Publish(7, 1, &envelope)
+	for expected, batch := range map[int64]Batch{0: prefix, 10: appended, 20: published, 30: published.Fence(7, envelope.Key, 30)} {
+		if actual := FindLastCommitTime(batch); actual != expected {
+			t.Errorf("FindLastCommitTime = %d, expected %d", actual, expected)
+		}
+	}
+}

@@ -4,12 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
 // peerClockTimeout is how long a node that commits alone waits for the cluster's time after its start.
 const peerClockTimeout = 5 * time.Second
+
+// observeReplayedTimes gives the clock the commit times on disk, before any peer's reading arrives. Each group's last
+// entries stay unapplied until a leader commits again.
+func (n *Node) observeReplayedTimes() {
+	for _, g := range n.groups {
+		n.clock.ObserveCommitTime(g.state.LastTime)
+		for _, payload := range g.replica.ListUnappliedPayloads() {
+			n.clock.ObserveCommitTime(groupstate.FindLastCommitTime(payload))
+		}
+	}
+}
 
 func (n *Node) tickClock() {
 	hasOtherNode := slices.ContainsFunc(n.metadata.GetNodes(), func(record *metadatapb.Node) bool {

@@ -169,6 +169,7 @@ func New(config Config) (*Node, error) {
 	if err := n.recoverState(); err != nil {
 		return nil, err
 	}
+	n.observeReplayedTimes()
 	n.startedAt = n.loop.Now()
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)

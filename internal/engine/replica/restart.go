@@ -46,6 +46,17 @@ func (r *Replica) ListPendingVoters() []uint64 {
 	return voters
 }
 
+// ListUnappliedPayloads returns the payloads that Host.ApplyEntry will get if their entries commit.
+func (r *Replica) ListUnappliedPayloads() [][]byte {
+	var payloads [][]byte
+	for _, entry := range r.log.unapplied {
+		if entry.Type == raftpb.EntryNormal {
+			payloads = append(payloads, entry.Data)
+		}
+	}
+	return payloads
+}
+
 // AbstainThrough raises the term of a replica that has not started, and uses up its vote in that term.
 func (r *Replica) AbstainThrough(term uint64) {
 	if term > r.log.term || term == r.log.term && r.log.vote == 0 {

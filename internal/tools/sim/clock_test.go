@@ -391,3 +391,28 @@ func TestClocksThatAreBehindTwiceAfterAnOutageReviveNoKey(t *testing.T) {
 		s.expectSecondCopy("clocks-behind-twice-store-key-again", old)
 	})
 }
+
+// A start applies no entry whose commit the WAL does not record, such as the last one.
+func TestReplayedEntryRefutesASlowClockBeforeTheFirstElection(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.skipIdleTime(3 * time.Hour)
+		s.appendRecords(1)
+		s.advance(20 * time.Millisecond)
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.b.clockOffset = -2 * time.Hour
+		s.a.restartNode()
+		s.b.restartNode()
+		for range 3000 {
+			s.advance(time.Millisecond)
+			for _, m := range []*machine{s.a, s.b} {
+				if engine := m.process.engine; engine.HasClusterTime() {
+					actual := time.Duration(engine.GetClusterTime().UnixNano() - s.getWallTime())
+					s.assertTrue(actual.Abs() < time.Second, "error of the time at node %d = %v, expected under a second", m.id, actual)
+				}
+			}
+		}
+		s.expectRightCommitTime()
+	})
+}
