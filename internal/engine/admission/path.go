@@ -17,6 +17,9 @@ type path struct {
 	floor   windowFloor
 	// longestPause is the longest time between two of the scheduler's rounds in this round trip.
 	longestPause time.Duration
+	// Since the last probe: the delays of all commits, and the calls of resizeWindows.
+	periodDelays delaySamples
+	resizeCount  int
 
 	// As of the last Scheduler.StartRound.
 	groupCount int
@@ -94,11 +97,13 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	p.inShare.commitRate.Add(now, entry.inShareBytes)
 	isProbeRound, wasSampling := p.roundStart < p.probeEnd, p.isSampling
 	roundTime := p.recordDelay(now, entry.proposedAt)
+	p.periodDelays.addSample(now - entry.proposedAt)
 	if !wasSampling {
 		p.inShare.recordDelay(s.timing, now-entry.proposedAt)
 	} else if !p.isSampling {
 		p.inShare.finishProbe(s.timing, &p.PathDelay)
 		p.floor.finishProbe(s.timing, &p.PathDelay)
+		p.drainLongQueue(s.timing)
 	}
 	if roundTime == 0 {
 		return
@@ -107,7 +112,20 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	p.longestPause = 0
 	if !isProbeRound {
 		p.resizeWindows(s)
+		p.resizeCount++
 	}
+}
+
+// drainLongQueue ends a probe period. A long queue lengthens the probes, until too few round trips lie between them for
+// resizeWindows to see it. The windows then shrink by the period's mean delay.
+func (p *path) drainLongQueue(t timing) {
+	delay, delayLimit := p.periodDelays.getMean(), t.getDelayLimit(p.probeDelays[0], overShareDelay)
+	if p.resizeCount < standingRoundCount && delay > max(delayLimit, p.probeDelays[0]+t.getTime(longQueueTime)) {
+		for band := OverShare; band < bandCount; band++ {
+			p.windows[band].reduceSize(delay, delayLimit)
+		}
+	}
+	p.periodDelays, p.resizeCount = delaySamples{}, 0
 }
 
 // isSlow reports whether the least sizes have given way, or the probes raise the delay from which a commit is late.

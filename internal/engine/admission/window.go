@@ -84,3 +84,9 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 	w.sizeBytes, w.peakBytes = max(min(sizeBytes, w.maxBytes), w.minBytes), 0
 	w.nanosecondsPerByte = float64(min(delay, delayLimit)) / (windowGain * w.sizeBytes)
 }
+
+// reduceSize scales the size by delayLimit / delay, which is below 1, but at most halves it.
+func (w *window) reduceSize(delay, delayLimit time.Duration) {
+	w.sizeBytes = max(w.sizeBytes*max(divideDurations(delayLimit, delay), 0.5), w.minBytes)
+	w.nanosecondsPerByte = float64(delayLimit) / (windowGain * w.sizeBytes)
+}
