@@ -178,7 +178,12 @@ func (c Chain) CheckComplete(log *groupstate.Log) error {
 	if err != nil {
 		return err
 	}
-	firstSequence := first.getLink().Sequence
+	return c.checkListed(names, first.getLink().Sequence, false)
+}
+
+// checkListed returns objectstore.ErrNotFound if names lacks a segment from firstSequence on. If isTruncated is set, it
+// ignores the segments that sort after all names.
+func (c Chain) checkListed(names []string, firstSequence uint64, isTruncated bool) error {
 	for next := c.Head; ; { // A manifest names at least the linkFanout segments before it.
 		current, err := c.Archive.loadSegment(c.getName(next))
 		if err != nil {
@@ -190,7 +195,11 @@ func (c Chain) CheckComplete(log *groupstate.Log) error {
 				break
 			}
 			next = getSegmentID(link)
-			if _, isListed := slices.BinarySearch(names, c.getName(next)); !isListed {
+			index, isListed := slices.BinarySearch(names, c.getName(next))
+			if isTruncated && index == len(names) {
+				return nil
+			}
+			if !isListed {
 				return fmt.Errorf("segment %s: %w", c.getName(next), objectstore.ErrNotFound)
 			}
 		}

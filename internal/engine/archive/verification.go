@@ -13,7 +13,7 @@ type Verification struct {
 	next    *archivepb.Link // The newest unread segment before the head, or nil.
 }
 
-// IsComplete reports whether v has read every segment with a record or a key that log retains.
+// IsComplete reports whether v has read every segment with a record or a key that log retains, or EndVerification has ended it.
 func (v Verification) IsComplete(log *groupstate.Log) bool {
 	return log.GetArchive().Head.Sequence == 0 || v.hasHead && (v.next == nil || !isNeeded(v.next, log))
 }
@@ -41,6 +41,27 @@ func (c Chain) VerifyNextSegment(v Verification) (Verification, error) {
 		return Verification{hasHead: true}, nil
 	}
 	return Verification{hasHead: true, next: s.links[len(s.links)-2]}, nil
+}
+
+// EndVerification completes v without its unread segments, if the bucket has the newest ones that log needs.
+// It checks as many as a listing of maxNameCount names reaches. After an error it returns v.
+func (c Chain) EndVerification(v Verification, log *groupstate.Log, maxNameCount int) (Verification, error) {
+	first, err := c.findFirstNeeded(log)
+	if err != nil {
+		return v, err
+	}
+	directory := getTenantDirectory(c.TenantID)
+	names, err := c.Archive.bucket.List(c.Archive.root+directory, "", maxNameCount)
+	if err != nil {
+		return v, err
+	}
+	for index, name := range names {
+		names[index] = directory + name
+	}
+	if err := c.checkListed(names, first.getLink().Sequence, len(names) == maxNameCount); err != nil {
+		return v, err
+	}
+	return Verification{hasHead: true}, nil
 }
 
 func (a *Archive) verifyBlocks(s segment) error {

@@ -15,6 +15,10 @@ import (
 // maxVerificationCount bounds the segments that a node verifies concurrently. Each takes the memory of one block.
 const maxVerificationCount = 4
 
+// upgradeListingCount is the size of one listing request. After an upgrade, a leader reads only the head of a chain and
+// the segments whose appends the replicas store, and lists this many of the newest, which an outdated copy would lack.
+const upgradeListingCount = 1000
+
 // locationCheck is what a leader has established about a log that lacks the archive's location. Its chain can take hours
 // to read, so uploads and evictions do not wait for all of it. The leader has read back the segments that it adds meanwhile.
 type locationCheck struct {
@@ -110,9 +114,16 @@ func (g *Group) verifyNextSegment(t *tracker, check *locationCheck) {
 		return
 	}
 	chain := archive.Chain{Archive: s.archive, TenantID: t.log.TenantID, Head: t.log.GetArchive().Head}
+	log := *t.log
+	skipsEvicted := s.config.Metadata.GetArchiveLocation().GetFollowsUpgrade() && verification.CoversOffset(log.GetLocalStart().Offset)
 	s.verifications.runningCount++
 	s.runJob(func() (err error) {
-		if verification, err = chain.VerifyNextSegment(verification); err != nil {
+		if skipsEvicted {
+			verification, err = chain.EndVerification(verification, &log, upgradeListingCount)
+		} else {
+			verification, err = chain.VerifyNextSegment(verification)
+		}
+		if err != nil {
 			return fmt.Errorf("copy the objects of the earlier --archive-url again, and overwrite the damaged ones: %w", err)
 		}
 		return nil

@@ -109,3 +109,18 @@ func TestFirstLocationOfAnArchiveCountsAsChangedOnlyAfterAnUpgrade(t *testing.T)
 		}
 	}
 }
+
+func TestOnlyTheFirstLocationFollowsAnUpgrade(t *testing.T) {
+	newStart := func(replacedNonce uint64, location *metadatapb.ArchiveLocation) *metadatapb.Command {
+		request := &metadatapb.StartArchive{ArchiveId: "archive", NodeId: 1, ReplacedLocationNonce: replacedNonce, Location: location}
+		return &metadatapb.Command{Operation: &metadatapb.Command_StartArchive{StartArchive: request}}
+	}
+	s := newStateOfVersion(t, FormatVersion2)
+	applyAndReload(t, s, newStart(0, nil), newFormatRaise(FormatVersion3))
+	for nonce := uint64(1); nonce <= 2; nonce++ {
+		applyAndReload(t, s, newStart(nonce-1, &metadatapb.ArchiveLocation{UrlHash: nonce, Nonce: nonce}))
+		if location := s.GetArchiveLocation(); location.Nonce != nonce || location.FollowsUpgrade != (nonce == 1) {
+			t.Errorf("location = {%v}, expected nonce %d and follows_upgrade = %t", location, nonce, nonce == 1)
+		}
+	}
+}

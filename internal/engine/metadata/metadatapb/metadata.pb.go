@@ -2587,9 +2587,11 @@ type ArchiveLocation struct {
 	UrlHash uint64 `protobuf:"fixed64,1,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
 	Nonce   uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The ID counter when this location replaced another, or 0. The bucket can lack objects of the tenants with lower IDs.
-	NextId        uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextId uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	// Set if it replaced the unrecorded location of an earlier format version, which should be the same bucket.
+	FollowsUpgrade bool `protobuf:"varint,4,opt,name=follows_upgrade,json=followsUpgrade,proto3" json:"follows_upgrade,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveLocation) Reset() {
@@ -2641,6 +2643,13 @@ func (x *ArchiveLocation) GetNextId() uint64 {
 		return x.NextId
 	}
 	return 0
+}
+
+func (x *ArchiveLocation) GetFollowsUpgrade() bool {
+	if x != nil {
+		return x.FollowsUpgrade
+	}
+	return false
 }
 
 // Origin is what a restored tenant keeps from the cluster that archived it.
@@ -3908,11 +3917,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12.\n" +
 	"\x13replaced_archive_id\x18\x03 \x01(\tR\x11replacedArchiveId\x12=\n" +
 	"\blocation\x18\x04 \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocation\x126\n" +
-	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"[\n" +
+	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"\x84\x01\n" +
 	"\x0fArchiveLocation\x12\x19\n" +
 	"\burl_hash\x18\x01 \x01(\x06R\aurlHash\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
-	"\anext_id\x18\x03 \x01(\x04R\x06nextId\"\xc9\x02\n" +
+	"\anext_id\x18\x03 \x01(\x04R\x06nextId\x12'\n" +
+	"\x0ffollows_upgrade\x18\x04 \x01(\bR\x0efollowsUpgrade\"\xc9\x02\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
