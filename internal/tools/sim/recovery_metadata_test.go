@@ -21,7 +21,7 @@ func TestRecoveryKeepsTheIDOfATenantThatHasALog(t *testing.T) {
 				sizes := makeScriptSettings()
 				sizes.nodeCount, sizes.groupCount, sizes.storage.CheckpointInterval = 6, 2, time.Minute
 				runScriptWith(t, sizes, func(s *script) {
-					s.advance(3 * time.Second)
+					s.advance(5*time.Second - s.now) // The nodes save their metadata near each multiple of 2 s, and must not save the creation.
 					survivor := s.findLeader(metadata.GroupID)
 					lost := slices.DeleteFunc(s.listMemberMachines(metadata.GroupID), func(m *machine) bool { return m == survivor })
 					created := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID})

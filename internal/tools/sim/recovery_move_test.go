@@ -68,6 +68,11 @@ func (s *script) expectReportedLoss(keptOffset uint64) {
 	s.discardAppendsFrom(s.tenant, keptOffset)
 	s.recoverLostGroups()
 	s.appendRecords(10)
+	if current := s.metadata.GetTenant(s.tenant.id); current.TargetLogId != 0 { // The move has resumed, and can be in its last round.
+		s.readFrom(s.findLeader(current.GroupId), discarded).
+			expectReason(fairlogv1.Reason_POSITION_DISCARDED, fairlogv1.Reason_TENANT_MOVING, fairlogv1.Reason_NOT_LEADER)
+		s.waitFor("the end of the move", func() bool { return s.metadata.GetTenant(s.tenant.id).TargetLogId == 0 })
+	}
 	s.readFrom(s.findLeader(s.metadata.GetTenant(s.tenant.id).GroupId), discarded).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
 	reported := plan.ListAffectedTenants(s.metadata, firstEpochID)
 	isExpected := len(reported) == 1 && reported[0].EndOffset != nil && *reported[0].EndOffset == keptOffset

@@ -34,6 +34,7 @@ func runLostMetadataChange(t *testing.T, expectedEpochCount int, changeMetadata 
 	runBareScript(t, sizes, func(s *script) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: targetGroupID})
 		s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: targetGroupID})
+		s.waitFor("a leader of the tenants' group", func() bool { return s.findLeader(targetGroupID) != nil })
 		s.waitForRest()
 		members := s.listMemberMachines(metadata.GroupID)
 		s.a, s.b, s.c = members[0], members[1], members[2]
