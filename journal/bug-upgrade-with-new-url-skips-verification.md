@@ -4,7 +4,7 @@
 
 **Cause.** Release 77f9a9b records no location, so the first one counted as unchanged.
 
-**Fix.** The raise to format version 3 gives an existing archive an empty location. The first URL then counts as [a change](bug-url-change-to-copy-splits-chains.md).
+**Fix.** The raise to format version 3 gives an existing archive an empty location. The first URL then counts as [a change](bug-url-change-to-copy-splits-chains.md), with [a bounded verification](bug-upgrade-downloads-whole-archive.md).
 
 **Cost.** Every upgrade stores one segment for each archived tenant, and reports `archive_lagging` until then.
 

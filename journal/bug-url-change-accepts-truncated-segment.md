@@ -17,5 +17,5 @@ Evictions continue once it has passed the appends that the replicas store ([or s
 
 **Tests.** `TestReplicasKeepTheAppendsOfASegmentThatIsDamagedInACopyOfTheBucket`, `TestUploadsAndEvictionsDoNotWaitForTheVerificationOfEvictedSegments`.
 
-**Cost.** One download of the archive after each new URL, and after the upgrade, because earlier releases have not recorded their URL. Its speed was not measured.
+**Cost.** One download of the archive after each new URL, but [not after the upgrade](bug-upgrade-downloads-whole-archive.md). Its speed was not measured.
 The progress is in the leader's memory, so a new leader or a move starts an unfinished tenant again.

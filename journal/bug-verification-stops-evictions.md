@@ -20,4 +20,4 @@
 **Tests.** `TestEvictionsDoNotWaitForTheVerificationOfOtherTenantsEvictedSegments` and `TestLowSpaceEvictsUnverifiedAppendsAndKeepsTheLag` fail without the fix.
 `TestLowSpaceKeepsTheAppendsOfASegmentThatIsKnownToBeDamaged` checks its limit.
 
-**Cost.** If low space evicts the appends of a damaged copy before the leader has reached it, they are unreadable until the operator overwrites it from the old bucket. An upgrade still downloads the archive once.
+**Cost.** If low space evicts the appends of a damaged copy before the leader has reached it, they are unreadable until the operator overwrites it from the old bucket. An upgrade still downloaded the archive, until [a later fix](bug-upgrade-downloads-whole-archive.md).

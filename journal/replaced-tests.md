@@ -144,6 +144,14 @@ The scripts of recoveries, moves, restores and the archive then ran at seeds 2 t
 `TestTenantThatIsDeletedDuringItsMoveLeavesNoStagedChunks` needs a leader that stays, but its disks of 5 MB/s make leaders hand off. It now follows the leader until a chunk is staged,
 and still misses its precondition at 4 of seeds 1 to 24. Without the deletion, that move ends in 6 to 25 s at seeds 1 to 16.
 
+Four recovery scripts failed at higher seeds. The product answered as documented each time. They now pass at seeds 1 to 400.
+
+| Script | Cause | Change |
+|---|---|---|
+| `TestRecoveryBeginsAnEpochIfTheEndOfAMoveIsLostWithTheMetadata` | Seeds 71, 79, 229, 277, 343: the move resumes after the recovery, and the one read met its last round | `expectReportedLoss` accepts `TENANT_MOVING` or `NOT_LEADER` during the move, and then requires its end and `POSITION_DISCARDED` |
+| `TestRecoveryOfTheMetadataListsNoTenantThatWasNeverWritten`, `TestRecoveryOfTheMetadataListsAnUnwrittenTenantWhoseDeletionIsLost` | Seeds 196, 307: the group had no leader yet, so the script withheld the metadata from all three members, and none could confirm the change | It waits for the leader |
+| `TestRecoveryKeepsTheIDOfATenantThatHasALog` | Seeds 71, 366: a node's periodic save of the metadata fell between the creation and the kill, against its precondition | The creation comes midway between two saves |
+
 ### Earlier changes
 
 | Changed | Verdict |
