@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -150,7 +151,33 @@ func TestReadFromATailHandlerIsNotBlockedByTheNextPage(t *testing.T) {
 	requireEqual(t, "error of Tail", err, errTailDone)
 }
 
-func TestReadThatPrecedesATailHandlerDoesNotSuspendTheStream(t *testing.T) {
+func TestTailHandlerCanWaitForAReadOfItsPreviousCall(t *testing.T) {
+	cluster, ctx := startCluster(t), newContext(t)
+	for index := range 3 * mockPageRecords {
+		cluster.storeRecord("a", fmt.Sprint(index), nil)
+	}
+	cluster.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
+		if _, isRead := request.(*fairlogv1.ReadRequest); !isRead {
+			return nil
+		}
+		cluster.update(func() { cluster.eventCounts["reads"]++ })
+		return cluster.awaitState(ctx, func() bool { return cluster.eventCounts["open tails of node 1"] == 0 })
+	})
+	c, readErrors := cluster.newClient(client.Config{}), make(chan error, 1)
+	err := c.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"a": 0}}, func(batch client.TailBatch) error {
+		if batch.NextOffset > mockPageRecords {
+			return cmp.Or(<-readErrors, errTailDone)
+		}
+		go func() {
+			_, err := c.Read(ctx, client.ReadRequest{Tenant: "a"})
+			readErrors <- err
+		}()
+		return cluster.awaitState(ctx, func() bool { return cluster.eventCounts["reads"] > 0 })
+	})
+	requireEqual(t, "error of Tail", err, errTailDone)
+}
+
+func TestReadThatPrecedesATailStreamDoesNotSuspendIt(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := startCluster(t), newContext(t)
 	for index := range 3 * mockPageRecords {

@@ -4,8 +4,10 @@
 
 **Cause.** Any delayed read in the process restarted the stream at each batch, and a new stream starts with pages of 32 KiB.
 
-**Fix.** Only a read of the same `Client` counts, and only if it was issued during the handler's current call.
+**Fix.** Only a read of the same `Client` counts, and only if it was issued after the stream's start.
 
-**Test.** `TestReadThatPrecedesATailHandlerDoesNotSuspendTheStream`.
+**Failed attempt.** Counting only the reads of the handler's current call. A model that reviewed it showed a wait of 22 s for a handler that passes its batches to a worker that reads.
+
+**Tests.** `TestReadThatPrecedesATailStreamDoesNotSuspendIt`, `TestTailHandlerCanWaitForAReadOfItsPreviousCall`.
 
 **Cost.** A handler's read through another `Client` waits again. An unrelated slow read of the same `Client` can still restart the stream once.

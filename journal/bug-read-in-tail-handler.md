@@ -4,7 +4,7 @@ Found by a model that tested the clients, with appends of 16 MiB and a memory li
 
 **Cause.** The tail's next page held the tenant's response memory at the node until the handler returned, and the handler's read waited for that memory.
 
-**Fix.** If a read that was issued during a call of the handler has waited 250 ms at a node while a page of that node waits for a busy handler, the SDK closes the stream, which frees the memory. It reopens it when the handler returns.
+**Fix.** If a read that was issued after the start of a stream has waited 250 ms at a node while a page of that node waits for a busy handler, the SDK closes the stream, which frees the memory. It reopens it when the handler returns.
 
 **Rejected.** Any bounded read-ahead in the client leaves one more page at the node. A separate allowance for tails would double a tenant's limit.
 

@@ -8,4 +8,5 @@
 
 **Test.** `TestForwardedTailServesOtherTenantsBesideOneWithoutALeader`.
 
-**Open.** The first attempt for each such tenant still occupies a worker for 5 s. A goroutine for each forwarded read would lift the bound on a stream's pages in memory. The SDK's `Tail` is not forwarded.
+**Open.** The first attempt for each such tenant still occupies a worker for 5 s, and retries share one queue: a reviewer saw a tenant wait 33 s behind eight others after its own outage.
+A goroutine for each forwarded read would lift the bound on a stream's pages in memory. The SDK's `Tail` is not forwarded.

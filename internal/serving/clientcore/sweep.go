@@ -63,8 +63,9 @@ func (c *Client) sweepCalls() {
 		if entry.sendTime <= probeTime && entry.call.isAtNode() {
 			c.probeIfSilent(entry.call.node, entry.call.getLane())
 			if entry.call.isPageRead() && !entry.call.hasResponseBegun.Load() {
-				delayedReadTime := &entry.call.node.delayedReadTime
-				delayedReadTime.Store(max(delayedReadTime.Load(), int64(entry.call.issueTime)))
+				node := entry.call.node
+				node.delayedReadIssueTime.Store(max(node.delayedReadIssueTime.Load(), int64(entry.call.issueTime)))
+				node.delayedReadTime.Store(int64(c.now))
 			}
 		}
 	}

@@ -48,18 +48,12 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(Tail
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t := &tail{
-		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes),
+		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes), handleBatch: handle,
 		cursors: cursors,
 		streams: map[*tailStream]bool{},
 		arrived: map[*node]bool{},
 		located: make(chan *call, len(cursors)),
 		events:  make(chan tailEvent),
-	}
-	t.handlerStartTime.Store(int64(never))
-	t.handleBatch = func(batch TailBatch) error {
-		t.handlerStartTime.Store(int64(time.Since(c.startTime)))
-		defer t.handlerStartTime.Store(int64(never))
-		return handle(batch)
 	}
 	for _, cursor := range t.cursors {
 		c.submitCall(t.newLocateCall(cursor))
@@ -79,8 +73,6 @@ type tail struct {
 	arrived map[*node]bool       // Nodes whose streams lack a tenant.
 	located chan *call           // Has room for the one locate call of each tenant.
 	events  chan tailEvent
-
-	handlerStartTime atomic.Int64 // never while handleBatch is not running. Any goroutine may read it.
 
 	hasStarted bool // The leader of some tenant has been located.
 }
@@ -107,6 +99,8 @@ type tailStream struct {
 	token   string
 	cancel  context.CancelFunc
 	cursors []*tailCursor
+
+	startTime time.Duration
 }
 
 // tailEvent is a response of a stream, or the error that ended it.
@@ -227,7 +221,7 @@ func (t *tail) restartStreams() {
 
 func (t *tail) startStream(node *node, cursors []*tailCursor) {
 	ctx, cancel := context.WithCancel(withoutForwarding(t.ctx))
-	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors}
+	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors, startTime: time.Since(t.client.startTime)}
 	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
 	for _, cursor := range cursors {
 		cursor.stream = stream
@@ -300,11 +294,14 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 	return err
 }
 
-// postUnlessReadWaits is postEvent, but returns false if a read that was issued during the handler's call waits at the stream's node.
+// postUnlessReadWaits is postEvent, but returns false if the handler is busy while a read waits at the stream's node.
 // The handler may be waiting for that read, and the read for the node's memory of the stream's next page.
+// A read that preceded the stream is ahead of its pages, so each read suspends a tail at most once.
 func (t *tail) postUnlessReadWaits(ctx context.Context, event tailEvent) bool {
 	c := t.client
-	for event.stream.node.delayedReadTime.Load() < t.handlerStartTime.Load() {
+	startTime := time.Since(c.startTime)
+	for node := event.stream.node; time.Duration(node.delayedReadTime.Load()) <= startTime+c.getSweepInterval() ||
+		time.Duration(node.delayedReadIssueTime.Load()) < event.stream.startTime; {
 		select {
 		case t.events <- event:
 			return true
