@@ -66,7 +66,9 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 		}
 		return err
 	}, func(err error) {
-		s.recordedNonce = recordedNonce
+		if s.recordedNonce = recordedNonce; isBucketFailure(err) {
+			s.nextProbeAt = s.failedAt + s.config.Interval/scansPerInterval
+		}
 		isCurrent := probed == s.getArchive()
 		s.isProbing, s.isAvailable, s.verifiedNonce, s.missingArchiveID = false, err == nil && isCurrent, nonce, ""
 		if errors.Is(err, objectstore.ErrMarkerMissing) {

@@ -47,18 +47,18 @@ func (l *packListing) listPacks() {
 	a, location := l.service.archive.WithRetries(recoveryAttemptCount), l.service.config.Metadata.GetArchiveLocation()
 	isVerified := func(head groupstate.SegmentID) bool { return (head.Nonce^location.GetNonce())&locationNonceMask == 0 }
 	hasUnannouncedURL := l.service.needsLocation() && location.GetNonce() != 0
+	var urlErr error // It must not pause the node's uploads and announcements.
 	l.service.runJob(func() (err error) {
-		if err := a.CheckURLChanges(location, l.tenants, isVerified); err != nil {
-			return err
+		if urlErr = a.CheckURLChanges(location, l.tenants, isVerified); urlErr == nil && hasUnannouncedURL {
+			urlErr = errors.New("the metadata does not name this node's --archive-url yet")
 		}
-		if hasUnannouncedURL {
-			return errors.New("the metadata does not name this node's --archive-url yet")
+		if urlErr == nil {
+			names, err = a.ListAllPacks()
 		}
-		names, err = a.ListAllPacks()
 		return err
 	}, func(err error) {
 		l.unreadNames = slices.DeleteFunc(names, func(name string) bool { return l.readNames[name] })
-		l.readerCount, l.hasDeletedPack, l.err = maxManifestReadCount, false, err
+		l.readerCount, l.hasDeletedPack, l.err = maxManifestReadCount, false, cmp.Or(urlErr, err)
 		for range maxManifestReadCount {
 			l.readNextPack()
 		}

@@ -174,11 +174,15 @@ func (s *Service) runJob(work func() error, done func(error)) {
 		if err != nil {
 			s.recordError(err)
 		}
-		if err != nil && !errors.Is(err, archive.ErrCorrupt) && !errors.Is(err, objectstore.ErrNotFound) {
+		if isBucketFailure(err) && s.isAvailable { // Further failures do not postpone the probe.
 			s.isAvailable, s.nextProbeAt = false, s.failedAt+s.config.Interval/scansPerInterval
 		}
 		done(err)
 	})
+}
+
+func isBucketFailure(err error) bool {
+	return err != nil && !errors.Is(err, archive.ErrCorrupt) && !errors.Is(err, objectstore.ErrNotFound)
 }
 
 func (s *Service) recordError(err error) {

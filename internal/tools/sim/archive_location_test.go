@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -186,6 +187,49 @@ func TestRecoveryWaitsAfterARollingChangeOfTheURLThatTheSurvivorHasMissed(t *tes
 		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used the old bucket")
 		restoreLocation()
 		s.appendRecords(1)
+	})
+}
+
+// restartRecoveryWithNewURL gives c the URL that its recovery has waited for, with the default archive interval.
+func (s *script) restartRecoveryWithNewURL() {
+	restoreLocation := s.changeURLWithoutC(s.a)
+	s.settings.archive.URL = ""
+	s.loseAllButC()
+	s.advance(3 * time.Second)
+	oldNonce := s.c.process.metadata.GetArchiveLocation().GetNonce()
+	s.c.stopNode(false)
+	restoreLocation()
+	s.settings.archive.URL, s.settings.archive.Interval = "copy", 15*time.Second
+	s.c.restartNode()
+	s.advance(20 * time.Second)
+	s.assertTrue(s.c.process.metadata.GetArchiveLocation().GetNonce() != oldNonce, "the recovering node has not announced its URL")
+}
+
+func TestWaitingRecoveryDoesNotPostponeTheAnnouncementOfItsURL(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.restartRecoveryWithNewURL()
+		s.settings.archive.Interval = archiveInterval
+		s.appendRecords(1)
+	})
+}
+
+func TestRecoveryAfterASimultaneousChangeOfTheURLAcceptsTheCompleteCopy(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: scriptGroupID})
+		s.archiveSegments(1)
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.settings.archive.URL = "copy"
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.advance(5 * time.Second)
+		s.waitForArchive()
+		s.loseAllButC()
+		s.advance(10 * time.Second)
+		isWaiting := s.c.process.metadata.GetGroup(scriptGroupID).Recovery != nil
+		knownissue.ExpectFailure(t, "recovery-ignores-complete-copy", isWaiting, "isWaiting = %t, expected false", isWaiting)
 	})
 }
 
