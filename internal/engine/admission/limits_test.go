@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestLimitRateDelaysPointAppendsAndThenRefusesThem(t *testing.T) {
@@ -114,4 +116,11 @@ func TestLoweredLimitDoesNotTurnAnAllowedBurstIntoDebt(t *testing.T) {
 	if refusal := tenant.CheckPoint(f.now, 0, 0); refusal.IsRefused() {
 		t.Errorf("the first append under the new limit was refused: %+v", refusal)
 	}
+}
+
+func TestInitialWindowOfALimitedTenantIsNotRefused(t *testing.T) {
+	const queuedBytes = fairlogv1.InitialWindowBytes - 1000
+	f := newFixture()
+	refusal := f.credits.AddTenant(admission.Share{GuaranteedRate: 100_000, LimitRate: 100_000}).CheckPoint(f.now, queuedBytes, queuedBytes)
+	knownissue.ExpectFailure(t, "stream-within-window-is-throttled", refusal.IsRefused(), "refusal = %+v, expected none", refusal)
 }

@@ -1,7 +1,9 @@
 package gate
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -26,6 +28,8 @@ const (
 	// at most maxQueuedBytes. That outlasts a round trip to the client, so the tenant never loses its turn.
 	targetQueueTime = 50 * time.Millisecond
 	maxQueuedBytes  = 4 << 20
+	// maxLimitedWindowTime bounds the windows of a tenant with a limit_rate. The engine queues 750 ms of that rate.
+	maxLimitedWindowTime = 500 * time.Millisecond
 	// minBacklogTime is the queue time from which a window can be smaller than the initial one.
 	minBacklogTime = 20 * time.Millisecond
 )
@@ -182,7 +186,8 @@ func (r *Append) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
 // The window is what that rate keeps in replication, plus the stream's part of the tenant's queue.
 func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) uint32 {
 	isBacklogged, isScarce := queueTime >= minBacklogTime, r.account.gate.pools[AppendBytes].IsScarce()
-	if !isBacklogged && !isScarce && r.accountBytes < fairlogv1.InitialWindowBytes/4 {
+	limitedBytes := float64(cmp.Or(r.account.limitRate.Load(), math.MaxUint64)) * maxLimitedWindowTime.Seconds()
+	if !isBacklogged && !isScarce && r.accountBytes < fairlogv1.InitialWindowBytes/4 && limitedBytes >= fairlogv1.InitialWindowBytes {
 		return 0
 	}
 	latency := max(now-r.arrivalTime, queueTime, 1)
@@ -195,5 +200,5 @@ func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) ui
 	if isScarce { // A larger window would be refused.
 		limitBytes = min(limitBytes, r.account.getShareBytes(shareBurstTime))
 	}
-	return uint32(max(min(window, streamPart*limitBytes/2), 1))
+	return uint32(max(min(window, streamPart*limitBytes/2, streamPart*limitedBytes), 1))
 }

@@ -3,6 +3,7 @@ package gate
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestNewFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
@@ -50,5 +51,16 @@ func startFloodedGate(floodBytes int) *Gate {
 func TestFloodsOfLargeAppendsLeaveMemoryForOverlappingSmallOnes(t *testing.T) {
 	if refusal := submitAppends(startFloodedGate(30_000), 1, 5, 0).Refusal; refusal != nil {
 		t.Errorf("refusal of the fifth append of 1000 bytes = %v, expected none", refusal)
+	}
+}
+
+func TestWindowFitsTheQueueOfALimitedTenant(t *testing.T) {
+	for limitRate, expected := range map[uint64]uint32{0: 0, 100_000: 50_000, 10_000_000: 0} {
+		g, _, _ := newTestGate()
+		request := submitAppends(g, 1, 1, 0)
+		request.account.limitRate.Store(limitRate)
+		if actual := request.ComputeWindow(request.accountBytes, 0, time.Millisecond); actual != expected {
+			t.Errorf("window at a limit_rate of %d = %d, expected %d", limitRate, actual, expected)
+		}
 	}
 }

@@ -84,6 +84,7 @@ type Account struct {
 
 	metadataVersion   atomic.Uint64 // At which weight was computed.
 	weight            atomic.Uint64 // The guaranteed rate.
+	limitRate         atomic.Uint64
 	shareRate         atomic.Uint64 // From the engine's last result.
 	overShareDeadline atomic.Int64  // Until when the tenant counts as over its share, by such a result.
 	uncountedRefusals atomic.Uint64
@@ -131,6 +132,7 @@ func (g *Gate) GetAccount(tenantID uint64) *Account {
 		account.metadataVersion.Store(version)
 		if tenant := state.GetTenant(tenantID); tenant != nil {
 			account.weight.Store(max(state.GetGuaranteedRate(tenant), minWeight))
+			account.limitRate.Store(tenant.LimitRate)
 		}
 	}
 	return account

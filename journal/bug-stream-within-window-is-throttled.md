@@ -1,0 +1,14 @@
+# A stream within its window was throttled under a `limit_rate`
+
+**Found by** a model that tested the limits. At 100 KB/s, 85% of the appends of a stream that obeyed `window_bytes` were refused.
+
+**Cause.** The window ignored the limit, and returned to 256 KiB whenever the queue had drained. The engine queues only 750 ms of the rate.
+
+**Fix.** A tenant's windows add up to at most 500 ms of its `limit_rate`.
+
+**Test.** `TestWindowFitsTheQueueOfALimitedTenant`.
+
+**Cost.** A client with a round trip of over 500 ms does not reach the limit.
+
+**Open.** The initial window precedes any result. Lowering it would need a first message that released clients do not expect, and queueing it would exceed the bound of a second on a wait.
+`TestInitialWindowOfALimitedTenantIsNotRefused` is expected to fail.
