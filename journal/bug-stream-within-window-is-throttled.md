@@ -4,11 +4,13 @@
 
 **Cause.** The window ignored the limit, and returned to 256 KiB whenever the queue had drained. The engine queues only 750 ms of the rate.
 
-**Fix.** A tenant's windows add up to at most 500 ms of its `limit_rate`.
+**Fix.** A tenant's windows add up to at most 500 ms of its `limit_rate`. One that holds little, and has not been queued for a second, keeps the initial window.
+
+**Failed attempt.** The same without that exception. A model that reviewed it showed that the SDK took the smaller window for a backlog, so a small burst at 1% of the limit took 24 ms instead of 7.
 
 **Test.** `TestWindowFitsTheQueueOfALimitedTenant`.
 
 **Cost.** A client with a round trip of over 500 ms does not reach the limit.
 
-**Open.** The initial window precedes any result. Lowering it would need a first message that released clients do not expect, and queueing it would exceed the bound of a second on a wait.
+**Open.** The initial window applies until a result has been queued, so the refusals of a flood's first second remain. Lowering it would need a first message that released clients do not expect, and queueing it would exceed the bound of a second on a wait.
 `TestInitialWindowOfALimitedTenantIsNotRefused` is expected to fail.

@@ -187,7 +187,12 @@ func (r *Append) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
 func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) uint32 {
 	isBacklogged, isScarce := queueTime >= minBacklogTime, r.account.gate.pools[AppendBytes].IsScarce()
 	limitedBytes := float64(cmp.Or(r.account.limitRate.Load(), math.MaxUint64)) * maxLimitedWindowTime.Seconds()
-	if !isBacklogged && !isScarce && r.accountBytes < fairlogv1.InitialWindowBytes/4 && limitedBytes >= fairlogv1.InitialWindowBytes {
+	isLimitLow := limitedBytes < fairlogv1.InitialWindowBytes
+	if isLimitLow && isBacklogged {
+		r.account.backlogDeadline.Store(int64(now + overShareTime))
+	}
+	isAtLimit := isLimitLow && int64(now) < r.account.backlogDeadline.Load()
+	if !isBacklogged && !isScarce && r.accountBytes < fairlogv1.InitialWindowBytes/4 && !isAtLimit {
 		return 0
 	}
 	latency := max(now-r.arrivalTime, queueTime, 1)

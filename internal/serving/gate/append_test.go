@@ -59,6 +59,10 @@ func TestWindowFitsTheQueueOfALimitedTenant(t *testing.T) {
 		g, _, _ := newTestGate()
 		request := submitAppends(g, 1, 1, 0)
 		request.account.limitRate.Store(limitRate)
+		if actual := request.ComputeWindow(request.accountBytes, 0, time.Millisecond); actual != 0 {
+			t.Errorf("window below a limit_rate of %d = %d, expected the initial one", limitRate, actual)
+		}
+		request.ComputeWindow(request.accountBytes, minBacklogTime, time.Millisecond)
 		if actual := request.ComputeWindow(request.accountBytes, 0, time.Millisecond); actual != expected {
 			t.Errorf("window at a limit_rate of %d = %d, expected %d", limitRate, actual, expected)
 		}

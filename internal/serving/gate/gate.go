@@ -87,6 +87,7 @@ type Account struct {
 	limitRate         atomic.Uint64
 	shareRate         atomic.Uint64 // From the engine's last result.
 	overShareDeadline atomic.Int64  // Until when the tenant counts as over its share, by such a result.
+	backlogDeadline   atomic.Int64  // Until when a low limit_rate bounds its windows, by a result that had queued.
 	uncountedRefusals atomic.Uint64
 	largePageDeadline atomic.Int64 // Until when HasReadLargePage is true.
 	meter             workMeter
