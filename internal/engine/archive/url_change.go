@@ -26,6 +26,16 @@ func (a *Archive) PutURLChange(location *metadatapb.ArchiveLocation) error {
 	return err
 }
 
+// IsCompleteAt reports whether location is the archive's first, or the bucket has its object of PutURLChange.
+// It returns false if the request fails.
+func (a *Archive) IsCompleteAt(location *metadatapb.ArchiveLocation) bool {
+	if location.NextId == 0 {
+		return true
+	}
+	_, err := a.bucket.GetSuffix(a.root+getURLChangeName(location), 1)
+	return err == nil
+}
+
 // CheckURLChanges fails if another bucket can have later objects of tenants. known is the location in the node's metadata,
 // or nil. isVerified reports whether a segment follows a verification of its chain at known.
 func (a *Archive) CheckURLChanges(known *metadatapb.ArchiveLocation, tenants []*metadatapb.Tenant, isVerified func(groupstate.SegmentID) bool) error {

@@ -53,15 +53,16 @@ func (u *upload) markLocation(id *groupstate.SegmentID, p *part) {
 func (s *Service) probeArchive(probed *archive.Archive) {
 	s.isProbing = true
 	location, recordedNonce := s.config.Metadata.GetArchiveLocation(), s.recordedNonce
-	nonce := location.GetNonce()
-	hasEarlierURL := s.hasAnnouncedURL && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) // Both can name one bucket.
+	nonce, announced := location.GetNonce(), s.announcedLocation
+	hasEarlierURL := announced != nil && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) // Both can name one bucket.
 	s.runJob(func() error {
 		if err := probed.CheckCreated(); err != nil || nonce == 0 {
 			return err
 		}
 		err := probed.CheckLocation(nonce)
-		isEarlierBucket := hasEarlierURL || errors.Is(err, archive.ErrLocationMissing)
-		if isEarlierBucket && recordedNonce != nonce && probed.PutURLChange(location) == nil {
+		// In a bucket that has the location, the object counts as the second copy, so that of the previous change must be there.
+		needsRecord := recordedNonce != nonce && (errors.Is(err, archive.ErrLocationMissing) || hasEarlierURL && probed.IsCompleteAt(announced))
+		if needsRecord && probed.PutURLChange(location) == nil {
 			recordedNonce = nonce
 		}
 		return err
@@ -79,10 +80,10 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 }
 
 func (s *Service) needsLocation() bool {
-	if !s.hasAnnouncedURL {
-		s.hasAnnouncedURL = s.config.Metadata.GetArchiveLocation().GetUrlHash() == xxhash.Sum64String(s.config.URL)
+	if location := s.config.Metadata.GetArchiveLocation(); location.GetUrlHash() == xxhash.Sum64String(s.config.URL) {
+		s.announcedLocation = location
 	}
-	return !s.hasAnnouncedURL && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
+	return s.announcedLocation == nil && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
 }
 
 func (s *Service) announceLocation(a *archive.Archive) {

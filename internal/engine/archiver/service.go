@@ -107,11 +107,11 @@ type Service struct {
 	missingArchiveID        string // The archive whose marker the last probe found to be missing.
 	verifiedNonce           uint64 // Of the location that the last probe looked for.
 	recordedNonce           uint64 // Of the last location that a probe has passed to PutURLChange.
-	// hasAnnouncedURL is set once the cluster's location has had this node's URL. Nodes whose URLs differ thus do not
+	// announcedLocation is the cluster's last location with this node's URL, or nil. Nodes whose URLs differ thus do not
 	// keep replacing it.
-	hasAnnouncedURL bool
-	failedAt        time.Duration
-	lastError       error
+	announcedLocation *metadatapb.ArchiveLocation
+	failedAt          time.Duration
+	lastError         error
 
 	errorCount, uploadedBytes, uploadedObjectCount, downloadedBytes uint64
 }
@@ -133,7 +133,7 @@ func (s *Service) getObjectBytes() int { return s.config.MemoryBytes / 8 }
 func (s *Service) getArchive() *archive.Archive {
 	if id := s.config.Metadata.GetArchiveID(); id != "" && s.config.Bucket != nil && (s.archive == nil || s.archive.GetID() != id) {
 		s.archive, s.isAvailable = archive.Open(s.config.Bucket, id, s.config.MemoryBytes/8/archive.ManifestMemoryBytes), false
-		s.hasAnnouncedURL = false
+		s.announcedLocation = nil
 	}
 	if s.config.Metadata.GetArchiveLocation().GetNonce() != s.verifiedNonce {
 		s.isAvailable = false

@@ -287,3 +287,32 @@ func TestRecoveryWaitsForASecondCopyInAnyOrder(t *testing.T) {
 		knownissue.ExpectFailure(t, "recovery-reads-unverified-copy", !isWaiting, "isWaiting = %t during the copy, expected true", isWaiting)
 	})
 }
+
+// All URLs name the shared bucket. Only at its first location is it known to be complete without a copy.
+func TestSecondSpellingOfANewURLIsNoEvidenceOfACopy(t *testing.T) {
+	for _, isNewURL := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isNewURL=%t", isNewURL), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				restartWithURL := func(url string, machines ...*machine) {
+					oldNonce := s.metadata.GetArchiveLocation().GetNonce()
+					s.settings.archive.URL = url
+					for _, m := range machines {
+						m.stopNode(false)
+					}
+					for _, m := range machines {
+						m.restartNode()
+					}
+					s.advance(5 * time.Second)
+					s.assertTrue(s.metadata.GetArchiveLocation().GetNonce() != oldNonce, "no node has announced the URL %q", url)
+				}
+				s.archiveSegments(1)
+				if isNewURL {
+					restartWithURL("copy", s.listMachines()...)
+				}
+				restartWithURL(s.settings.archive.URL+"/", s.a)
+				names := s.listObjects("url-changes/")
+				s.assertTrue((len(names) == 0) == isNewURL, "objects in url-changes/ = %q, expected none: %t", names, isNewURL)
+			})
+		})
+	}
+}
