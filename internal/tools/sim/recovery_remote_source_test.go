@@ -359,3 +359,31 @@ func (s *script) recoverOnCWithoutLoss() {
 	p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
 	result.expectSuccess()
 }
+
+// c stores the sealed source of the tenant's first move. The nodes with the source of its move back are down.
+func TestRecoveryWaitsForTheSourceOfTheLastMove(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		s.healNetwork()
+		s.startMoveToScriptGroup()
+		s.advance(10 * time.Second)
+		sources := s.listMemberMachines(sourceGroupID)
+		sources[0].setIsolated(true) // Its lag makes c retain the source.
+		s.advance(3 * time.Second)
+		s.moveTenantTo(sourceGroupID)
+		s.advance(5 * time.Second)
+		s.c.setIsolated(true)
+		s.appendRecords(2)
+		expected := s.tenant.endOffset
+		s.startMoveToScriptGroup()
+		s.advance(5 * time.Second)
+		s.dropRequests([]*machine{s.c}, peerpb.Request_LIST_SOURCES)
+		s.loseAllButC()
+		s.c.setIsolated(true)
+		s.advance(15 * time.Second)
+		s.discardAppendsFrom(s.tenant, s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).LogId))
+		s.healNetwork()
+		s.advance(15 * time.Second)
+		actual := s.readLog(nodeapi.ReadRequest{}).EndOffset
+		knownissue.ExpectFailure(t, "partition-ends-source-copy", actual < expected, "end offset = %d, expected %d", actual, expected)
+	})
+}
