@@ -18,3 +18,5 @@ The wait ends once each answers, also from an empty directory, is removed, or is
 If both groups of a move are lost, the target's recovery can wait until the source's has begun.
 
 **Tests.** `TestRecoveryCopiesARemoteSourceDespiteFaults`, `TestRecoveryWaitsForTheLastNodeWithASource`.
+
+**Open.** The sealed source of an earlier move passes for that of the last one, so the recovery does not wait. `TestRecoveryWaitsForTheSourceOfTheLastMove` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `TestSecondRecoveryOmitsAFenceThatTheFirstHasOmitted`.
 
-**Cost.** A recovered log uploads its fences again. A second recovery without a replica loses those that it has not uploaded yet, as a restore does.
+**Cost.** A recovered log uploads its fences again. Until then, a second recovery without a replica can lose some, [as a restore can](bug-restore-after-recovery-loses-fence.md).

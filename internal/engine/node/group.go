@@ -38,6 +38,7 @@ type group struct {
 	recoveredReplicaID uint64
 	filledReplicaID    uint64            // That of the last recovery that has ended copyMovedLogs.
 	committedOffsets   map[uint64]uint64 // Of that recovery, by log ID.
+	keptFenceTimes     map[uint64]int64  // See recovery.Salvage.
 	recoveryError      error             // Of the step that it repeats.
 }
 

@@ -100,7 +100,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		g = n.addGroup(record.Id)
 		g.replica = replica.New(g.getReplicaOptions(), uint64(n.id), nil) // The metadata never allocates this ID.
 	}
-	g.committedOffsets = recovery.MapCommittedOffsets(record.Recovery)
+	g.committedOffsets, g.keptFenceTimes = recovery.MapCommittedOffsets(record.Recovery), nil
 	switch {
 	case g.replica.GetID() == replicaID:
 		g.restoreCommittedOffsets(func() { g.awaitAdoptions(g.finishRecovery) })
@@ -278,6 +278,7 @@ func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 		if g.retryRecoveryStep(err, func() { g.salvageLogs(replicaID, metadataVersion) }) {
 			return
 		}
+		g.keptFenceTimes = salvage.KeptFenceTimes
 		g.copies.SetCopiedLogs(nil)
 		g.restoreHorizons()
 		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{Term: g.replica.GetTerm(), Index: g.replica.GetLastIndex()})
@@ -307,7 +308,7 @@ func (g *group) finishRecovery() {
 	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
 	report.EndOffsets = recovery.ListEpochStarts(g.state, g.committedOffsets)
 	if n.metadata.GetArchiveID() != "" {
-		report.LostFenceTimes = recovery.ListLostFenceTimes(g.state)
+		report.LostFenceTimes = recovery.ListLostFenceTimes(g.state, g.keptFenceTimes)
 	}
 	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
 	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })

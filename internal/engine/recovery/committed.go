@@ -34,11 +34,12 @@ func ListEpochStarts(state *groupstate.State, committedOffsets map[uint64]uint64
 	return offsets
 }
 
-// ListLostFenceTimes returns, for each of state.ListLogIDs, the commit time from which the salvaged log uploads its
-// fences again. The lost members can have archived others from then on, also for the keys of the records that are kept.
-func ListLostFenceTimes(state *groupstate.State) (commitTimes []int64) {
+// ListLostFenceTimes returns, for each of state.ListLogIDs, the commit time from which the salvaged log can lack archived
+// fences. The lost members can have put those also for the keys of the records that are kept.
+// keptFenceTimes is that of the Salvage, or nil if an earlier boot has finished it.
+func ListLostFenceTimes(state *groupstate.State, keptFenceTimes map[uint64]int64) (commitTimes []int64) {
 	for _, logID := range state.ListLogIDs() {
-		commitTimes = append(commitTimes, state.Logs[logID].GetArchive().Chained.KeyTime+1)
+		commitTimes = append(commitTimes, max(state.Logs[logID].GetArchive().Chained.KeyTime, keptFenceTimes[logID])+1)
 	}
 	return commitTimes
 }

@@ -18,6 +18,7 @@ func (l *logSalvage) adoptPacks() {
 	if applied.Phase == groupstate.Importing || known.End.Offset > applied.EndOffset {
 		known = groupstate.Progress{}
 	}
+	l.KeptFenceTimes[l.id] = known.KeyTime
 	l.findPackedLog(known, func(packed *archive.PackedLog) {
 		offset := min(packed.Log.EndOffset, l.Indexes.Logs.GetEndOffset(l.id))
 		if offset > max(l.getCommittedOffset(), packed.PreviousOffset) {
@@ -90,6 +91,9 @@ func (l *logSalvage) importPacks(packed *archive.PackedLog) {
 func (i *packImport) importKeys(blocks []archive.Block) {
 	if len(blocks) == 0 {
 		i.mergePacked()
+		if i.importsFences {
+			i.KeptFenceTimes[i.id] = max(i.KeptFenceTimes[i.id], i.packed.Log.LastTime)
+		}
 		i.importRecords(i.packed.Blocks, nil, func() {
 			i.CommittedOffsets[i.id] = max(i.CommittedOffsets[i.id], i.packed.Log.EndOffset)
 			i.adoptTrim()

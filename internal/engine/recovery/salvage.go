@@ -48,6 +48,8 @@ type Salvage struct {
 	CommittedOffsets map[uint64]uint64
 	// GetKeyExpiryTime returns the latest commit time below which a leader can have forgotten keys of a tenant.
 	GetKeyExpiryTime func(tenantID uint64) int64
+	// KeptFenceTimes is set by Run. It has, by log ID, a commit time up to which the log has the fences of the packs.
+	KeptFenceTimes map[uint64]int64
 
 	// results replaces State.Logs only at the end, so that a repeated Salvage starts from the same state.
 	results map[uint64]*groupstate.Log
@@ -78,7 +80,7 @@ func (s *Salvage) Run(done func(error)) {
 			s.Indexes.DropLog(logID)
 		}
 	}
-	s.State.Logs, s.results = logs, map[uint64]*groupstate.Log{}
+	s.State.Logs, s.results, s.KeptFenceTimes = logs, map[uint64]*groupstate.Log{}, map[uint64]int64{}
 	if s.Archive == nil || len(logs) == 0 {
 		s.salvageLogs(s.State.ListLogIDs(), done)
 		return

@@ -7,6 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // The survivor is a replaced leader. The lost members have committed other records than its last entries hold.
@@ -57,5 +58,61 @@ func TestRestoreAfterARecoveryKeepsTheKeyOfAnAppendThatTheLostMembersFenced(t *t
 		_, keys := s.openBucketView().restoreTenant(s.tenant)
 		actual, expected := keys[s.tenant.hashKey(uncommitted.key)], uncommitted.key.stored.getKeyValue()
 		s.assertTrue(actual == expected, "a restore gives %+v for the key, expected %+v", actual, expected)
+	})
+}
+
+// keepsFenceInRestoreAfterRecovery reports whether a restore from the packs that precede the recovery of c has a fence
+// that c has applied. beforeUpload runs between the commit of the fence and its upload.
+func (s *script) keepsFenceInRestoreAfterRecovery(beforeUpload func()) bool {
+	s.appendRecords(1)
+	s.waitForArchive()
+	s.bucket.isDown = true
+	fenced := s.newPayment()
+	s.sendKeyQuery(routeTo(s.waitForLeader()), s.tenant, fenced.key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+	s.waitFor("the fence", func() bool { return fenced.key.fenceToken != 0 })
+	s.advance(time.Second)
+	beforeUpload()
+	s.bucket.isDown = false
+	s.advance(5 * time.Second)
+	view := s.openBucketView()
+	hasFence := func() bool {
+		_, keys := view.restoreTenant(s.tenant)
+		return keys[s.tenant.hashKey(fenced.key)].CommitTime != 0
+	}
+	s.assertTrue(hasFence(), "a restore before the recovery lacks the fence")
+	objects := map[string][]byte{}
+	for _, part := range view.packed[s.tenant.id] {
+		name := s.metadata.GetArchiveID() + "/" + part.ObjectName
+		object, err := s.bucket.GetSuffix(name, 1<<20)
+		mustSucceed(err)
+		objects[name] = object
+	}
+	s.loseAllButC()
+	s.waitFor("the end of the recovery", func() bool { return s.metadata.GetGroup(scriptGroupID).Recovery == nil })
+	s.submitTo(s.getTenantLeader(), fenced).expectReason(fairlogv1.Reason_KEY_FENCED)
+	s.assertTrue(len(s.listSegments(s.tenant)) == 0, "segments = %q, expected none", s.listSegments(s.tenant))
+	for name, object := range objects { // A later pack can have replaced it.
+		mustSucceed(s.bucket.Memory.Put(name, object))
+	}
+	return hasFence()
+}
+
+func TestRestoreAfterARecoveryKeepsTheFencesOfEarlierPacks(t *testing.T) {
+	for name, beforeUpload := range map[string]func(*script){
+		"known upload":  func(*script) {},
+		"missed upload": func(s *script) { s.isolateWithUncommittedAppends(s.c, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.assertTrue(s.keepsFenceInRestoreAfterRecovery(func() { beforeUpload(s) }), "a restore lacks the fence")
+			})
+		})
+	}
+}
+
+func TestRestoreAfterARecoveryWithUncommittedAppendsKeepsTheFenceOfAMissedPack(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		hasFence := s.keepsFenceInRestoreAfterRecovery(func() { s.isolateWithUncommittedAppends(s.c, 1) })
+		knownissue.ExpectFailure(t, "restore-after-recovery-loses-fence", !hasFence, "hasFence = %t, expected true", hasFence)
 	})
 }
