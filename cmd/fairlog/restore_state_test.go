@@ -360,10 +360,13 @@ func TestInterruptedRestoreHasReportedTheSuspension(t *testing.T) {
 	defer cancel()
 	var stderr strings.Builder
 	var outputAtDownload string
+	interruptRestore := sync.OnceFunc(func() { // Downloads are concurrent.
+		outputAtDownload = stderr.String()
+		cancel()
+	})
 	source, err := restore.OpenSource(interceptedBucket{bucket, func(_ string, isManifest bool) error {
 		if !isManifest {
-			outputAtDownload = stderr.String()
-			cancel()
+			interruptRestore()
 		}
 		return nil
 	}}, restore.Selection{})
