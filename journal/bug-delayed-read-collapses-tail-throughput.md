@@ -10,4 +10,8 @@
 
 **Tests.** `TestReadThatPrecedesATailStreamDoesNotSuspendIt`, `TestTailHandlerCanWaitForAReadOfItsPreviousCall`.
 
-**Cost.** A handler's read through another `Client` waits again. An unrelated slow read of the same `Client` can still restart the stream once.
+**Cost.** A handler's read through another `Client` waits again.
+
+**Open.** Each slow read of the same `Client` restarts the stream once. With one a second, a third reviewer's tail got 10,000 records instead of 43,290, which release 77f9a9b gets.
+The suspension stays, because its absence blocks a handler for 22 s without any fault. Ignoring other tenants' reads was not built: they can wait for the same pool.
+`TestSlowReadOfAnotherTenantDoesNotSuspendATail` is expected to fail.

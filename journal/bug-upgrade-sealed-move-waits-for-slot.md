@@ -8,6 +8,6 @@
 
 **Rejected.** Exempting it from both limits passed the script, but would start any number of queued moves at once.
 
-**Test.** `TestMoveOfFormatVersion1StartsBesideTheLimitBecauseItCanBeSealed`.
+**Test.** `TestMoveOfFormatVersion1WaitsForNoMemoryBecauseItCanBeSealed`.
 
 **Cost.** Moves that were started at format version 1 run outside the limit on their memory.

@@ -8,6 +8,10 @@
 |---|---|---|---|---|
 | `hollowmere-modelled` | p99 | 30.8, 16.0, 17.0 | 15.9, 16.1, 15.3 | 6d369ef |
 | | µs of CPU per write | 65.7, 62.6, 63.2 | 63.7, 63.6, 63.1 | |
+| `hollowmere-modelled` | p99 | 48.9, 15.9, 14.3 | 16.8, 15.2, 17.8 | b3143e6 |
+| | µs of CPU per write | Not recorded, 61.7, 61.0 | 62.0, 62.5, 62.8 | |
+| | p99 of imports | Not recorded, 479, 379 | 12,648, 471, 655 | |
+| | vCPUs' wait for the host, s | 238, 24, 3 | 112, 4, 37 | |
 | `imports`, on a slow virtual disk | p99 | 305, 150, 258 | 118, 266, 285 | 6d369ef |
 | | Refused payments | 0, 0, 0 | 0, 219, 0 | |
 | | Imports, MB/s | 95, 139, 86 | 58, 79, 99 | |
@@ -19,11 +23,11 @@
 
 **Conclusions.**
 
-- The brief's load costs the same processor time and latency.
+- The brief's load costs about the same processor time and latency, which follows the host's noise. At b3143e6 each version missed its limits in one run of three, the new one with 20.4 ms for the worst tenant and 22.9 ms for the worst window.
 - Tenants above their share get less: about 20% before the failovers, and 8% afterwards. **So `failover` passes mostly because its first measurement has fallen,** not because its second has risen.
   At 3a5f18c it had 1.11, 0.89 and 0.99, and 1.15 without any fault, so the ratio also measures how fast admission probes for capacity.
 - Both versions miss the limits of `imports` on that disk, and the new one gives imports less of it. Steal time reached 9% and 11% in two of the release's runs.
 - `bursts` still misses its limit. On the virtual disk, 3a5f18c had 307, 236 and 408 against 293, 473 and 487, and 6.1 without the imports.
 - `slow-disk` ran once at full scale, at 3a5f18c on the virtual disk: a p99 of 1,327 with 121,230 payments refused, and at most 832 MiB per node. `flood` had 483 there. Neither has a run of the release beside it.
 
-Later commits changed admission for nearly full pools, and were not measured.
+Only `hollowmere-modelled` was measured after the changes to nearly full pools and long paths.

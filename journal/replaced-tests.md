@@ -180,3 +180,15 @@ A model that wrote neither read them, without mutations.
 
 - The model follows the start offset of a recovered source, without checking that the trim came from the move's target. It still keeps only committed appends.
 - For a tenant that is marked as deleted, `findArchivedEnd` takes any damage of the chain for an erasure in progress. A recovery that keeps too little of such a tenant could pass.
+
+## The changes for retained sources and verified archives
+
+Each verdict is by a model that had not written the change.
+
+| Changed | Verdict |
+|---|---|
+| `TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed` | Stricter. `TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed` has its former assertions |
+| `findRecoveredEnd` counts other nodes' sources | At least as strict. It reads the retained logs of the product, so it cannot detect one that is freed early |
+| `TestStateOfAnEarlierReleaseMayHaveDroppedAnyLog` | Its input had asserted a bug. The assertions are unchanged, and still fail under a mutation |
+| The recovery model for seeds 367 and 377, and for archived fences | Stricter: three injected losses fail it, and pass the earlier one |
+| The setup of four recovery scripts (f213cb2) | As strict, by reading |
