@@ -79,10 +79,14 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 	})
 }
 
-func (s *Service) needsLocation() bool {
+func (s *Service) recordOwnLocation() {
 	if location := s.config.Metadata.GetArchiveLocation(); location.GetUrlHash() == xxhash.Sum64String(s.config.URL) {
 		s.announcedLocation = location
 	}
+}
+
+func (s *Service) needsLocation() bool {
+	s.recordOwnLocation()
 	return s.announcedLocation == nil && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
 }
 
@@ -101,7 +105,10 @@ func (s *Service) announceLocation(a *archive.Archive) {
 		return a.PutURLChange(request.Location) // No earlier bucket is known, so no recovery waits for its copy.
 	}, func(err error) {
 		if s.isAnnouncing = err == nil; s.isAnnouncing {
-			s.announceArchive(request, func() { s.isAnnouncing = false })
+			s.announceArchive(request, func() {
+				s.isAnnouncing = false
+				s.recordOwnLocation() // Another node can replace it before this one's next probe has ended.
+			})
 		}
 	})
 }

@@ -316,3 +316,29 @@ func TestSecondSpellingOfANewURLIsNoEvidenceOfACopy(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesWithDifferentURLsOfOneBucketAnnounceEachOnce(t *testing.T) {
+	for startDelay := time.Duration(0); startDelay < 50*time.Millisecond; startDelay += 3 * time.Millisecond {
+		t.Run(startDelay.String(), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(1)
+				for _, m := range s.machines {
+					m.stopNode(false)
+				}
+				for _, m := range s.machines {
+					s.settings.archive.URL = fmt.Sprint("mount-", m.id)
+					m.restartNode()
+					s.advance(startDelay)
+				}
+				changeCount := 0
+				for range 3000 {
+					nonce := s.metadata.GetArchiveLocation().GetNonce()
+					if s.advance(time.Millisecond); s.metadata.GetArchiveLocation().GetNonce() != nonce {
+						changeCount++
+					}
+				}
+				s.assertTrue(changeCount > 0 && changeCount <= len(s.machines), "the location has changed %d times after the last start, expected 1 to 3", changeCount)
+			})
+		})
+	}
+}
