@@ -9,6 +9,7 @@
 | CI runs 60 random seeds, and 24 and 6 of the recovery tests. Of 5,000 new random seeds, two failed, by one open bug. Seeds 2,500,001 to 2,510,000 pass at bb4d3ac; one commit earlier, at least one had that bug's symptom. Recovery seeds 0 to 3,999, and 0 to 999 with an archive, pass at 2f3cc90 | [That bug](bug-new-group-doubted-after-two-restores.md), [simulator.md](simulator.md) |
 | Admission bounds were loosened after failures: a step's first second from 40 to 100 ms, goodput from 60 to 50%, and the p99 in place of the maximum in eleven tests | [replaced-tests.md](replaced-tests.md) |
 | The simulator's `memory` check has detected no break, and one regression test of a recovery depends on its seed | [mutation-checks.md](mutation-checks.md) |
+| Some tests of real processes give a command 2 s. `TestRestoreContinuesAfterADamagedObjectIsRepaired` failed once during an apparent suspension of its machine: the wall clock jumped by 70 s, and an fsync took 1.8 s | It is unchanged |
 | The systemd and Kubernetes files were never run, and `fairlog check` drops no unsynced data | [Deployment files](../deploy/README.md), [Guarantees](../docs/guarantees.md#checking-a-cluster) |
 
 **Fix.** In part: the admission model's seeds that showed a fixed cause always run, and CI runs the upgrade tests. Of admission's earlier bounds, only that on two leaders' imports is restored.
