@@ -414,7 +414,7 @@ type GetNodeUsageRequest struct {
 	// Each tenant's records are added up into one, whose minute is first_minute.
 	Summary        bool   `protobuf:"varint,5,opt,name=summary,proto3" json:"summary,omitempty"`
 	MaxRecordCount uint32 `protobuf:"varint,6,opt,name=max_record_count,json=maxRecordCount,proto3" json:"max_record_count,omitempty"`
-	// Selects the node's copies of this source's records instead of its own.
+	// Selects the node's copies of this source's records instead of its own. With its own source, selects some of its own blocks.
 	CopiedSource  *UsageSource `protobuf:"bytes,7,opt,name=copied_source,json=copiedSource,proto3" json:"copied_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -646,7 +646,9 @@ func (x *UsageSource) GetBlocks() *UsageBlockSet {
 type UsageBlockSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending.
-	BlockIds      []uint64 `protobuf:"fixed64,1,rep,packed,name=block_ids,json=blockIds,proto3" json:"block_ids,omitempty"`
+	BlockIds []uint64 `protobuf:"fixed64,1,rep,packed,name=block_ids,json=blockIds,proto3" json:"block_ids,omitempty"`
+	// The UsageBlock.revision of each of block_ids. Not set in a request.
+	Revisions     []uint64 `protobuf:"varint,2,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,14 +690,23 @@ func (x *UsageBlockSet) GetBlockIds() []uint64 {
 	return nil
 }
 
+func (x *UsageBlockSet) GetRevisions() []uint64 {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
 // UsageBlock is the name and the content of a history file.
 type UsageBlock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Minute        int64                  `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	DiskId        uint64                 `protobuf:"varint,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	BlockId       uint64                 `protobuf:"varint,4,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
-	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Minute  int64                  `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`
+	NodeId  uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskId  uint64                 `protobuf:"varint,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	BlockId uint64                 `protobuf:"varint,4,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
+	Data    []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Increases with each change of data. 0 if release 77f9a9b has measured or stored the block.
+	Revision      uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +774,13 @@ func (x *UsageBlock) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *UsageBlock) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // UsageRecord is the stored, additive form of a UsageRow. docs/formats/usage-history.md has the buckets.
@@ -1007,16 +1025,18 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\vUsageSource\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x121\n" +
-	"\x06blocks\x18\x03 \x01(\v2\x19.fairlog.v1.UsageBlockSetR\x06blocks\",\n" +
+	"\x06blocks\x18\x03 \x01(\v2\x19.fairlog.v1.UsageBlockSetR\x06blocks\"J\n" +
 	"\rUsageBlockSet\x12\x1b\n" +
-	"\tblock_ids\x18\x01 \x03(\x06R\bblockIds\"\x85\x01\n" +
+	"\tblock_ids\x18\x01 \x03(\x06R\bblockIds\x12\x1c\n" +
+	"\trevisions\x18\x02 \x03(\x04R\trevisions\"\xa1\x01\n" +
 	"\n" +
 	"UsageBlock\x12\x16\n" +
 	"\x06minute\x18\x01 \x01(\x03R\x06minute\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x19\n" +
 	"\bblock_id\x18\x04 \x01(\x04R\ablockId\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xc1\x06\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\"\xc1\x06\n" +
 	"\vUsageRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06minute\x18\x02 \x01(\x03R\x06minute\x12\x1f\n" +

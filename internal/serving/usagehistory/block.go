@@ -37,26 +37,41 @@ type Source struct {
 	DiskID uint64
 }
 
-// blockName identifies a block, whose content grows until its minute ends.
+// blockName identifies a revision of a block, whose content grows until its minute ends.
 type blockName struct {
-	minute  int64
-	source  Source
-	blockID uint64
+	minute   int64
+	source   Source
+	blockID  uint64
+	revision uint64
 }
 
 func (n blockName) String() string {
-	return fmt.Sprintf(blockNameFormat, n.minute, n.source.NodeID, n.source.DiskID, n.blockID)
+	text := fmt.Sprintf(blockNameFormat, n.minute, n.source.NodeID, n.source.DiskID, n.blockID)
+	if n.revision == 0 {
+		return text
+	}
+	return fmt.Sprint(text, "-", n.revision)
 }
 
 func parseBlockName(text string) (n blockName, ok bool) {
-	_, err := fmt.Sscanf(text, blockNameFormat, &n.minute, &n.source.NodeID, &n.source.DiskID, &n.blockID)
+	// The appended revision is read only if text has none.
+	_, err := fmt.Sscanf(text+"-0", blockNameFormat+"-%d", &n.minute, &n.source.NodeID, &n.source.DiskID, &n.blockID, &n.revision)
 	return n, err == nil && n.String() == text
 }
 
 func getBlockName(block *fairlogv1.UsageBlock) blockName {
-	return blockName{block.Minute, Source{block.NodeId, block.DiskId}, block.BlockId}
+	return blockName{block.Minute, Source{block.NodeId, block.DiskId}, block.BlockId, block.Revision}
 }
 
+func isSameBlock(a, b blockName) bool { return compareBlockNames(a, b) == 0 }
+
+// selectLatestRevisions sorts names, and keeps the highest revision of each block.
+func selectLatestRevisions(names []blockName) []blockName {
+	slices.SortFunc(names, func(a, b blockName) int { return cmp.Or(compareBlockNames(a, b), cmp.Compare(b.revision, a.revision)) })
+	return slices.CompactFunc(names, isSameBlock)
+}
+
+// compareBlockNames ignores the revision.
 func compareBlockNames(a, b blockName) int {
 	return cmp.Or(cmp.Compare(a.minute, b.minute), cmp.Compare(a.blockID, b.blockID))
 }

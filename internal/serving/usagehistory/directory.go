@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -18,6 +19,8 @@ type directory struct {
 	path           string
 	maxMinuteCount int
 	names          atomic.Pointer[[]blockName] // Sorted. Copied on write.
+	// renameMutex is held while the revision in a file's name differs from that in names.
+	renameMutex sync.RWMutex
 }
 
 // loadNames lists the files, and removes those of interrupted writes. A missing directory is empty.
@@ -34,12 +37,33 @@ func (d *directory) loadNames() error {
 			err = errors.Join(err, d.fs.Remove(filepath.Join(d.path, fileName)))
 		}
 	}
-	slices.SortFunc(names, compareBlockNames)
-	d.names.Store(&names)
+	d.names.Store(new(selectLatestRevisions(slices.Clone(names))))
+	for _, name := range names { // An incremental file copy can have several revisions of a block.
+		if latest, _ := d.findName(name); latest != name {
+			err = errors.Join(err, d.fs.Remove(d.getPath(name)))
+		}
+	}
 	return err
 }
 
 func (d *directory) getPath(name blockName) string { return filepath.Join(d.path, name.String()) }
+
+// findName returns the stored revision of the block of name, or else name.
+func (d *directory) findName(name blockName) (_ blockName, isFound bool) {
+	names := *d.names.Load()
+	if index, isFound := slices.BinarySearchFunc(names, name, compareBlockNames); isFound {
+		return names[index], true
+	}
+	return name, false
+}
+
+// openBlockFile opens the stored revision of the block of name.
+func (d *directory) openBlockFile(name blockName) (vfs.File, error) {
+	d.renameMutex.RLock()
+	defer d.renameMutex.RUnlock()
+	stored, _ := d.findName(name)
+	return d.fs.Open(d.getPath(stored), 0)
+}
 
 // saveBlock does not sync: a sync would delay the WAL's, and the block has a copy in another zone.
 func (d *directory) saveBlock(_ context.Context, saved *delivery) error {
@@ -49,22 +73,35 @@ func (d *directory) saveBlock(_ context.Context, saved *delivery) error {
 			return err
 		}
 	}
-	temporaryPath := d.getPath(name) + vfs.TemporarySuffix
+	// The content is replaced before the name, so that a crash leaves one file, of at least the revision in its name.
+	stored, _ := d.findName(name)
+	if stored.revision > name.revision {
+		return nil
+	}
+	temporaryPath := d.getPath(stored) + vfs.TemporarySuffix
 	file, err := d.fs.Open(temporaryPath, vfs.Create)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(saved.block.Data, 0)
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = d.fs.Rename(temporaryPath, d.getPath(name))
+		err = d.fs.Rename(temporaryPath, d.getPath(stored))
 	}
 	if err != nil {
 		return errors.Join(err, d.fs.Remove(temporaryPath))
 	}
-	if index, found := slices.BinarySearchFunc(names, name, compareBlockNames); !found {
+	index, found := slices.BinarySearchFunc(names, name, compareBlockNames)
+	if !found {
 		return d.retainLatest(slices.Insert(slices.Clip(names), index, name))
+	} else if stored == name {
+		return nil
 	}
-	return nil
+	d.renameMutex.Lock()
+	defer d.renameMutex.Unlock()
+	if err = d.fs.Rename(d.getPath(stored), d.getPath(name)); err == nil {
+		d.names.Store(new(slices.Replace(slices.Clone(names), index, index+1, name)))
+	}
+	return err
 }
 
 // retainLatest keeps the blocks of the latest maxMinuteCount minutes among names. It reads no clock, so a

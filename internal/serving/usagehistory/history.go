@@ -63,7 +63,7 @@ type History struct {
 
 // openBlock is a block of the current minute.
 type openBlock struct {
-	blockID uint64
+	blockID, revision uint64
 	// copyNodeID never changes, so that no two nodes have copies of one block, and a query counts it once.
 	copyNodeID uint32
 	tenants    []*usage.Counts
@@ -136,9 +136,10 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 		h.openTenant(counts.GetTenantID(), peers).AddRecord(counts.BuildRecord())
 	}
 	for _, open := range h.openBlocks {
+		open.revision++
 		block := &fairlogv1.UsageBlock{
 			Minute: h.openMinute, NodeId: h.source.NodeID, DiskId: h.source.DiskID, BlockId: open.blockID,
-			Data: encodeBlock(open.tenants),
+			Data: encodeBlock(open.tenants), Revision: open.revision,
 		}
 		h.unsaved.addDelivery(&delivery{block: block})
 		if open.copyNodeID != 0 {

@@ -19,7 +19,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 var testStart = time.Date(2027, 1, 8, 14, 0, 0, 0, time.UTC)
@@ -213,8 +212,28 @@ func TestCopyCompletesTheMinuteOfABackup(t *testing.T) {
 	c.nodes[1].addAppends(30*time.Second, 2*time.Millisecond, 7)
 	c.flushNodes()
 	restoreBackup()
-	rows, _ := c.queryAllPages(7, false)
-	knownissue.ExpectFailure(t, "restored-disk-hides-usage", rows[0].PointCount < 2, "point count = %d, expected 2", rows[0].PointCount)
+	c.expectRows("after the restore", "14:00 count=2 p99=2 nodes=[1]; missing=[]")
+	c.nodes[1].addAppends(50*time.Second, 2*time.Millisecond, 7)
+	c.flushNodes()
+	c.nodes[1].restartHistory()
+	c.nodes[2].restartHistory()
+	c.expectRows("after a later block and restarts", "14:00 count=3 p99=2 nodes=[1]; missing=[]")
+}
+
+func TestBackupWithTwoRevisionsOfABlockCountsTheLater(t *testing.T) {
+	c, backupDirectory := startCluster(t, 1, 0), t.TempDir()
+	node := c.nodes[1]
+	for _, sinceStart := range []time.Duration{0, 30 * time.Second} {
+		node.addAppends(sinceStart, 2*time.Millisecond, 7)
+		c.flushNodes()
+		c.requireNoError(os.CopyFS(backupDirectory, os.DirFS(node.options.Directory)))
+	}
+	node.options.Directory = backupDirectory
+	node.restartHistory()
+	c.expectRows("after the restore", "14:00 count=2 p99=2 nodes=[1]; missing=[]")
+	if files, err := os.ReadDir(backupDirectory); len(files) != 1 {
+		t.Errorf("files = %v, %v, expected 1", files, err)
+	}
 }
 
 func TestPagesHaveEachRowOnce(t *testing.T) {

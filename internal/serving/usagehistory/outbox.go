@@ -40,7 +40,7 @@ func (o *outbox) addDelivery(added *delivery) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	name := getBlockName(added.block)
-	o.pending = append(slices.DeleteFunc(o.pending, func(d *delivery) bool { return getBlockName(d.block) == name }), added)
+	o.pending = append(slices.DeleteFunc(o.pending, func(d *delivery) bool { return isSameBlock(getBlockName(d.block), name) }), added)
 	totalBytes := 0
 	for index, d := range slices.Backward(o.pending) {
 		if totalBytes += len(d.block.Data) + blockOverheadBytes; totalBytes > maxOutboxBytes {

@@ -71,7 +71,7 @@ type nodeRead struct {
 }
 
 // CollectPage adds up the histories of nodeIDs. It uses the copy of each block whose source has not answered,
-// or lacks the block, as a restored disk does.
+// or lacks the block or its last revision, as a restored disk does.
 func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeReader) *fairlogv1.GetUsageHistoryResponse {
 	q.request.MaxRecordCount = uint32(q.computeNodeRecordCount(len(nodeIDs)))
 	var reads, copyReads []*nodeRead
@@ -79,7 +79,7 @@ func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeR
 		reads = append(reads, &nodeRead{nodeID: nodeID})
 	}
 	q.runReads(ctx, reads, readNode)
-	countedBlocks := map[Source]*fairlogv1.UsageBlockSet{}
+	countedBlocks, outdatedBlockIDs := map[Source]*fairlogv1.UsageBlockSet{}, map[uint64]bool{}
 	for _, read := range reads {
 		countedBlocks[decodeSource(read.response.GetSource())] = read.response.GetSource().GetBlocks()
 	}
@@ -89,19 +89,40 @@ func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeR
 			if source.Blocks = subtractBlocks(source.Blocks, counted); !hasAnswered || len(source.Blocks.GetBlockIds()) > 0 {
 				copyReads = append(copyReads, &nodeRead{nodeID: read.nodeID, copiedSource: source})
 			}
+			for _, blockID := range source.Blocks.GetBlockIds() {
+				outdatedBlockIDs[blockID] = true
+			}
+		}
+	}
+	isOutdated := func(blockID uint64) bool { return outdatedBlockIDs[blockID] }
+	var currentReads []*nodeRead
+	for _, read := range reads {
+		if source := read.response.GetSource(); slices.ContainsFunc(source.GetBlocks().GetBlockIds(), isOutdated) {
+			// Its records are sums that include the outdated blocks, so it is read again without those.
+			source.Blocks = &fairlogv1.UsageBlockSet{BlockIds: slices.DeleteFunc(source.Blocks.BlockIds, isOutdated)}
+			copyReads = append(copyReads, &nodeRead{nodeID: read.nodeID, copiedSource: source})
+		} else {
+			currentReads = append(currentReads, read)
 		}
 	}
 	q.runReads(ctx, copyReads, readNode)
-	return q.mergeReads(append(reads, copyReads...))
+	return q.mergeReads(append(currentReads, copyReads...))
 }
 
-// subtractBlocks removes counted from copied, and returns copied. It returns nil if either set is unknown.
+// subtractBlocks returns the IDs in copied of which counted has no revision or an earlier one. It returns nil if either set is unknown.
 func subtractBlocks(copied, counted *fairlogv1.UsageBlockSet) *fairlogv1.UsageBlockSet {
 	if copied == nil || counted == nil {
 		return nil
 	}
-	copied.BlockIds = slices.DeleteFunc(copied.BlockIds, func(blockID uint64) bool { return containsBlock(counted, blockID) })
-	return copied
+	remaining := new(fairlogv1.UsageBlockSet)
+	for copiedIndex, blockID := range copied.BlockIds {
+		countedIndex, isCounted := slices.BinarySearch(counted.BlockIds, blockID)
+		haveRevisions := copiedIndex < len(copied.Revisions) && countedIndex < len(counted.Revisions)
+		if !isCounted || haveRevisions && counted.Revisions[countedIndex] < copied.Revisions[copiedIndex] {
+			remaining.BlockIds = append(remaining.BlockIds, blockID)
+		}
+	}
+	return remaining
 }
 
 // computeNodeRecordCount returns how many records each node is asked for: twice its even part of a page.

@@ -2,6 +2,7 @@ package usagehistory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -45,8 +46,7 @@ func (h *History) listBlocks(request *fairlogv1.GetNodeUsageRequest) (names []bl
 	for _, name := range *h.directory.names.Load() {
 		addIfSelected(name)
 	}
-	slices.SortFunc(names, compareBlockNames)
-	return slices.Compact(names), unsaved
+	return selectLatestRevisions(names), unsaved
 }
 
 func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsageRequest) *fairlogv1.GetNodeUsageResponse {
@@ -56,14 +56,14 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 	}
 	rows := newPage(min(max(int(request.MaxRecordCount), 1), maxPageRowCount))
 	names, unsaved := h.listBlocks(request)
-	blockIDs := map[Source][]uint64{}
+	namesBySource := map[Source][]blockName{}
 	for _, name := range names {
-		blockIDs[name.source] = append(blockIDs[name.source], name.blockID)
+		namesBySource[name.source] = append(namesBySource[name.source], name)
 	}
-	response := &fairlogv1.GetNodeUsageResponse{Source: encodeSource(source, blockIDs[source])}
-	for copied, copiedIDs := range blockIDs {
+	response := &fairlogv1.GetNodeUsageResponse{Source: encodeSource(source, namesBySource[source])}
+	for copied, copiedNames := range namesBySource {
 		if copied.NodeID != h.source.NodeID {
-			response.CopiedSources = append(response.CopiedSources, encodeSource(copied, copiedIDs))
+			response.CopiedSources = append(response.CopiedSources, encodeSource(copied, copiedNames))
 		}
 	}
 	for _, name := range names {
@@ -109,7 +109,7 @@ func (h *History) scanNamedBlock(
 	if unsavedData != nil {
 		return scanBlock(bytes.NewReader(unsavedData), firstTenantID, visit)
 	}
-	file, err := h.directory.fs.Open(h.directory.getPath(name), 0)
+	file, err := h.directory.openBlockFile(name)
 	if err != nil {
 		return err
 	}
@@ -117,10 +117,14 @@ func (h *History) scanNamedBlock(
 	return scanBlock(file, firstTenantID, visit)
 }
 
-// encodeSource sorts blockIDs.
-func encodeSource(source Source, blockIDs []uint64) *fairlogv1.UsageSource {
-	slices.Sort(blockIDs)
-	return &fairlogv1.UsageSource{NodeId: source.NodeID, DiskId: source.DiskID, Blocks: &fairlogv1.UsageBlockSet{BlockIds: blockIDs}}
+// encodeSource sorts names.
+func encodeSource(source Source, names []blockName) *fairlogv1.UsageSource {
+	slices.SortFunc(names, func(a, b blockName) int { return cmp.Compare(a.blockID, b.blockID) })
+	blocks := new(fairlogv1.UsageBlockSet)
+	for _, name := range names {
+		blocks.BlockIds, blocks.Revisions = append(blocks.BlockIds, name.blockID), append(blocks.Revisions, name.revision)
+	}
+	return &fairlogv1.UsageSource{NodeId: source.NodeID, DiskId: source.DiskID, Blocks: blocks}
 }
 
 func containsBlock(blocks *fairlogv1.UsageBlockSet, blockID uint64) bool {
