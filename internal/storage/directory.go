@@ -17,6 +17,9 @@ import (
 // UsageDirectoryName is the subdirectory of package usagehistory. It is quarantined with the other content.
 const UsageDirectoryName = "usage"
 
+// MarkLocationFileName is the file without which a data directory does not count as moved.
+const MarkLocationFileName = markLocationName
+
 // The names in a data directory.
 const (
 	lockName         = "fairlog.lock"

@@ -5,16 +5,43 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
+// Machine identifies a machine. Clones of an image share its ID, and containers can lack one.
+type Machine struct {
+	ID           string // Of the installation of the operating system. Empty if it has none.
+	KernelBootID uint64
+	// HardwareAddresses are the permanent addresses of the network devices. A container with its own network has none.
+	HardwareAddresses []string
+}
+
+// ReadMachine describes the machine of this process.
+func (f *File) ReadMachine() Machine {
+	return Machine{ID: readTrimmedFile("/etc/machine-id"), KernelBootID: f.kernelBootID, HardwareAddresses: listHardwareAddresses()}
+}
+
+// readTrimmedFile returns "" if path cannot be read.
+func readTrimmedFile(path string) string {
+	content, _ := os.ReadFile(path)
+	return strings.TrimSpace(string(content))
+}
+
+// hasHardwareOf requires every address of previous, because a secondary device can move together with a volume.
+func (m Machine) hasHardwareOf(previous Machine) bool {
+	isMissing := func(address string) bool { return !slices.Contains(m.HardwareAddresses, address) }
+	return len(previous.HardwareAddresses) > 0 && !slices.ContainsFunc(previous.HardwareAddresses, isMissing)
+}
+
 // Location says where a data directory's mark is. The directory stores it, so that a copy notices that the original
 // may still have a mark.
 type Location struct {
-	MachineID string // Empty if the machine has none.
-	Path      string // Of the mark's file.
+	Machine Machine
+	Path    string // Of the mark's file.
+	MountID string // Distinguishes equal paths in the containers of one kernel.
 	// IsMoved is set while an earlier mark may exist elsewhere, and some voter has not answered this copy. The original
 	// could start beside that voter.
 	IsMoved bool
@@ -22,31 +49,46 @@ type Location struct {
 
 // Encode returns the bytes that File.FindLocation reads.
 func (l Location) Encode() []byte {
-	encoded := codec.AppendBytes(codec.AppendBytes(nil, []byte(l.MachineID)), []byte(l.Path))
-	if l.IsMoved {
-		return append(encoded, 1)
-	}
-	return append(encoded, 0)
+	encoded := codec.AppendBytes(codec.AppendBytes(nil, []byte(l.Machine.ID)), []byte(l.Path))
+	encoded = codec.AppendUvarints(encoded, codec.EncodeBool(l.IsMoved), l.Machine.KernelBootID)
+	encoded = codec.AppendBytes(encoded, []byte(l.MountID))
+	return codec.AppendBytes(encoded, []byte(strings.Join(l.Machine.HardwareAddresses, " ")))
 }
 
-// ReadMachineID returns the ID of this installation of the operating system, or "".
-func ReadMachineID() string {
-	machineID, _ := os.ReadFile("/etc/machine-id")
-	return strings.TrimSpace(string(machineID))
+func decodeLocation(encoded []byte) (l Location) {
+	reader := codec.NewReader(encoded)
+	l.Machine.ID, l.Path = string(reader.ReadBytes()), string(reader.ReadBytes())
+	l.IsMoved, l.Machine.KernelBootID = reader.ReadUvarint() != 0, reader.ReadUvarint()
+	l.MountID, l.Machine.HardwareAddresses = string(reader.ReadBytes()), strings.Fields(string(reader.ReadBytes()))
+	return l
+}
+
+// DetectMove returns l with IsMoved set, unless the mark that stored names is proven to be that of l or to be gone.
+// stored is the data directory's encoded Location, or nil. deleteMark is called for a mark of the running kernel,
+// and reports whether only that of l remains.
+func (l Location) DetectMove(stored []byte, deleteMark func(previous Location) bool) Location {
+	if stored == nil {
+		return l
+	}
+	switch previous := decodeLocation(stored); {
+	case previous.Machine.ID != l.Machine.ID:
+		l.IsMoved = true
+	case previous.Machine.KernelBootID != l.Machine.KernelBootID:
+		l.IsMoved = !l.Machine.hasHardwareOf(previous.Machine) || previous.IsMoved
+	default:
+		l.IsMoved = !deleteMark(previous) || previous.IsMoved
+	}
+	return l
 }
 
 // FindLocation returns the location of f. stored is the data directory's encoded Location, or nil.
 // If that names another mark of the node on this machine, FindLocation deletes it, unless a process uses it.
-func (f *File) FindLocation(machineID string, stored []byte) Location {
-	location := Location{MachineID: machineID, Path: f.file.Name()}
-	if stored == nil {
-		return location
-	}
-	reader := codec.NewReader(stored)
-	previous := Location{MachineID: string(reader.ReadBytes()), Path: string(reader.ReadBytes()), IsMoved: reader.ReadUvarint() != 0}
-	isOnlyMark := previous.MachineID == machineID && f.deleteOtherMark(filepath.Dir(previous.Path)) == nil
-	location.IsMoved = previous.IsMoved || !isOnlyMark
-	return location
+func (f *File) FindLocation(machine Machine, stored []byte) Location {
+	location := Location{Machine: machine, Path: f.file.Name(), MountID: findMountID(filepath.Dir(f.file.Name()))}
+	return location.DetectMove(stored, func(previous Location) bool {
+		directory := filepath.Dir(previous.Path)
+		return findMountID(directory) == previous.MountID && f.deleteOtherMark(directory) == nil
+	})
 }
 
 // deleteOtherMark returns nil once directory has no mark of this node other than f.

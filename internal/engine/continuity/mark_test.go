@@ -114,21 +114,57 @@ func TestMarkOnADiskProvesNoContinuity(t *testing.T) {
 
 func TestDirectoryCountsAsMovedWhileAnotherMarkCanExist(t *testing.T) {
 	original, other := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2)), disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
-	stored := original.FindLocation("first", nil)
+	first, second := Machine{ID: "first"}, Machine{ID: "second"}
+	stored := original.FindLocation(first, nil)
 	expectMoved := func(description string, location Location, expected bool) {
 		if location.IsMoved != expected {
 			t.Errorf("%s: IsMoved = %t, expected %t", description, location.IsMoved, expected)
 		}
 	}
 	expectMoved("first start", stored, false)
-	expectMoved("restart", original.FindLocation("first", stored.Encode()), false)
-	expectMoved("other machine", other.FindLocation("second", stored.Encode()), true)
-	expectMoved("restart on the other machine", other.FindLocation("second", other.FindLocation("second", stored.Encode()).Encode()), true)
-	expectMoved("beside the running original", other.FindLocation("first", stored.Encode()), true)
+	expectMoved("restart", original.FindLocation(first, stored.Encode()), false)
+	expectMoved("other machine", other.FindLocation(second, stored.Encode()), true)
+	expectMoved("restart on the other machine", other.FindLocation(second, other.FindLocation(second, stored.Encode()).Encode()), true)
+	expectMoved("beside the running original", other.FindLocation(first, stored.Encode()), true)
 	disktest.Check(original.Close())
-	expectMoved("other runtime directory", other.FindLocation("first", stored.Encode()), false)
+	expectMoved("other runtime directory", other.FindLocation(first, stored.Encode()), false)
 	if _, err := os.Stat(stored.Path); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("stat of the original's mark: error = %v, expected os.ErrNotExist", err)
 	}
 	disktest.Check(other.Close())
+}
+
+func TestOnlyHardwareAddressesProveAReboot(t *testing.T) {
+	file := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	for _, machineID := range []string{"", "cloned"} {
+		for _, test := range []struct {
+			before, after []string
+			expected      bool
+		}{
+			{[]string{"a", "b"}, []string{"b", "a"}, false},
+			{[]string{"a"}, []string{"a", "added"}, false},
+			{[]string{"a"}, []string{"b"}, true},
+			{[]string{"a", "moved"}, []string{"b", "moved"}, true},
+			{nil, nil, true},
+		} {
+			stored := file.FindLocation(Machine{machineID, 1, test.before}, nil).Encode()
+			if actual := file.FindLocation(Machine{machineID, 2, test.after}, stored).IsMoved; actual != test.expected {
+				t.Errorf("machine ID %q, addresses %v and then %v: IsMoved = %t, expected %t", machineID, test.before, test.after, actual, test.expected)
+			}
+			if file.FindLocation(Machine{machineID, 1, test.after}, stored).IsMoved {
+				t.Errorf("addresses %v and then %v in one boot of the kernel: IsMoved = true, expected false", test.before, test.after)
+			}
+		}
+	}
+	disktest.Check(file.Close())
+}
+
+func TestMarkOnAnotherMountOfTheSamePathCountsAsMoved(t *testing.T) {
+	file := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	stored := file.FindLocation(file.ReadMachine(), nil)
+	stored.MountID += "0"
+	if !file.FindLocation(file.ReadMachine(), stored.Encode()).IsMoved {
+		t.Error("IsMoved = false, expected true")
+	}
+	disktest.Check(file.Close())
 }

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 )
 
@@ -21,7 +20,7 @@ func (d *daemon) newEngine() (*node.Node, error) {
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
 		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
-		MarkLocation:     d.continuityFile.FindLocation(continuity.ReadMachineID(), d.store.GetMarkLocation()),
+		MarkLocation:     d.continuityFile.FindLocation(d.continuityFile.ReadMachine(), d.store.GetMarkLocation()),
 		MaxTenantCount:   d.config.PlanMemory().GetMaxTenantCount(),
 		ReplicationBytes: d.config.PlanMemory().ReplicationBytes,
 	})

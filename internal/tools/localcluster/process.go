@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 // logTailBytes bounds the part of a node's log that an Exit carries.
@@ -62,6 +63,8 @@ func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The directories move only together, so confirmDisksBesideLostVoters must succeed on any machine.
+	_ = os.Remove(filepath.Join(c.getDataDirectory(nodeSpec.ID), storage.MarkLocationFileName))
 	connection, err := NewConnection(nodeSpec.GRPCAddress, c.adminToken, c.clientTLS)
 	if err != nil {
 		return nil, err

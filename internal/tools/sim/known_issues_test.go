@@ -78,17 +78,12 @@ func TestMachineSnapshotWithMemoryLosesNoAppend(t *testing.T) {
 	})
 }
 
-// The copy does not have isMoved, because its machine has the ID of the first.
-func TestDirectoryThatMovesBetweenMachinesOfOneIDLosesNoAppend(t *testing.T) {
+func TestDirectoryThatMovesBetweenMachinesOfOneIDAndHardwareAddressLosesNoAppend(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.c.stopNode(false)
-		s.b.stopNode(false)
-		original, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
-		s.b.stopNode(true)
-		s.b.restartNode()
+		startOriginal := s.moveDirectoryToClone("address-1", "address-1")
 		s.requestConfirmation(s.b, false).expectSuccess()
 		s.appendRecords(20)
-		s.restoreDiskAndMark(original, func() { s.b.runtimeMemory = runtimeMemory })
+		startOriginal()
 		s.expectLostAppends("moved-directory-original-votes")
 	})
 }

@@ -39,6 +39,7 @@ type machine struct {
 
 	runtimeMemory [continuity.WordCount]uint64 // The content of the runtime directory.
 	isMoved       bool                         // The directory has come from another machine.
+	host          continuity.Machine           // If it has a KernelBootID, the node detects a move itself.
 	backups       []*backup
 	isRolledBack  bool // The node has not been ready in all its groups since a rollback.
 	hasForked     bool // Peers can hold the mark of a boot that the disk has lost.
@@ -90,7 +91,7 @@ func (m *machine) startProcess() {
 			MaxTenantCount:   s.settings.maxTenantCount,
 			ReplicationBytes: s.settings.replicationBytes,
 			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
-			MarkLocation:     continuity.Location{IsMoved: m.isMoved},
+			MarkLocation:     m.findMarkLocation(p.store.GetMarkLocation()),
 			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
 		})
@@ -174,4 +175,11 @@ func (m *machine) stopNode(isPowerLoss bool) {
 func (m *machine) restartNode() {
 	m.isHeldDown = false
 	m.startProcess()
+}
+
+func (m *machine) findMarkLocation(stored []byte) continuity.Location {
+	if m.host.KernelBootID == 0 {
+		return continuity.Location{IsMoved: m.isMoved}
+	}
+	return continuity.Location{Machine: m.host}.DetectMove(stored, func(continuity.Location) bool { return true })
 }

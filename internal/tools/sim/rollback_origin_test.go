@@ -169,7 +169,40 @@ func TestMovedDirectoryIsNotConfirmed(t *testing.T) {
 	})
 }
 
-// A machine without an ID hides the move. The moved directory is confirmed while c is down, so only a has witnessed it.
+// moveDirectoryToClone stops c, and starts a copy of b's directory on another machine with the same ID.
+// startOriginal stops that copy and a, and starts the original beside c.
+func (s *script) moveDirectoryToClone(originalAddress, cloneAddress string) (startOriginal func()) {
+	originalHost := continuity.Machine{ID: "cloned", KernelBootID: 1, HardwareAddresses: []string{originalAddress}}
+	s.b.host = originalHost
+	s.restartUntilReady(s.b)
+	s.advance(2 * time.Second)
+	s.c.stopNode(false)
+	s.b.stopNode(false)
+	original, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
+	s.b.stopNode(true)
+	s.b.host = continuity.Machine{ID: "cloned", KernelBootID: 2, HardwareAddresses: []string{cloneAddress}}
+	s.b.restartNode()
+	return func() {
+		s.restoreDiskAndMark(original, func() { s.b.runtimeMemory, s.b.host = runtimeMemory, originalHost })
+	}
+}
+
+func TestDirectoryThatMovesBetweenMachinesOfOneIDLosesNoAppend(t *testing.T) {
+	runScript(t, func(s *script) {
+		startOriginal := s.moveDirectoryToClone("address-1", "address-2")
+		s.advance(2 * time.Second)
+		s.requestConfirmation(s.b, false).expectReason(fairlogv1.Reason_FAILED_PRECONDITION)
+		s.expectNoLeader(5 * time.Second)
+		s.c.restartNode()
+		s.appendRecords(20)
+		startOriginal()
+		s.expectNoLeader(5 * time.Second)
+		s.a.restartNode()
+		s.appendRecords(1)
+	})
+}
+
+// A machine with the same ID and hardware addresses hides the move. The moved directory is confirmed while c is down, so only a has witnessed it.
 func TestLateWitnessStopsTheOriginalOfAMovedDirectory(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.c.stopNode(false)
