@@ -92,12 +92,16 @@ func (s *incomingSnapshot) freeDropped() {
 		return
 	}
 	s.hasFreedDropped = true
+	previousCount := len(g.freedLogIDs)
 	for _, logID := range g.member.GetState().ListLogIDs() {
 		if s.state.Logs[logID] != nil {
 			continue
 		}
 		g.Store.Logs.Trim(logID, g.Store.Logs.GetEndOffset(logID))
 		g.listFreedLog(logID)
+	}
+	if len(g.freedLogIDs) > previousCount { // A full disk installs no snapshot, so it does not drop those logs.
+		g.Store.RequestErasure()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -59,6 +60,33 @@ func TestDeletedTenantIsErasedFromEveryDiskDespiteCrashes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullFollowerErasesTheRecordsOfADeletedTenant(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.storage.SegmentBytes = 512 << 10
+	runScriptWith(t, sizes, func(s *script) {
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		w := s.newWrite(deleted, 1, 100)
+		w.records[0] = []byte("the record of the deleted tenant")
+		w.digest, w.bodyBytes = record.DigestRecords(w.records)
+		s.store(w)
+		s.appendRecords(2)
+		mustSucceed(vfs.AllocateFile(s.c.disk.memory, "/other-program", 256<<20))
+		s.keepFreeBytes(s.c, 6<<20)
+		s.appendRecords(2)
+		s.deleteTenant(deleted, nil)
+		s.advance(time.Minute)
+		s.assertTrue(s.c.process.store.GetSpace().Level == storage.SpaceFull, "space = %+v, expected a full disk", s.c.process.store.GetSpace())
+		paths := s.c.findFilesWith([]*write{{records: w.records, digest: ^w.digest}}) // The key index keeps w.digest.
+		s.assertTrue(len(paths) == 0, "files of node C with the record = %v, expected none", paths)
+		s.assertTrue(len(s.metadata.ListUnerased(s.c.id)) == 1, "node C has confirmed the erasure before that of its key index")
+
+		s.c.disk.setFreeBytes(diskBytes)
+		s.waitFor("the erasure of the key index", func() bool { return len(s.metadata.ListUnerased(s.c.id)) == 0 })
+		paths = s.c.findFilesWith([]*write{w})
+		s.assertTrue(len(paths) == 0, "files of node C with the tenant = %v, expected none", paths)
+	})
 }
 
 // The tenant's only append reaches the WAL of an isolated leader, so no replica ever creates its log.
