@@ -89,3 +89,23 @@ func TestCheckpointOfATrimFollowsTheReleaseOfItsReserveAtOnce(t *testing.T) {
 		t.Fatalf("start offset after a restart = %d, expected 50", f.Logs.GetStartOffset(testLogID))
 	}
 }
+
+func TestTrimFreesItsSpaceOnceACheckpointFitsAfterTheReservesAreTaken(t *testing.T) {
+	runOnBothFilesystems(t, 3, func(t *testing.T, f *fixture) {
+		f.writeAppends(1000)
+		f.loop.Advance(10 * time.Second)
+		f.Logs.Trim(testLogID, 1000)
+		f.disk.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationWrite {
+				f.takeFreeSpace()
+			}
+			return nil
+		})
+		f.loop.Advance(time.Minute)
+		f.disk.SetHook(nil)
+		f.disk.SetCapacity(f.disk.GetUsedBytes() + testSegmentBytes/2)
+		if f.loop.Advance(10 * time.Second); f.GetSpace().Level != SpaceAvailable || f.space.reserves.sizes != f.getReserveTargets() {
+			t.Fatalf("space = %+v with fatal error %v, expected SpaceAvailable and all reserves", f.space, f.fatalErr)
+		}
+	})
+}
