@@ -20,7 +20,7 @@ const (
 	// RequestErasure of the same deletion.
 	erasureDelayCheckpoints = 3
 	// An erasure on a full disk stops below erasureSegmentCount segments of free space, and starts only with twice that.
-	erasureSegmentCount = 1
+	erasureSegmentCount = 3
 	// unindexedLogID is the ID of no log.
 	unindexedLogID = 0
 )
