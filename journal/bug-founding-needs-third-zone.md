@@ -16,4 +16,5 @@
 Two different pairs of a group's three members share one node. If both pairs could found the group, the first would do so, and the second would do so again with an image of that node
 from before its first start: neither of its disks has met the first founding. So one restored disk would split the group, and only one fixed pair is safe. For the metadata group this is inherent.
 A data group could use any pair if the metadata recorded each founder's first boot beforehand. That is a new input to the restart rule for a wait that occurs once, and was not built.
-`TestClusterIsFoundedWithoutItsFirstZone` is expected to fail.
+The first pair would have to wait for that record too, and a recovery of the metadata group can lose it, after which an image could found the group again.
+`TestClusterIsFoundedWithoutItsFirstZone` and `TestDataGroupIsFoundedWithoutItsFirstZone` are expected to fail.

@@ -25,6 +25,7 @@ These options were rejected on paper.
 | Keep the trust for the replicas that the late witness's metadata lacks | It shows only that this witness got no vote. A copy of the disk that still runs can have committed with another member, which is unreachable |
 | Refuse the addition while nodes of two zones are silent | The leader hears little of the nodes outside its groups, and an outage without any restore would block the command |
 | Trust a group whose third replica is empty | The two restored replicas are a quorum. They can have acknowledged appends without it, and their own testimony about each other is rolled back |
+| Commit each replica's first start in the metadata, and trust one without that record | It would cover both cases, so they are not inherent. But every new replica would wait for the metadata group, also in a refill, and a record that a recovery or an earlier release omits would let an old disk vote |
 | Start a group that has no tenants | It loses no append, but the two can have changed the group's voters. It also stops helping once a tenant is placed in the group |
 
 **Tests.** `TestGroupAddedBeforeTwoRestoredNodesHaveSyncedStarts`, `TestLateRefutationDoubtsNewReplicasUnlessItIsKnownFromBeforeTheSync`. `TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica`, whose late witness has a later position, is expected to fail.

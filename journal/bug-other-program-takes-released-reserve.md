@@ -10,7 +10,13 @@
 file to another, and writing each of a checkpoint's files into a renamed reserve would still give the rest of it away. Such a program also takes whatever a trim
 frees.
 
-**Tests.** `TestCheckpointOfATrimFollowsTheReleaseOfItsReserveAtOnce`.
+**Inherent while that program runs.** Appends need free space, and the program takes every block that the node frees, so no order of writes ends the full disk. On a copy-on-write
+filesystem the node cannot even save the trim, because each write needs a free block. On other filesystems a checkpoint that overwrites allocated files could, which would help only if the program stopped
+before it had taken what the trim frees. That needs new formats for the checkpoint and both indexes, and was not built. Once the program has stopped, room for one checkpoint returns all of the trim's space and the reserves.
+
+A released reserve also serves other work, and is gone afterwards. With a program that took the free space every 100 ms, a trim that followed a deletion and 60 entries had unsaved changes after 4 s in 43 of 80 simulated runs that sorted those entries, and in none of 80 that left them in the WAL.
+
+**Tests.** `TestCheckpointOfATrimFollowsTheReleaseOfItsReserveAtOnce`, `TestTrimFreesItsSpaceOnceACheckpointFitsAfterTheReservesAreTaken`.
 
 **Cost.** None.
 

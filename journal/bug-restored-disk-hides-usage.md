@@ -6,9 +6,9 @@
 
 **Fix.** Each answer lists the IDs of the node's own and copied blocks, and the query reads the copies of those that their source lacks.
 
-**Cost.** 16 bytes in a node's answer for each minute of the query, per 4,096 tenants. It needs both nodes and the queried one on this release.
+**Second fix.** A backup of a running node has the start of that minute's block, which hid the complete copy. A block now has a revision, which the answers list. If a copy's is higher,
+the query reads that copy, and reads the source again without the block. The revision is in the file's name: in its content, each query would open every copy. A block's size is no substitute, because it need not grow with the counts.
 
-**Tests.** `TestCopiesReplaceTheBlocksThatARestoredNodeLacks`, `TestNodeOfAnEarlierReleaseCausesNoDoubleCount`.
+**Cost.** 18 bytes in a node's answer for each minute of the query, per 4,096 tenants, and a second rename for each save. It needs both nodes and the queried one on this release.
 
-**Open.** A backup of a running node has the start of that minute's block, which hides the complete copy. A block has no version, and its size need not grow with its counts, so a query
-would have to read both copies of every block. That was not built. `TestCopyCompletesTheMinuteOfABackup` is expected to fail.
+**Tests.** `TestCopiesReplaceTheBlocksThatARestoredNodeLacks`, `TestNodeOfAnEarlierReleaseCausesNoDoubleCount`, `TestCopyCompletesTheMinuteOfABackup`, `TestBackupWithTwoRevisionsOfABlockCountsTheLater`.

@@ -90,7 +90,7 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 			"If no current disk can return, power off the nodes that are down and run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
 	}
 	if s.mayHaveOriginal(m) {
-		return KindUnconfirmed, fmt.Sprintf("its data directory has moved from another machine, and %s. "+
+		return KindUnconfirmed, fmt.Sprintf("it cannot rule out that its data directory has moved from another machine, and %s. "+
 			"If the nodes that are down cannot return, power them off and run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
 	}
 	return KindUnconfirmed, fmt.Sprintf("it cannot prove that its disk is current, and %s. "+

@@ -240,6 +240,18 @@ func TestRebootDuringAZoneOutageStopsNoGroup(t *testing.T) {
 	})
 }
 
+func TestDataGroupIsFoundedWithoutItsFirstZone(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	runBareScript(t, sizes, func(s *script) {
+		s.getMachine(4).stopNode(false)
+		s.advance(10 * time.Second)
+		s.assertTrue(s.findLeader(metadata.GroupID) != nil, "the metadata group has no leader")
+		hasLeader := s.findLeader(2) != nil
+		knownissue.ExpectFailure(t, "founding-needs-third-zone", !hasLeader, "group 2 has a leader = %t, expected true", hasLeader)
+	})
+}
+
 func TestFullFollowerThatLacksMuchOfTheLogRejoinsTheQuorum(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.keepFreeBytes(s.c, 0)

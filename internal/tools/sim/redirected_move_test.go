@@ -292,3 +292,23 @@ func TestTenantWritesWithoutAQuorumOfItsTargetInItsLastRound(t *testing.T) {
 		knownissue.ExpectFailure(t, "metadata-outage-strands-sealed-tenant", result.failure != nil, "failure at the source = %v, expected none", result.failure)
 	})
 }
+
+func TestUnsealedSourceWritesWithoutAQuorumOfItsTarget(t *testing.T) {
+	runTwoCellScript(t, func(s *script) {
+		s.moveTenant(s.tenant, moveTargetID)
+		s.waitFor("the move", func() bool { return s.getRecord(s.tenant).Move != nil })
+		for _, m := range s.listMemberMachines(moveTargetID) {
+			m.stopNode(false)
+		}
+		commit := &metadatapb.UpdateMove{TargetLogId: s.getRecord(s.tenant).TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
+		s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: commit}},
+			func() bool { return metadata.IsRedirected(s.getRecord(s.tenant)) }, nil)
+		s.advance(10 * time.Second)
+		source := s.waitForLeader()
+		s.assertTrue(source.findLog(scriptGroupID, s.getRecord(s.tenant).LogId).Phase == groupstate.Active, "the source is sealed")
+		s.assertTrue(metadata.IsRedirected(s.getRecord(s.tenant)), "tenant = %v, expected a redirection", s.getRecord(s.tenant))
+		result := s.submitTo(source, s.newPayment())
+		s.waitFor("an answer", func() bool { return result.isDone })
+		knownissue.ExpectFailure(t, "redirection-stops-unsealed-source", result.failure != nil, "failure at the source = %v, expected none", result.failure)
+	})
+}
