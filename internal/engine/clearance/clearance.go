@@ -246,7 +246,7 @@ func (s *Set) countsAsOld(m *member) bool {
 
 // ConfirmDisk records the operator's statement that this boot's disk is not an old copy, and fails if it is known to
 // be one. With acceptsDataLoss, the statement is that it may be one: the waiting replicas then count as rolled back,
-// so that a recovery can replace them, and a new cluster starts without a founder.
+// so that a recovery can replace them. That includes those that know of no election, which a lost state may have held.
 // It returns the groups whose replicas were waiting.
 func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []uint32, _ *fairlogv1.Failure) {
 	isRolledBack := func(m *member) bool { return s.getVerdict(m).IsOld() }
@@ -264,7 +264,7 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 	for _, m := range s.members {
 		if kind, _ := s.describeWait(m); kind == KindUnconfirmed || kind == KindRolledBack {
 			groupIDs = append(groupIDs, m.groupID)
-			m.isDoubted = acceptsDataLoss && !s.isVouchedFor(m) && !s.isUnfounded(m)
+			m.isDoubted = acceptsDataLoss && !s.isVouchedFor(m)
 		}
 	}
 	slices.Sort(groupIDs)

@@ -107,7 +107,7 @@ func (s *Set) isVouchedFor(m *member) bool {
 	switch verdict := s.getVerdict(m); {
 	case verdict.IsOld():
 		return false
-	case s.acceptsDataLoss && (verdict == continuity.Current || s.isUnfounded(m)):
+	case s.acceptsDataLoss && verdict == continuity.Current:
 		return true
 	default:
 		return s.isDiskConfirmed && len(s.listMissingFounders(m)) == 0 && !s.mayHaveOriginal(m)

@@ -21,29 +21,17 @@ import (
 
 var recoverySeedCount = flag.Uint64("recovery-seeds", 24, "number of seeds of TestRecoveryUnderLoad")
 
-func (s *simulation) surveyCluster(unreachable ...*machine) *recovery.Survey {
-	reports := map[uint32]*fairlogv1.NodeReport{}
-	for _, m := range s.listMachines() {
-		if m.process.isServing() && !slices.Contains(unreachable, m) {
-			reports[m.id] = m.process.engine.GetReport()
-		}
-	}
-	return recovery.NewSurvey(s.metadata.GetNodes(), s.metadata.GetGroups(), reports)
-}
-
 // recoverLostGroups runs 'fairlog node recover --accept-data-loss' for each node, until no group lacks a quorum.
 func (s *simulation) recoverLostGroups() {
 	s.waitUntil(checkProgress, progressTimeout, func() string {
 		for _, m := range s.listMachines() {
-			plan, _, failure := s.surveyCluster().PlanFromMetadata(m.id, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
-				return m.process.engine.SalvageMetadata(maxLogID), nil
-			})
-			if failure != nil || len(plan.Command.Groups) == 0 {
+			command := s.planRecovery(m)
+			if command == nil {
 				continue
 			}
-			s.discardLostHistory(m, plan.Command)
+			s.discardLostHistory(m, command)
 			p, isDone := m.process, false
-			p.Post(func() { p.engine.RecoverGroups(plan.Command, func(*fairlogv1.Failure) { isDone = true }) })
+			p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) { isDone = true }) })
 			for s.recordEvent("recovery", m.id); !isDone; {
 				s.advance(time.Millisecond)
 			}

@@ -8,6 +8,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -18,6 +20,7 @@ const (
 	confirmationPeriod = 3 * time.Second
 	// rollbackOnlyChance is the fraction of runs without other faults, which rarely let a losing schedule complete.
 	rollbackOnlyChance = 0.2
+	firstProposedIndex = 2 // Index 1 is a group's initial configuration.
 )
 
 func (s *simulation) listRollbackFaults() []fault {
@@ -316,9 +319,49 @@ func (s *simulation) confirmWaitingDisks() {
 	if len(s.metadata.GetNodes()) > 1 && !slices.ContainsFunc(s.machines, (*machine).hasLostDisk) {
 		return
 	}
+	s.recoverUnfoundedGroups()
 	for _, m := range s.listMachines() {
 		if m.process.isServing() && len(m.process.engine.GetReport().Problems) > 0 && s.confirmDisk(m) {
 			s.recordEvent("confirmation beside a lost disk", m.id)
 		}
 	}
+}
+
+// recoverUnfoundedGroups is the second step of 'confirm-disk --accept-data-loss', for groups that have never committed an
+// entry. The model discards nothing, because one failed disk must lose no append.
+func (s *simulation) recoverUnfoundedGroups() {
+	lostGroups := s.surveyCluster().ListLostGroups()
+	if len(lostGroups) == 0 || len(lostGroups[0].RolledBackNodeIDs) == 0 || slices.ContainsFunc(lostGroups, func(lost *recovery.LostGroup) bool {
+		_, isFounded := s.model.raft.appliedHashes[entryKey{groupID: lost.ID, index: firstProposedIndex}]
+		return isFounded || !lost.HasRunningMajority
+	}) {
+		return
+	}
+	source := s.getMachine(lostGroups[0].GetSourceNodeID())
+	if command, p := s.planRecovery(source), source.process; command != nil {
+		s.model.hasSoleVoters = true
+		s.recordEvent("recovery without a founder", source.id)
+		p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) {}) })
+	}
+}
+
+func (s *simulation) surveyCluster(unreachable ...*machine) *recovery.Survey {
+	reports := map[uint32]*fairlogv1.NodeReport{}
+	for _, m := range s.listMachines() {
+		if m.process.isServing() && !slices.Contains(unreachable, m) {
+			reports[m.id] = m.process.engine.GetReport()
+		}
+	}
+	return recovery.NewSurvey(s.metadata.GetNodes(), s.metadata.GetGroups(), reports)
+}
+
+// planRecovery returns the command that rebuilds lost groups on m, or nil.
+func (s *simulation) planRecovery(m *machine) *metadatapb.RecoverGroups {
+	plan, _, failure := s.surveyCluster().PlanFromMetadata(m.id, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
+		return m.process.engine.SalvageMetadata(maxLogID), nil
+	})
+	if failure != nil || len(plan.Command.Groups) == 0 {
+		return nil
+	}
+	return plan.Command
 }
