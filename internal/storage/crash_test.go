@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -138,6 +139,27 @@ func TestInterruptedQuarantineNeverResumesOldContent(t *testing.T) {
 		f.DeleteQuarantined()
 		if f.loop.Advance(time.Second); len(f.disk.ListFiles(testDirectory+"/quarantined")) != 0 {
 			t.Fatal("DeleteQuarantined left files")
+		}
+	}
+}
+
+func TestFailedDeletionOfQuarantinedContentIsRepeated(t *testing.T) {
+	for _, failing := range []vfs.Operation{vfs.OperationRemove, vfs.OperationSyncDirectory} {
+		f := startFixture(t)
+		f.writeAppends(10)
+		disktest.Check(Quarantine(f.disk, testDirectory, "test reason"))
+		f.restartStore()
+		for _, isFailing := range []bool{true, false} {
+			f.disk.SetHook(func(operation vfs.Operation, path string) error {
+				if isFailing && operation == failing && strings.TrimSuffix(path, "/quarantined") == testDirectory {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			f.DeleteQuarantined()
+			if f.loop.Advance(time.Second); f.HasQuarantined() != isFailing {
+				t.Fatalf("HasQuarantined = %t with isFailing = %t for %s", f.HasQuarantined(), isFailing, failing)
+			}
 		}
 	}
 }

@@ -83,17 +83,22 @@ func (s *Store) RefreshQuarantined() {
 	})
 }
 
-// DeleteQuarantined removes, in the background, the content that was moved aside, if any.
+// DeleteQuarantined removes, in the background, the content that was moved aside, if any. HasQuarantined stays true
+// until the removal is durable, so the next call repeats a failed one.
 func (s *Store) DeleteQuarantined() {
-	if !s.hasQuarantined || s.isStopped {
+	if !s.hasQuarantined || s.isDeletingQuarantined || s.isStopped {
 		return
 	}
-	s.hasQuarantined = false
+	s.isDeletingQuarantined = true
 	path := s.directory.getPath(quarantinedName)
 	var err error
-	s.pacer.Go(pacer.Maintenance, vfs.BlockBytes, func() { err = s.directory.fs.Remove(path) }, func() {
-		if err != nil {
-			s.options.Logger.Warn("cannot delete quarantined data", "path", path, "error", err)
+	s.pacer.Go(pacer.Maintenance, vfs.BlockBytes, func() {
+		if err = s.directory.fs.Remove(path); err == nil {
+			err = s.directory.fs.SyncDirectory(s.directory.path)
+		}
+	}, func() {
+		if s.isDeletingQuarantined, s.hasQuarantined = false, err != nil; err != nil {
+			s.options.Logger.Warn("cannot delete quarantined data; the deletion will be retried", "path", path, "error", err)
 		}
 	})
 }

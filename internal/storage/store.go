@@ -85,6 +85,7 @@ type Store struct {
 	history               bootHistory
 	hasQuarantined        bool
 	isListingQuarantined  bool
+	isDeletingQuarantined bool
 
 	durable     manifest // The last durable checkpoint.
 	metadata    []byte   // Of that checkpoint.

@@ -44,15 +44,19 @@ func (x *Index) scheduleBuildStep(b *build) {
 
 func (x *Index) submitBuildStep(b *build) {
 	var finished bool
-	var err error
+	var err, removalErr error
 	x.pacer.Go(b.priority, b.costBytes, func() {
 		if finished, err = b.writer.writeStep(); err != nil {
 			if file := b.writer.run.file; file != nil {
 				_ = file.Close() // The content is no longer needed.
 			}
-			_ = x.filesystem.Remove(b.writer.run.path) // Open removes the file if this fails.
+			removalErr = x.filesystem.Remove(b.writer.run.path)
 		}
 	}, func() {
+		if removalErr != nil && !x.closed {
+			x.removalCount++
+			x.removeRunFile(b.writer.run.path)
+		}
 		x.keepBuiltFilters(b)
 		switch {
 		case x.closed:
@@ -116,11 +120,14 @@ func (x *Index) releaseRun(r *run) {
 	}
 	x.openRuns = slices.DeleteFunc(x.openRuns, func(other *run) bool { return other == r })
 	x.removalCount++
-	x.loop.Go(func() { _ = r.file.Close() }, func() { // The content is no longer needed.
-		x.pacer.RemoveFile(x.filesystem, r.path, func(err error) {
-			if x.removalCount--; err != nil && !x.closed {
-				x.options.OnFatal(fmt.Errorf("remove key index run: %w", err))
-			}
-		})
+	x.loop.Go(func() { _ = r.file.Close() }, func() { x.removeRunFile(r.path) }) // The content is no longer needed.
+}
+
+// removeRunFile removes a file that removalCount includes.
+func (x *Index) removeRunFile(path string) {
+	x.pacer.RemoveFile(x.filesystem, path, func(err error) {
+		if x.removalCount--; err != nil && !x.closed {
+			x.options.OnFatal(fmt.Errorf("remove key index run: %w", err))
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -125,6 +126,24 @@ func TestFullDiskPostponesFlushAndMerge(t *testing.T) {
 	}
 	f.crashAndReopen()
 	f.checkKeys(1, 0, 4000, true)
+}
+
+func TestFailedRunIsRemovedAfterAFailedRemoval(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.putKeys(1, 0, 2000)
+	f.disk.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSync || operation == vfs.OperationRemove {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if err := f.runCheckpoint(); !vfs.IsNoSpace(err) || !f.HasErasedKeys() {
+		t.Fatalf("Flush error = %v and HasErasedKeys = %t, expected ENOSPC and true", err, f.HasErasedKeys())
+	}
+	f.disk.SetHook(nil)
+	if f.manual.Advance(time.Minute); len(f.disk.ListFiles(testDirectory)) > 0 || f.HasErasedKeys() {
+		t.Fatalf("files = %v and HasErasedKeys = %t, expected none and false", f.disk.ListFiles(testDirectory), f.HasErasedKeys())
+	}
 }
 
 func TestLargeMergeWithoutSpaceDoesNotHoldBackSmallOnes(t *testing.T) {

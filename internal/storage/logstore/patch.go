@@ -99,6 +99,7 @@ func (s *Store) removeObsoletePatches() {
 			return false
 		}
 		s.removeFile(id.getPatchName())
+		s.removeFile(id.getPatchName() + vfs.TemporarySuffix) // A failed writePatch can leave it.
 		return true
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -170,6 +171,28 @@ func TestTrimAndDropRemovePatchesAndDamages(t *testing.T) {
 		t.Fatalf("patches = %v, expected %v", actual, expected)
 	}
 	h.verifyLogs()
+}
+
+func TestDropRemovesTheTemporaryFileOfAFailedPatch(t *testing.T) {
+	h := newColdHarness(t, 1)
+	damaged := h.damageAppend("wal", 0, 4)
+	_, _ = h.readLog(0, 0, maxReadBytes)
+	h.fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationRename {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	damage, _ := h.store.TakeDamage()
+	h.store.Repair(damage, damaged.stored, func(error) { h.fs.SetHook(nil) })
+	path := filepath.Join(indexDirectory, damage.getID().getPatchName()+vfs.TemporarySuffix)
+	if h.runIdle(time.Second); !slices.Contains(h.fs.ListFiles(indexDirectory), path) {
+		t.Fatalf("the failed repair has not left %s", path)
+	}
+	h.dropLog(0)
+	if h.runIdle(10 * time.Second); slices.Contains(h.fs.ListFiles(indexDirectory), path) {
+		t.Fatalf("%s still has an append of the dropped log", path)
+	}
 }
 
 func TestDamageBeyondTheBoundIsFatal(t *testing.T) {
