@@ -86,18 +86,21 @@ func TestServeNamesInvalidSettings(t *testing.T) {
 	runner.writeFile("value.yaml", "max_calls: many\n")
 	runner.writeFile("list.yaml", "tls_dir: [a, b]\n")
 	for arguments, expectedText := range map[string]string{
-		"--grpc-address 0.0.0.0:0":  "not a loopback address",
-		"--peer-address :0":         "not a loopback address",
-		"--http-address 7401":       "expected HOST:PORT",
-		"--node-id 65536":           "--node-id is 65536",
-		"--admission strict":        `"strict"`,
-		"--log-level verbose":       `--log-level is "verbose"`,
-		"--model-fsync-latency 1ms": "require --enable-fault-injection",
-		"--insecure --tls-dir tls":  "exclude each other",
-		"--config unknown.yaml":     `line 2: unknown key "data_directory"`,
-		"--config value.yaml":       `"many"`,
-		"--config list.yaml":        "must be a single value",
-		"--config missing.yaml":     "missing.yaml",
+		"--grpc-address 0.0.0.0:0":   "not a loopback address",
+		"--peer-address :0":          "not a loopback address",
+		"--http-address 7401":        "expected HOST:PORT",
+		"--http-address [::1]:99999": "invalid port",
+		"--join localhost:99999":     "invalid port",
+		"--scrub-period 0s":          "expected at least 1s",
+		"--node-id 65536":            "--node-id is 65536",
+		"--admission strict":         `"strict"`,
+		"--log-level verbose":        `--log-level is "verbose"`,
+		"--model-fsync-latency 1ms":  "require --enable-fault-injection",
+		"--insecure --tls-dir tls":   "exclude each other",
+		"--config unknown.yaml":      `line 2: unknown key "data_directory"`,
+		"--config value.yaml":        `"many"`,
+		"--config list.yaml":         "must be a single value",
+		"--config missing.yaml":      "missing.yaml",
 	} {
 		runner.checkCommand("serve "+arguments, "", exitUsage, expectedText)
 	}

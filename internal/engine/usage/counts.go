@@ -14,6 +14,7 @@ type verdictCounts struct {
 	pointCount, overShareCount, peakPointRate uint64
 	lateCount, lateInShareCount               uint64
 	throttledCount, overLimitCount            uint64
+	bulkCount                                 uint64
 	failedCount                               uint64 // For a cause in the cluster.
 	guaranteedRate                            uint64 // The lowest that is known, or 0.
 }
@@ -23,6 +24,7 @@ func (v *verdictCounts) add(other *verdictCounts) {
 	v.overShareCount += other.overShareCount
 	v.throttledCount += other.throttledCount
 	v.overLimitCount += other.overLimitCount
+	v.bulkCount += other.bulkCount
 	v.failedCount += other.failedCount
 	v.lateCount += other.lateCount
 	v.lateInShareCount += other.lateInShareCount
@@ -42,9 +44,10 @@ func (v *verdictCounts) isWithinShare() bool {
 
 // hasMissedTarget is the missed_target of fairlogv1.UsageRow.
 func (v *verdictCounts) hasMissedTarget() bool {
+	appendCount := v.pointCount + v.bulkCount + v.failedCount
 	return exceedsOnePercent(v.lateInShareCount, v.pointCount-v.overShareCount) ||
-		exceedsOnePercent(v.failedCount, v.pointCount+v.failedCount) ||
-		v.isWithinShare() && exceedsOnePercent(v.lateCount+v.failedCount, v.pointCount+v.failedCount)
+		exceedsOnePercent(v.failedCount, appendCount) ||
+		v.isWithinShare() && (exceedsOnePercent(v.lateCount, v.pointCount) || exceedsOnePercent(v.lateCount+v.failedCount, appendCount))
 }
 
 // RefusalCounts counts failed appends by reason. The zero value is ready to use.
@@ -73,10 +76,10 @@ type Counts struct {
 	maxLatency time.Duration
 	verdictCounts
 
-	tenantID             uint64
-	bulkCount, bulkBytes uint64
-	refusals             RefusalCounts
-	latency              histogram
+	tenantID  uint64
+	bulkBytes uint64
+	refusals  RefusalCounts
+	latency   histogram
 	// partialStartTime is set in the Counts of a period in which its Meter began or ended.
 	partialStartTime int64
 	// partialPeriodBytes is as in fairlogv1.UsageRecord. Other leaders have the rest of these periods.

@@ -95,6 +95,18 @@ func TestOnlyFailuresOfTheClusterMissTheTarget(t *testing.T) {
 	}
 }
 
+func TestBulkAppendsCountAgainstFailuresButHideNoLateAppend(t *testing.T) {
+	for lateCount, expected := range map[uint64]bool{0: false, 2: true} {
+		var counts Counts
+		counts.AddRecord(&fairlogv1.UsageRecord{
+			BucketCounts: []uint64{10}, LateCount: lateCount, BulkCount: 2000, RefusalCounts: map[int32]uint64{int32(fairlogv1.Reason_DISK_FULL): 1},
+		})
+		if actual := counts.BuildRow(time.Minute).MissedTarget; actual != expected {
+			t.Errorf("missed_target with late_count %d = %t, expected %t", lateCount, actual, expected)
+		}
+	}
+}
+
 func TestRetriesOverTheLimitDoNotHideFailuresOfTheCluster(t *testing.T) {
 	var counts Counts
 	counts.AddRecord(&fairlogv1.UsageRecord{

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,7 +45,7 @@ type Config struct {
 	MaxConnections  int
 	MaxCalls        int
 	ShutdownTimeout time.Duration
-	ScrubPeriod     time.Duration // 0 selects storage.DefaultScrubPeriod.
+	ScrubPeriod     time.Duration
 
 	EnableFaultInjection bool
 	DiskModel            vfs.DiskModel
@@ -82,7 +83,7 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--archive-interval is %v: expected %v to %v", c.ArchiveInterval, minArchiveInterval, maxArchiveInterval)
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout is %v: expected a positive duration", c.ShutdownTimeout)
-	case c.ScrubPeriod != 0 && c.ScrubPeriod < time.Second:
+	case c.ScrubPeriod < time.Second:
 		return fmt.Errorf("--scrub-period is %v: expected at least 1s", c.ScrubPeriod)
 	case c.DiskModel.FsyncLatency < 0 || c.ZoneRoundTrip < 0:
 		return fmt.Errorf("--model-fsync-latency is %v and --model-zone-rtt is %v: expected 0 or more", c.DiskModel.FsyncLatency, c.ZoneRoundTrip)
@@ -92,21 +93,30 @@ func (c *Config) Validate() error {
 	for _, listen := range []struct{ flag, address string }{
 		{"--grpc-address", c.GRPCAddress}, {"--http-address", c.HTTPAddress}, {"--peer-address", c.PeerAddress},
 	} {
-		host, _, err := net.SplitHostPort(listen.address)
+		host, err := parseHost(listen.address)
 		if err != nil {
-			return fmt.Errorf("%s is %q: expected HOST:PORT", listen.flag, listen.address)
+			return fmt.Errorf("%s is %q: expected HOST:PORT: %w", listen.flag, listen.address, err)
 		}
 		if host != "localhost" && !net.ParseIP(host).IsLoopback() && c.TLSDirectory == "" && !c.Insecure {
 			return fmt.Errorf("%s %s is not a loopback address: give --tls-dir, or --insecure to send tokens and records in plaintext", listen.flag, listen.address)
 		}
 	}
 	for _, address := range c.Join {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("--join has %q: expected HOST:PORT", address)
+		if _, err := parseHost(address); err != nil {
+			return fmt.Errorf("--join has %q: expected HOST:PORT: %w", address, err)
 		}
 	}
 	if _, err := c.getArchiveOptions(); err != nil {
 		return err
 	}
 	return c.validateRuntimeDirectory()
+}
+
+// parseHost returns the host of an address with a valid port.
+func parseHost(address string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.DefaultResolver.LookupPort(context.Background(), "tcp", port)
+	}
+	return host, err
 }

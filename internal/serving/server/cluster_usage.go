@@ -32,7 +32,7 @@ func (s clusterService) GetUsageHistory(
 		}
 		tenantID = tenant.Id
 	}
-	query, err := usagehistory.NewQuery(request, tenantID, time.Now())
+	query, err := usagehistory.NewQuery(request, tenantID, s.options.GetClusterTime())
 	if err != nil {
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
@@ -51,6 +51,12 @@ func (s clusterService) GetUsageHistory(
 		return nil, newStatusError(newUnavailable("node %d has not received the cluster's metadata yet", s.options.NodeID))
 	}
 	response := query.CollectPage(ctx, nodeIDs, s.readNodeUsage)
+	// A row without a name reports a deleted tenant, so this node must know every ID.
+	if slices.ContainsFunc(response.Rows, func(row *fairlogv1.UsageRow) bool { return row.TenantId >= s.metadata.GetNextID() }) {
+		if failure := s.awaitCurrentMetadata(ctx); failure != nil {
+			return nil, newStatusError(failure)
+		}
+	}
 	for _, row := range response.Rows {
 		row.Tenant = s.metadata.GetTenant(row.TenantId).GetName()
 	}

@@ -62,7 +62,7 @@ func (s *Server) getReportWithLastRanking(ctx context.Context) (*fairlogv1.NodeR
 	if s.options.GetCertificateExpireTime != nil {
 		report.CertificateExpireTime = timestamppb.New(s.options.GetCertificateExpireTime())
 	}
-	report.ExpiringTokens = s.expiringTokens.collectTokens(s.metadata, time.Now())
+	report.ExpiringTokens = s.expiringTokens.collectTokens(s.metadata, s.options.GetClusterTime())
 	return report, nil
 }
 

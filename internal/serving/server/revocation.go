@@ -84,10 +84,14 @@ func (s *Server) spreadRevocation(ctx context.Context, request *fairlogv1.Revoke
 	}
 	var calls sync.WaitGroup
 	for _, node := range s.listRegisteredNodes() {
-		// Below format version 3, a node may propose the command again.
-		if node.Id != s.options.NodeID && s.metadata.HasFormatVersion(metadata.FormatVersion3) {
+		if node.Id != s.options.NodeID {
 			calls.Go(func() {
 				if connection, failure := s.peers.connectNode(spreadContext, node.Id); failure == nil {
+					// Below format version 3, a node may propose RevokeToken again. ListTenants only updates its metadata.
+					if !s.metadata.HasFormatVersion(metadata.FormatVersion3) {
+						_, _ = fairlogv1.NewClusterServiceClient(connection).ListTenants(spreadContext, &fairlogv1.ListTenantsRequest{PageSize: 1})
+						return
+					}
 					_, _ = fairlogv1.NewClusterServiceClient(connection).RevokeToken(spreadContext, request)
 				}
 			})

@@ -14,6 +14,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
@@ -127,6 +128,19 @@ func TestLeaderRefusesARevokedTokenThatAStaleNodeForwards(t *testing.T) {
 
 func TestRevocationHasReachedEveryNodeWhenItReturns(t *testing.T) {
 	f := startFixture(t)
+	token := f.createToken("", "read")
+	f.revokeToken(token)
+	for _, node := range f.nodes {
+		f.expectRefusal("GetRoutes", getError(node.cluster.GetRoutes(f.withToken(token.Token), &fairlogv1.GetRoutesRequest{})), unauthenticated)
+	}
+}
+
+func TestRevocationDuringAnUpgradeHasReachedEveryNodeWhenItReturns(t *testing.T) {
+	f := startFixture(t, func(options *Options) {
+		cluster := options.Metadata.Snapshot()
+		cluster.FormatVersion = metadata.FormatVersion2
+		options.Metadata.Restore(cluster)
+	})
 	token := f.createToken("", "read")
 	f.revokeToken(token)
 	for _, node := range f.nodes {

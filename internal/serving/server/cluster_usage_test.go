@@ -1,0 +1,53 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+)
+
+// recordUsage stores one append of a tenant in the leader's usage history.
+func (f *fixture) recordUsage(tenant string) {
+	counts, options := &usage.Counts{}, f.leader.options
+	counts.AddRecord(&fairlogv1.UsageRecord{TenantId: f.leader.metadata.GetTenantByName(tenant).Id, BucketCounts: []uint64{1}})
+	options.Usage.AddPeriod(usage.Period{StartUnixNano: options.GetClusterTime().UnixNano(), Tenants: []*usage.Counts{counts}})
+	ctx, cancel := context.WithCancel(f.Context())
+	cancel()
+	options.Usage.Run(ctx, f.leader.Server)
+}
+
+func startFixtureWithClusterTime(t *testing.T, offset time.Duration) *fixture {
+	return startFixture(t, func(options *Options) { options.GetClusterTime = func() time.Time { return time.Now().Add(offset) } })
+}
+
+func TestUsageQueryEndsAtTheClustersTime(t *testing.T) {
+	f := startFixtureWithClusterTime(t, 2*time.Hour)
+	f.recordUsage("alpha")
+	if rows := must(f.leader.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{})).Rows; len(rows) != 1 {
+		t.Fatalf("rows = %v, expected that of alpha", rows)
+	}
+}
+
+func TestExpiringTokenIsReportedByTheClustersTime(t *testing.T) {
+	f := startFixtureWithClusterTime(t, -10*time.Minute)
+	token, _, err := auth.Mint(f.key, auth.Grant{Scopes: auth.AllScopes, Lifetime: 10 * time.Hour, IssueTime: time.Now().Add(-9 * time.Hour)})
+	must(0, err)
+	if report := must(f.leader.cluster.GetNodeReport(f.withToken(token), &fairlogv1.GetNodeReportRequest{})); len(report.ExpiringTokens) != 1 {
+		t.Fatalf("expiring_tokens = %v, expected the caller's token", report.ExpiringTokens)
+	}
+}
+
+func TestStaleNodeReportsNoNewTenantAsDeleted(t *testing.T) {
+	f := startFixture(t)
+	f.freezeMetadata(f.follower)
+	f.recordUsage("alpha")
+	must(f.follower.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{}))
+	f.createTenant(f.leader, "gamma")
+	f.recordUsage("gamma")
+	_, err := f.follower.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{})
+	f.expectRefusal("GetUsageHistory", err, fairlogv1.Reason_UNAVAILABLE)
+}
