@@ -1,9 +1,17 @@
-# Replicas applied different entries after a loss was accepted during the founding (open)
+# An accepted loss founded a group again, without a report
 
-**Found by** the simulator: seed 2539694, the only failure among seeds 2,530,001 to 2,540,000 at 289cca9. It fails at de21986 too.
+**Found by** the simulator, at seed 2539694.
 
-**Symptom.** A node is restored 0.2 s after the founding, and confirmed with `--accept-data-loss` while the others run. Replicas of a group then apply different entries at index 2.
+**Symptom.** Replicas applied different entries at index 2. On six real processes, two nodes founded a group and acknowledged appends while its third was off. One of the two stopped, and the other was restored to its initialized directory.
+After `confirm-disk --accept-data-loss` for that one and a true `confirm-disk` for the third, both printed only "confirmed", and two tenants got offset 0 again.
 
-**Cause.** Not traced, and no fix was attempted. The model may not have discarded the history that this recovery gave up, or the two histories may really both continue.
+**Cause.** For a replica that knew of no election, `--accept-data-loss` was a permission to vote, so that a new cluster could start without a destroyed founder. An old copy knows of no election either.
+The group forked outside a recovery: with the same log epochs, no report, and without giving up the absent disk.
 
-**Expected to fail.** `TestReplicasAgreeAfterALossIsAcceptedDuringTheFounding`.
+**Fix.** That exception is gone. Such a replica counts as rolled back, like any other, and the command recovers its group. The same run now reports both tenants as lost from offset 0.
+
+**Wrong guesses.** That the simulator's model lacked a discard, and that only a cluster's first second is affected. A first test accepted the loss on both nodes and passed without the fix: the second node saw the first one's skipped terms, and asked for a recovery.
+
+**Cost.** A new cluster without a founder always starts through a recovery, which suspends the tokens that were created before it.
+
+**Test.** `TestAcceptedDataLossFoundsNoSecondHistory` and `TestClusterWithADestroyedFounderStartsThroughARecovery`. The simulated operator now runs that recovery, and its model allows no loss in it.

@@ -374,7 +374,10 @@ func TestProblemNamesTheConfirmationThatReplacesAFounder(t *testing.T) {
 			t.Fatalf("problems with verdict %d = %v, expected one that names --accept-data-loss", verdict, problems)
 		}
 		f.set.ConfirmDisk(f.now, true)
-		f.expectStarted(true)
+		needsRecovery := verdict != continuity.Current
+		if f.expectStarted(!needsRecovery); f.set.IsRolledBack(0) != needsRecovery {
+			t.Fatalf("IsRolledBack with verdict %d = %t, expected %t", verdict, !needsRecovery, needsRecovery)
+		}
 	}
 }
 

@@ -285,11 +285,3 @@ func TestAppendWithTheSameDamageOnEveryReplicaIsRepaired(t *testing.T) {
 		knownissue.ExpectFailure(t, "different-damage-on-every-replica", result.failure != nil, "failure of a read = %v, expected none", result.failure)
 	})
 }
-
-func TestReplicasAgreeAfterALossIsAcceptedDuringTheFounding(t *testing.T) {
-	_, err := Run(2539694, nil)
-	if err != nil && !strings.Contains(err.Error(), "applied different entries") {
-		t.Fatal(err)
-	}
-	knownissue.AllowFailure(t, "accepted-loss-during-founding-changes-entry", err != nil, "violation = %v, expected none", err)
-}
