@@ -57,7 +57,7 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 			answer.Replicas = append(answer.Replicas, &peerpb.ReplicaState{
 				GroupId: groupID, ReplicaId: r.GetID(), Term: r.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
 				AppliedIndex: r.GetAppliedIndex(), Voters: r.ListVoters(), PendingVoters: r.ListPendingVoters(),
-				IsRolledBack: s.countsAsOld(m),
+				IsRolledBack: s.countsAsOld(m), AwaitsTestimony: s.awaitsTestimony(m),
 			})
 		}
 	}
@@ -66,6 +66,15 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 		delete(s.isAnswering, nodeID)
 		s.Host.SendEnvelope(nodeID, &peerpb.Envelope{ClearanceAnswer: answer})
 	})
+}
+
+// awaitsTestimony reports whether the mark of a voter can still change the verdict of m from Unknown to old.
+func (s *Set) awaitsTestimony(m *member) bool {
+	voters := m.listVoters()
+	return m.stage == waiting && s.getVerdict(m) == continuity.Unknown &&
+		slices.ContainsFunc(s.listOtherMembers(m), func(replicaID uint64) bool {
+			return slices.Contains(voters, replicaID) && (!s.hasReturnedMark(replicaID) || s.getTestimony(replicaID).ProvesRollback())
+		})
 }
 
 // HandleAnswer records an answer to a question of this boot.

@@ -209,6 +209,11 @@ func (s *Set) listMissingAnswers(m *member) []uint64 {
 	if silentIDs := slices.DeleteFunc(slices.Clone(voters), m.hasAnswer); len(silentIDs) > 0 {
 		return silentIDs
 	}
+	// An old disk must know whether a second one is old.
+	isDecided := func(replicaID uint64) bool { return !m.answers[replicaID].GetAwaitsTestimony() }
+	if undecidedIDs := slices.DeleteFunc(slices.Clone(voters), isDecided); len(undecidedIDs) > 0 && s.getVerdict(m).IsOld() {
+		return undecidedIDs
+	}
 	return m.listStaleAnswers(voters)
 }
 

@@ -272,3 +272,26 @@ func TestNodeThatMissedTheAdditionOfAGroupVotesBesideAMajority(t *testing.T) {
 		s.store(s.newWrite(added, 1, 100))
 	})
 }
+
+// Only c can refute the two old disks, and it reaches a first.
+func TestOldDiskWaitsUntilASecondOneHasMetItsWitnesses(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.advance(time.Second)
+		backups := map[*machine]*backup{s.a: s.a.takeBackup(), s.b: s.b.takeBackup()}
+		s.appendRecords(10)
+		s.advance(time.Second)
+		s.c.setIsolated(true)
+		s.appendRecords(20)
+		s.c.setIsolated(false)
+		s.getLink(s.b.id, s.c.id).isCut, s.getLink(s.c.id, s.b.id).isCut = true, true
+		for _, m := range []*machine{s.a, s.b} {
+			m.rollBackDisk(backups[m], true)
+			m.restartNode()
+		}
+		s.expectNoLeader(3 * time.Second)
+		s.healNetwork()
+		s.expectNoLeader(3 * time.Second)
+		s.expectProblem(s.a, clearance.KindRolledBack, "has lost writes too")
+		s.recoverLostGroups()
+	})
+}

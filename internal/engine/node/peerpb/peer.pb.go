@@ -616,8 +616,10 @@ type ReplicaState struct {
 	IsRolledBack bool `protobuf:"varint,8,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The voters that entries after applied_index add.
 	PendingVoters []uint64 `protobuf:"varint,9,rep,packed,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replica waits, and a voter's mark can still show that it has lost writes.
+	AwaitsTestimony bool `protobuf:"varint,10,opt,name=awaits_testimony,json=awaitsTestimony,proto3" json:"awaits_testimony,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -711,6 +713,13 @@ func (x *ReplicaState) GetPendingVoters() []uint64 {
 		return x.PendingVoters
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetAwaitsTestimony() bool {
+	if x != nil {
+		return x.AwaitsTestimony
+	}
+	return false
 }
 
 type Request struct {
@@ -1407,7 +1416,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0fClearanceAnswer\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x126\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.fairlog.peer.ReplicaStateR\breplicas\x12'\n" +
-	"\x0fquestion_number\x18\x03 \x01(\x04R\x0equestionNumber\"\xa2\x02\n" +
+	"\x0fquestion_number\x18\x03 \x01(\x04R\x0equestionNumber\"\xcd\x02\n" +
 	"\fReplicaState\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1419,7 +1428,9 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12$\n" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
-	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\"\x85\a\n" +
+	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\x12)\n" +
+	"\x10awaits_testimony\x18\n" +
+	" \x01(\bR\x0fawaitsTestimony\"\x85\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
