@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -33,15 +34,27 @@ the disks of those nodes are given up. Power them off first.`,
 			return err
 		}
 		if len(response.Recoveries) > 0 {
-			return printTable(command, response, func(table io.Writer) {
-				for _, recovery := range response.Recoveries {
-					writeRecovery(table, &fairlogv1.RecoverNodeRequest{NodeId: recovery.Groups[0].SourceNodeId, AcceptDataLoss: true}, recovery)
-				}
-			})
+			return printRecoveries(command, response)
 		}
 		if len(response.GroupIds) == 0 {
 			return printResult(command, response, "node %d is not waiting: its disk needs no confirmation", nodeID)
 		}
 		return printResult(command, response, "confirmed the disk of node %d for groups %v", nodeID, response.GroupIds)
 	})
+}
+
+// printRecoveries fails like 'fairlog node recover' if a report is incomplete.
+func printRecoveries(command *cobra.Command, response *fairlogv1.ConfirmDiskResponse) error {
+	makeRequest := func(recovery *fairlogv1.RecoverNodeResponse) *fairlogv1.RecoverNodeRequest {
+		return &fairlogv1.RecoverNodeRequest{NodeId: recovery.Groups[0].SourceNodeId, AcceptDataLoss: true}
+	}
+	err := printTable(command, response, func(table io.Writer) {
+		for _, recovery := range response.Recoveries {
+			writeRecovery(table, makeRequest(recovery), recovery)
+		}
+	})
+	for _, recovery := range response.Recoveries {
+		err = cmp.Or(err, checkRecoveryResult(makeRequest(recovery), recovery))
+	}
+	return err
 }

@@ -46,7 +46,8 @@ func checkRecoveryResult(request *fairlogv1.RecoverNodeRequest, response *fairlo
 	lacksSource := func(group *fairlogv1.RecoverNodeResponse_Group) bool { return group.SourceNodeId == 0 }
 	switch {
 	case response.Unfinished:
-		return errors.New("the recovery is still running, so the offsets are incomplete: see 'fairlog status', and repeat the command")
+		return fmt.Errorf("the recovery is still running, so the offsets are incomplete: "+
+			"see 'fairlog status', and run 'fairlog node recover %d --accept-data-loss'", request.NodeId)
 	case request.AcceptDataLoss && len(response.Groups) == 0 && slices.ContainsFunc(response.RemainingGroups, lacksSource):
 		return errors.New("nothing was recovered, and a group without a quorum has no running replica")
 	}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +89,19 @@ func TestRecoverFailsUnlessItsReportIsComplete(t *testing.T) {
 	for _, response := range []*fairlogv1.RecoverNodeResponse{{Unfinished: true}, {RemainingGroups: []*fairlogv1.RecoverNodeResponse_Group{{Id: 1}}}} {
 		if checkRecoveryResult(request, response) == nil {
 			t.Errorf("checkRecoveryResult(%v) = nil, expected an error", response)
+		}
+	}
+}
+
+func TestConfirmDiskFailsWhileItsRecoveryIsUnfinished(t *testing.T) {
+	for _, isUnfinished := range []bool{false, true} {
+		command := newNodeConfirmDiskCommand()
+		command.SetOut(io.Discard)
+		err := printRecoveries(command, &fairlogv1.ConfirmDiskResponse{Recoveries: []*fairlogv1.RecoverNodeResponse{
+			{Groups: []*fairlogv1.RecoverNodeResponse_Group{{Id: 1, SourceNodeId: 2}}, Unfinished: isUnfinished},
+		}})
+		if (err != nil) != isUnfinished || isUnfinished && !strings.Contains(err.Error(), "fairlog node recover 2") {
+			t.Errorf("error with unfinished = %t is %v", isUnfinished, err)
 		}
 	}
 }

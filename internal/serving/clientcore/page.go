@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -53,6 +54,10 @@ func decodePage(data []byte, recordsField protowire.Number, mergeField func([]by
 	err := splitFields(data, recordsField, func(encoded []byte) error {
 		message, commitTime.Seconds, commitTime.Nanos = fairlogv1.Record{CommitTime: &commitTime}, 0, 0
 		err := message.UnmarshalVTUnsafe(encoded)
+		// A large append has its headers only in the page's first record of it.
+		if last := len(records) - 1; last >= 0 && message.Headers == nil && records[last].AppendFirstOffset == message.AppendFirstOffset {
+			message.Headers = maps.Clone(records[last].Headers)
+		}
 		records = append(records, Record{
 			Offset:            message.Offset,
 			Data:              slices.Clip(message.Data), // An append to Data must not overwrite the next record.

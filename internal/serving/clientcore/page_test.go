@@ -42,3 +42,19 @@ func TestPageKeepsNoFieldOfThePreviousRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestPageRestoresOmittedHeaders(t *testing.T) {
+	headers := map[string]string{"name": "value"}
+	encoded, err := (&fairlogv1.ReadResponse{Records: []*fairlogv1.Record{
+		{Offset: 1, Headers: headers}, {Offset: 2}, {Offset: 3}, {Offset: 4, AppendFirstOffset: 4},
+	}}).MarshalVT()
+	records, decodeErr := decodePage(encoded, readRecordsField, ignoreField)
+	if err != nil || decodeErr != nil {
+		t.Fatal(err, decodeErr)
+	}
+	for index, expected := range []map[string]string{headers, headers, headers, nil} {
+		if actual := records[index].Headers; !reflect.DeepEqual(actual, expected) {
+			t.Errorf("headers of record %d = %v, expected %v", index, actual, expected)
+		}
+	}
+}

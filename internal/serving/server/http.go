@@ -91,11 +91,11 @@ func (s *Server) newHTTPServer() *http.Server {
 		mux.Handle("/", s.meterAnonymously(s.options.StatusPage.ServeHTTP))
 	}
 	return &http.Server{
-		Handler:           mux,
-		ReadHeaderTimeout: handshakeTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+		Handler:        mux,
+		ReadTimeout:    handshakeTimeout, // For the headers, and for a body without a valid token.
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 }
 
@@ -114,6 +114,7 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			writeFailure(writer, failure)
 			return
 		}
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // startHTTPReceive has its own timeout.
 		awaitWork(ctx, estimateHeaderWork(request))
 		c := getCaller(ctx)
 		c.mayForward = c.mayForward && request.Header.Get(clientcore.NoForwardHeader) != "1"
