@@ -11,3 +11,5 @@ Found by a model that tested the clients. `node recover` discarded lines 100 to 
 **Tests.** `TestImportDoesNotContinueAfterDiscardedRecords`, `TestAppendAfterADiscardedPositionIsRefused`.
 
 **Cost.** Three optional protocol fields, and a few bytes for each append and result. A leader of an earlier release ignores them.
+
+**Released clients.** A model that tested clients found that the CLIs of both releases still continue across the gap, since only the client knows its predecessor's epoch. CHANGELOG.md now has the upgrade step.

@@ -30,11 +30,23 @@ func (osFS) Open(path string, flags OpenFlags) (File, error) {
 			return nil, err
 		}
 	}
-	file, err := os.OpenFile(path, mode, 0o600)
+	return openBuffered(path, mode, flags)
+}
+
+// openBuffered opens a file for I/O through the page cache. With Direct, it first evicts the file's clean pages:
+// after a failed writeback, they have content that the disk lacks and that no later sync writes.
+func openBuffered(path string, mode int, flags OpenFlags) (File, error) {
+	opened, err := os.OpenFile(path, mode, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedFile{osFile: osFile{file}}, nil
+	file := osFile{opened}
+	if flags&Direct != 0 {
+		if err := file.evictCleanPages(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return &bufferedFile{osFile: file}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }

@@ -35,3 +35,6 @@ func sleepThread(duration time.Duration) { time.Sleep(duration) }
 func sleepLikeRead(duration time.Duration) { sleepThread(duration) }
 
 func populateHugePage([]byte) {}
+
+// evictCleanPages does nothing, because macOS has no fadvise.
+func (osFile) evictCleanPages() error { return nil }

@@ -12,6 +12,10 @@ const directFlag = unix.O_DIRECT
 
 func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
+func (f osFile) evictCleanPages() error {
+	return f.callWithDescriptor("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
+}
+
 func (f osFile) Allocate(sizeBytes int64) error {
 	if sizeBytes == 0 {
 		return nil
