@@ -24,6 +24,8 @@ type History struct {
 	chain  Chain
 	head   segment // The zero value if there is none.
 	packed []Part  // What follows the chain, in order.
+	// extendsReplica is set if the blocks are added to a replica's log, which can have appends beyond Log.
+	extendsReplica bool
 }
 
 // FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
@@ -165,7 +167,7 @@ func (h *History) IterateBlocks(offset uint64) iter.Seq2[Block, error] {
 				return
 			}
 			for _, block := range slices.Concat(part.listBlocks(part.KeyBlocks), part.ListAppendBlocks()) {
-				block.lostFenceTime = metadata.GetLostFenceTime(h.tenant, part.LogEpoch)
+				block.lostFenceTime = h.getLostFenceTime(part.LogEpoch)
 				if block.Start.GetOffset() > max(offset, h.Log.Start.Offset) {
 					err = newCorruptError(part.ObjectName, "continues at offset %d, expected %d", block.Start.Offset, offset)
 				}
@@ -176,6 +178,15 @@ func (h *History) IterateBlocks(offset uint64) iter.Seq2[Block, error] {
 			}
 		}
 	}
+}
+
+// getLostFenceTime returns 0 if all appends of h were committed in logEpoch, because its fences then hide none.
+// Otherwise h has a part of a later epoch, and an upload exports the recovered log's fences before its appends.
+func (h *History) getLostFenceTime(logEpoch uint64) int64 {
+	if !h.extendsReplica && h.Log.EndOffset <= metadata.GetEpochEndOffset(h.tenant, logEpoch) {
+		return 0
+	}
+	return metadata.GetLostFenceTime(h.tenant, logEpoch)
 }
 
 // ReadKeyPage returns the page in a block of keys from IterateBlocks, without the fences that a recovery has lost.

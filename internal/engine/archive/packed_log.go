@@ -28,7 +28,7 @@ func (a *Archive) FindPackedLog(tenant *metadatapb.Tenant, parts []Part, known g
 		return nil, err
 	}
 	packed := &PackedLog{Log: h.Log, PreviousOffset: max(known.End.Offset, h.head.GetEndOffset())}
-	h.chain.Head = groupstate.SegmentID{}
+	h.chain.Head, h.extendsReplica = groupstate.SegmentID{}, true
 	for block, err := range h.IterateBlocks(packed.PreviousOffset) {
 		if err == nil {
 			_, err = a.ReadContent(block)

@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // The survivor is a replaced leader. The lost members have committed other records than its last entries hold.
@@ -112,7 +112,68 @@ func TestRestoreAfterARecoveryKeepsTheFencesOfEarlierPacks(t *testing.T) {
 
 func TestRestoreAfterARecoveryWithUncommittedAppendsKeepsTheFenceOfAMissedPack(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		hasFence := s.keepsFenceInRestoreAfterRecovery(func() { s.isolateWithUncommittedAppends(s.c, 1) })
-		knownissue.ExpectFailure(t, "restore-after-recovery-loses-fence", !hasFence, "hasFence = %t, expected true", hasFence)
+		s.assertTrue(s.keepsFenceInRestoreAfterRecovery(func() { s.isolateWithUncommittedAppends(s.c, 1) }), "a restore lacks the fence")
 	})
+}
+
+// startRecoveryWithArchivedFence returns at the start of the recovery of c, which has a fence but has missed its upload.
+// hasFence reports whether a restore has that fence.
+func (s *script) startRecoveryWithArchivedFence(uncommittedCount int, isInSegment bool) (hasFence func() bool) {
+	s.appendRecords(1)
+	s.waitForArchive()
+	s.bucket.isDown = true
+	fenced := s.newPayment()
+	s.resolveKey(fenced)
+	s.isolateWithUncommittedAppends(s.c, uncommittedCount)
+	s.bucket.isDown = false
+	if s.advance(2 * time.Second); isInSegment {
+		s.waitForChainWithoutC()
+	}
+	s.a.stopForGood()
+	s.b.stopForGood()
+	s.c.setIsolated(false)
+	s.advance(2 * time.Second)
+	s.metadata = s.c.process.metadata
+	s.recoverLostGroups()
+	return func() bool {
+		_, keys := s.openBucketView().restoreTenant(s.tenant)
+		return keys[s.tenant.hashKey(fenced.key)].CommitTime != 0
+	}
+}
+
+func TestRestoreKeepsAnArchivedFenceThroughoutARecovery(t *testing.T) {
+	for _, test := range []struct {
+		uncommittedCount      int
+		isInSegment, restarts bool
+	}{{restarts: true}, {isInSegment: true}, {uncommittedCount: 1}, {uncommittedCount: 1, isInSegment: true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				hasFence := s.startRecoveryWithArchivedFence(test.uncommittedCount, test.isInSegment)
+				if test.restarts {
+					s.crashAfterSalvage()
+				}
+				for range 500 {
+					s.advance(10 * time.Millisecond)
+					s.assertTrue(hasFence(), "a restore lacks the fence")
+				}
+				s.assertTrue(len(s.metadata.GetTenant(s.tenant.id).Epochs) == 1, "the recovery has not ended")
+			})
+		})
+	}
+}
+
+// crashAfterSalvage restarts c between the checkpoint of its salvage and the end of its recovery.
+func (s *script) crashAfterSalvage() {
+	p, isSaved := s.c.process, false
+	version := s.metadata.GetGroup(scriptGroupID).Recovery.MetadataVersion
+	for p.engine.GetGroupState(scriptGroupID).MetadataVersion < version {
+		s.advance(time.Millisecond)
+	}
+	p.Post(func() { p.store.RequestCheckpoint(func() { isSaved = true }) })
+	for !isSaved {
+		s.advance(10 * time.Microsecond)
+	}
+	p.crash(false)
+	s.waitFor("the restart", func() bool { return s.c.process != p && s.c.process.isServing() })
+	s.metadata = s.c.process.metadata
 }
