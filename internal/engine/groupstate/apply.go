@@ -48,6 +48,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 		scanned = scan.appends
 		cpucache.PrefetchSlice(scanned[:min(len(scanned), cpucache.BatchSize)])
 	}
+	var droppedLog *DetachedLog // The RequireMetadata of a drop follows it in the same entry.
 	reader := codec.NewReader(payload)
 	// locateLast returns the location of the size bytes that were read last.
 	locateLast := func(size int) wal.Location { return location.Slice(int(location.Length)-reader.Len()-size, size) }
@@ -100,6 +101,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			if !indexes.RetainLog(s, subject) {
 				indexes.DropLog(subject)
 			}
+			droppedLog = indexes.Retained[subject]
 			s.appliedLogs.Delete(subject)
 			delete(s.Logs, subject)
 		case commandRecordDeletion:
@@ -109,6 +111,9 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 		case commandRequireMetadata:
 			s.MetadataVersion = max(s.MetadataVersion, subject)
 			s.setDropVersions()
+			if droppedLog != nil {
+				droppedLog.MetadataVersion, droppedLog = s.MetadataVersion, nil
+			}
 		case commandMetadata:
 			s.MetadataVersion = index
 			indexes.ApplyMetadata(index, term, reader.ReadBytes())

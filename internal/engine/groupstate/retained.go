@@ -13,6 +13,9 @@ import (
 // DetachedLog is the state of a log, independent of any group's clock.
 type DetachedLog struct {
 	Log
+	// MetadataVersion is the version that the replica required while it had the log, or with its drop.
+	MetadataVersion uint64
+
 	ages         []byte
 	retainedTime int64 // See MeasureAge.
 }
@@ -26,7 +29,7 @@ func (l *DetachedLog) MeasureAge(unixNano int64) time.Duration {
 // DetachLog returns a copy of a log's state.
 func (s *State) DetachLog(logID uint64) *DetachedLog {
 	log := s.Logs[logID]
-	return &DetachedLog{Log: *log, ages: log.EncodeAges(nil, s.Elapsed)}
+	return &DetachedLog{Log: *log, MetadataVersion: s.MetadataVersion, ages: log.EncodeAges(nil, s.Elapsed)}
 }
 
 // AttachLog makes detached the state of the log logID. No entry of the present term may be applied afterwards.
@@ -76,6 +79,21 @@ func (r RetainedLogs) EncodeTimes(buffer []byte) []byte {
 func (r RetainedLogs) DecodeTimes(reader *codec.Reader) {
 	for _, logID := range r.ListIDs() {
 		r[logID].retainedTime = int64(reader.ReadUvarint())
+	}
+}
+
+// EncodeMetadataVersions appends the MetadataVersion of each log to buffer.
+func (r RetainedLogs) EncodeMetadataVersions(buffer []byte) []byte {
+	for _, logID := range r.ListIDs() {
+		buffer = codec.AppendUvarints(buffer, r[logID].MetadataVersion)
+	}
+	return buffer
+}
+
+// DecodeMetadataVersions is the inverse of EncodeMetadataVersions. The caller checks reader.Err.
+func (r RetainedLogs) DecodeMetadataVersions(reader *codec.Reader) {
+	for _, logID := range r.ListIDs() {
+		r[logID].MetadataVersion = reader.ReadUvarint()
 	}
 }
 

@@ -35,7 +35,8 @@ func (g *Group) ListRemoteSources(done func(sources map[uint64][]RemoteSource, f
 		g.Caller.Call(node.Id, &peerpb.Request{Method: peerpb.Request_LIST_SOURCES, Version: g.Metadata.GetVersion()}, fetchTimeout, func(response *peerpb.Response) {
 			defer endCall()
 			logs, reader := groupstate.RetainedLogs{}, codec.NewReader(response.Data)
-			if logs.Decode(&reader); response.Failure != nil || reader.Err() != nil {
+			logs.Decode(&reader)
+			if logs.DecodeMetadataVersions(&reader); response.Failure != nil || reader.Err() != nil {
 				failedNodeIDs = append(failedNodeIDs, node.Id)
 				return
 			}

@@ -187,6 +187,12 @@ func (s *State) completeMove(request *metadatapb.CompleteMove) *fairlogv1.Failur
 
 func (s *State) endMove(tenant *metadatapb.Tenant, groupID uint32, logID uint64) {
 	updated := proto.CloneOf(tenant)
+	if logID != tenant.LogId && s.HasFormatVersion(FormatVersion3) {
+		updated.SourceLogId = tenant.LogId
+		if epochs := updated.Epochs; len(epochs) > 0 { // Any version that has the epoch is an upper bound.
+			epochs[len(epochs)-1].MetadataVersion = cmp.Or(epochs[len(epochs)-1].MetadataVersion, s.version.Load())
+		}
+	}
 	updated.GroupId, updated.LogId = groupID, logID
 	updated.TargetGroupId, updated.TargetLogId, updated.Move = 0, 0, nil
 	s.replaceTenant(tenant, updated)

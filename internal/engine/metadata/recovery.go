@@ -95,6 +95,9 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	for _, lost := range request.Groups {
 		groups[lost.Id] = s.buildRecoveringGroup(groups[lost.Id], request.NodeId, lost.SourceReplicaId)
 		groups[lost.Id].Recovery.CommittedEnds = lost.CommittedEnds
+		if s.HasFormatVersion(FormatVersion3) {
+			groups[lost.Id].Recovery.MetadataVersion = version
+		}
 	}
 	s.setGroups(groups)
 	// The command that made a move final can be lost with the metadata group's quorum.
@@ -178,7 +181,7 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)
 		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId}
-		epoch.LostFenceTime = lostFenceTimes[tenant.LogId]
+		epoch.LostFenceTime, epoch.MetadataVersion = lostFenceTimes[tenant.LogId], s.groups[request.GroupId].Recovery.MetadataVersion
 		updated.Epochs, updated.SurvivingVersion = append(updated.Epochs, epoch), 0
 		s.replaceTenant(tenant, updated)
 		if tenant.TargetLogId != 0 && s.HasFormatVersion(FormatVersion3) {

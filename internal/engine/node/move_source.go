@@ -28,7 +28,7 @@ const (
 // of the tenant's group has reported its current log. This node has none of those replicas.
 func (n *Node) isSourceForOtherNodes(tenant *metadatapb.Tenant, logID uint64) bool {
 	return tenant != nil && n.groupsByID[tenant.GroupId] == nil && n.metadata.HasFormatVersion(metadata.FormatVersion3) &&
-		n.indexes.Retained[logID].Phase != groupstate.Importing && recovery.IsEarlierLog(tenant, logID)
+		n.indexes.Retained[logID].Phase != groupstate.Importing && recovery.IsEarlierLog(tenant, logID, n.indexes.Retained[logID].MetadataVersion)
 }
 
 // retainedSource is a retained log, and its tenant's current log.
@@ -150,7 +150,7 @@ func (n *Node) serveSourceList(respond peers.Responder) {
 			sources[logID] = source
 		}
 	}
-	response := &peerpb.Response{Data: sources.Encode(nil), BootId: n.marks.GetOwnMark().BootID}
+	response := &peerpb.Response{Data: sources.EncodeMetadataVersions(sources.Encode(nil)), BootId: n.marks.GetOwnMark().BootID}
 	if len(sources) == 0 {
 		respond(response, nil)
 	} else {

@@ -80,7 +80,7 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups {
 		state = codec.AppendUvarints(state, g.offeredTerm)
 	}
-	state = n.indexes.Retained.EncodeTimes(state)
+	state = n.indexes.Retained.EncodeMetadataVersions(n.indexes.Retained.EncodeTimes(state))
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -204,6 +204,9 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 	}
 	if reader.Len() > 0 {
 		n.indexes.Retained.DecodeTimes(&reader)
+	}
+	if reader.Len() > 0 {
+		n.indexes.Retained.DecodeMetadataVersions(&reader)
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)

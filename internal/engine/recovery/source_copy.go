@@ -22,10 +22,15 @@ func MayNeedSource(tenant *metadatapb.Tenant, state *groupstate.State, logID uin
 	return logID < tenant.LogId && isInCurrentEpoch(tenant, logID) && (current == nil || current.Phase == groupstate.Importing)
 }
 
-// IsEarlierLog reports whether the current log of tenant continues any node's copy of its complete log logID.
-// That excludes the log in which a recovery began an epoch: a node that was down can have its discarded records.
-func IsEarlierLog(tenant *metadatapb.Tenant, logID uint64) bool {
-	return logID < tenant.LogId && (len(listRecoveryEpochs(tenant)) == 0 || logID > metadata.GetLogEpoch(tenant))
+// IsEarlierLog reports whether the current log of tenant continues a node's copy of its complete log logID, whose
+// DetachedLog has metadataVersion. A node that was down can have discarded records of the log in which an epoch began.
+func IsEarlierLog(tenant *metadatapb.Tenant, logID, metadataVersion uint64) bool {
+	epochs := listRecoveryEpochs(tenant)
+	if logID >= tenant.LogId || len(epochs) == 0 {
+		return logID < tenant.LogId
+	}
+	epoch := epochs[len(epochs)-1]
+	return logID > epoch.Id || logID == epoch.LogId && epoch.MetadataVersion != 0 && metadataVersion >= epoch.MetadataVersion
 }
 
 // hasEarlierLog reports whether tenant has moved in its current epoch. The ID of its first log follows its own.
@@ -77,7 +82,7 @@ func (c *SourceCopy) chooseSources(remoteSources map[uint64][]logcopy.RemoteSour
 		for _, source := range remoteSources[tenant.Id] {
 			choice.start = groupstate.SelectLater(choice.start, source.Log.Start)
 			isLater := choice.log == nil || source.Log.LastTime > choice.log.LastTime ||
-				source.Log.LastTime == choice.log.LastTime && source.Log.Phase == groupstate.Sealed && choice.log.Phase != groupstate.Sealed
+				source.Log.LastTime == choice.log.LastTime && source.Log.Phase == groupstate.Sealed && (choice.log.Phase != groupstate.Sealed || source.LogID > choice.logID)
 			isLonger := source.Log.EndOffset > endOffset || source.Log.EndOffset == endOffset && isLater
 			if isLonger && MayNeedSource(tenant, c.State, source.LogID) {
 				choice.logID, choice.log, choice.remote, endOffset = source.LogID, source.Log, &source.Copy, source.Log.EndOffset
@@ -136,7 +141,7 @@ func (c *SourceCopy) findRemoteSources(needsSource func(uint64, *groupstate.Log)
 		earlierLogs := map[uint64][]logcopy.RemoteSource{}
 		for _, tenant := range tenants {
 			for _, source := range sources[tenant.Id] {
-				if IsEarlierLog(tenant, source.LogID) {
+				if IsEarlierLog(tenant, source.LogID, source.Log.MetadataVersion) {
 					earlierLogs[tenant.Id] = append(earlierLogs[tenant.Id], source)
 					commonOffset := min(source.Log.EndOffset, c.Indexes.Logs.GetEndOffset(tenant.LogId))
 					c.CommittedOffsets[tenant.LogId] = max(c.CommittedOffsets[tenant.LogId], commonOffset)
@@ -155,7 +160,8 @@ func (c *SourceCopy) checkFailedNodes(tenants []*metadatapb.Tenant, remoteSource
 	}
 	hasSealedSource := map[uint64]bool{}
 	for _, choice := range c.chooseSources(remoteSources) {
-		hasSealedSource[choice.tenant.Id] = choice.log.Phase == groupstate.Sealed
+		isLastSource := choice.logID == choice.tenant.SourceLogId || choice.logID == choice.tenant.LogId
+		hasSealedSource[choice.tenant.Id] = isLastSource && choice.log.Phase == groupstate.Sealed
 	}
 	isAnyRunning := slices.ContainsFunc(failedNodeIDs, c.Copies.Host.IsNodeInContact)
 	for _, tenant := range tenants {

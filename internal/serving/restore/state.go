@@ -132,6 +132,9 @@ func (s *Source) encodeEntry(state archivedState) ([]byte, error) {
 		ArchiveId: s.ID, TenantId: entry.Id, HashSecret: state.catalog.HashSecret, HashTenantId: entry.Id,
 		Log: &metadatapb.LogState{StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LastTime: log.LastTime},
 	}
+	for _, epoch := range entry.Epochs { // It is valid only in the archived cluster, where a move can set it.
+		epoch.MetadataVersion = 0
+	}
 	if earlier := state.entry.Origin; earlier != nil {
 		entry.Origin.HashSecret, entry.Origin.HashTenantId = earlier.HashSecret, earlier.HashTenantId
 	}

@@ -33,7 +33,7 @@ func (s *simulation) findRemoteSourceEnd(record *metadatapb.Tenant) (endOffset u
 				continue
 			}
 			for logID, log := range state.Logs {
-				if log.TenantID == record.Id && log.Phase != groupstate.Importing && recovery.IsEarlierLog(s.metadata.GetTenant(record.Id), logID) &&
+				if log.TenantID == record.Id && log.Phase != groupstate.Importing && recovery.IsEarlierLog(s.metadata.GetTenant(record.Id), logID, state.MetadataVersion) &&
 					recovery.StoresWholeLog(m.process.store.Logs, logID, log) {
 					endOffset = max(endOffset, log.EndOffset)
 				}
@@ -380,10 +380,56 @@ func TestRecoveryWaitsForTheSourceOfTheLastMove(t *testing.T) {
 		s.loseAllButC()
 		s.c.setIsolated(true)
 		s.advance(15 * time.Second)
-		s.discardAppendsFrom(s.tenant, s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).LogId))
+		s.expectProblem(s.c, "recovery_waiting", "do not answer")
 		s.healNetwork()
 		s.advance(15 * time.Second)
-		actual := s.readLog(nodeapi.ReadRequest{}).EndOffset
-		knownissue.ExpectFailure(t, "partition-ends-source-copy", actual < expected, "end offset = %d, expected %d", actual, expected)
+		s.expectRecoveredLog(0, expected)
 	})
+}
+
+func TestRecoveryUsesASourceInWhichAnEarlierRecoveryBeganAnEpoch(t *testing.T) {
+	for _, test := range []struct{ restartsSources, lacksEpochVersion bool }{{}, {restartsSources: true}, {lacksEpochVersion: true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runMoveLoss(t, func(s *script) {
+				s.healNetwork()
+				s.advance(3 * time.Second)
+				sources := s.listMemberMachines(sourceGroupID)
+				for _, m := range sources[1:] {
+					m.eraseDisk()
+					m.restartNode()
+				}
+				s.advance(3 * time.Second)
+				s.metadata = sources[0].process.metadata
+				s.recoverLostGroups()
+				s.advance(10 * time.Second)
+				s.appendRecords(2)
+				record, endOffset := s.metadata.GetTenant(s.tenant.id), s.tenant.endOffset
+				s.assertTrue(len(record.Epochs) == 1, "epochs = %v, expected one", record.Epochs)
+				for _, m := range s.listMachines() {
+					if test.lacksEpochVersion { // As after a recovery in format version 2.
+						m.process.metadata.GetTenant(s.tenant.id).Epochs[0].MetadataVersion = 0
+					}
+				}
+				s.c.setIsolated(true)
+				s.advance(2 * time.Second)
+				s.startMoveToScriptGroup()
+				if s.advance(5 * time.Second); test.restartsSources {
+					for _, m := range sources {
+						p := m.process
+						p.Post(func() { p.store.RequestCheckpoint(func() {}) })
+						s.advance(time.Second)
+						m.stopNode(false)
+						m.restartNode()
+					}
+					s.advance(3 * time.Second)
+				}
+				s.loseAllButC()
+				s.appendRecords(1)
+				actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), record.Epochs[0].Id)
+				s.assertTrue(actual == endOffset, "the epoch of the first recovery ends at offset %d, expected %d", actual, endOffset)
+				s.expectReadable(0, endOffset+1)
+				s.repeatAppends(nil)
+			})
+		})
+	}
 }

@@ -581,8 +581,10 @@ type Recovery struct {
 	ReplicaId       uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// How far the surviving replica knew its logs to be committed, before it applied the rest.
 	CommittedEnds []*LogEnd `protobuf:"bytes,60,rep,name=committed_ends,json=committedEnds,proto3" json:"committed_ends,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Of the command that started the recovery. 0 before format version 3.
+	MetadataVersion uint64 `protobuf:"varint,61,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -634,6 +636,13 @@ func (x *Recovery) GetCommittedEnds() []*LogEnd {
 		return x.CommittedEnds
 	}
 	return nil
+}
+
+func (x *Recovery) GetMetadataVersion() uint64 {
+	if x != nil {
+		return x.MetadataVersion
+	}
+	return 0
 }
 
 type LogEnd struct {
@@ -705,6 +714,8 @@ type Tenant struct {
 	// Set during a move.
 	TargetGroupId uint32 `protobuf:"varint,12,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
 	TargetLogId   uint64 `protobuf:"varint,13,opt,name=target_log_id,json=targetLogId,proto3" json:"target_log_id,omitempty"`
+	// The source of the move that made log_id. 0 if there was none, or it ended before format version 3.
+	SourceLogId uint64 `protobuf:"varint,14,opt,name=source_log_id,json=sourceLogId,proto3" json:"source_log_id,omitempty"`
 	// The epochs after the first, oldest first.
 	Epochs []*LogEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record may be deleted.
@@ -843,6 +854,13 @@ func (x *Tenant) GetTargetGroupId() uint32 {
 func (x *Tenant) GetTargetLogId() uint64 {
 	if x != nil {
 		return x.TargetLogId
+	}
+	return 0
+}
+
+func (x *Tenant) GetSourceLogId() uint64 {
+	if x != nil {
+		return x.SourceLogId
 	}
 	return 0
 }
@@ -1183,8 +1201,10 @@ type LogEpoch struct {
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// If not 0, the archive's objects of earlier epochs can have fences from this commit time on that the log has lost.
 	LostFenceTime int64 `protobuf:"varint,5,opt,name=lost_fence_time,json=lostFenceTime,proto3" json:"lost_fence_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, a replica that has required this metadata version has no copy of log_id from before the epoch.
+	MetadataVersion uint64 `protobuf:"varint,6,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogEpoch) Reset() {
@@ -1241,6 +1261,13 @@ func (x *LogEpoch) GetLogId() uint64 {
 func (x *LogEpoch) GetLostFenceTime() int64 {
 	if x != nil {
 		return x.LostFenceTime
+	}
+	return 0
+}
+
+func (x *LogEpoch) GetMetadataVersion() uint64 {
+	if x != nil {
+		return x.MetadataVersion
 	}
 	return 0
 }
@@ -3727,15 +3754,16 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10initial_replicas\x18\x02 \x03(\x04R\x0finitialReplicas\x12)\n" +
 	"\x10desired_replicas\x18\x03 \x03(\x04R\x0fdesiredReplicas\x12'\n" +
 	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\x126\n" +
-	"\brecovery\x18\x05 \x01(\v2\x1a.fairlog.metadata.RecoveryR\brecovery\"\x96\x01\n" +
+	"\brecovery\x18\x05 \x01(\v2\x1a.fairlog.metadata.RecoveryR\brecovery\"\xc1\x01\n" +
 	"\bRecovery\x12*\n" +
 	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12?\n" +
-	"\x0ecommitted_ends\x18< \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\"7\n" +
+	"\x0ecommitted_ends\x18< \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\x12)\n" +
+	"\x10metadata_version\x18= \x01(\x04R\x0fmetadataVersion\"7\n" +
 	"\x06LogEnd\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xb0\x06\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd4\x06\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3751,7 +3779,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	" \x01(\x04R\x0eretentionBytes\x12(\n" +
 	"\x10key_retention_ns\x18\v \x01(\x03R\x0ekeyRetentionNs\x12&\n" +
 	"\x0ftarget_group_id\x18\f \x01(\rR\rtargetGroupId\x12\"\n" +
-	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x122\n" +
+	"\rtarget_log_id\x18\r \x01(\x04R\vtargetLogId\x12\"\n" +
+	"\rsource_log_id\x18\x0e \x01(\x04R\vsourceLogId\x122\n" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
 	"\x04hold\x18\x15 \x01(\bR\x04hold\x12+\n" +
 	"\x11retention_version\x18\x16 \x01(\x04R\x10retentionVersion\x12+\n" +
@@ -3785,12 +3814,13 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1b\n" +
-	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"|\n" +
+	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"\xa7\x01\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
-	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\"\xa2\x10\n" +
+	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
+	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xa2\x10\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +

@@ -190,6 +190,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r := new(Recovery)
 	r.SourceReplicaId = m.SourceReplicaId
 	r.ReplicaId = m.ReplicaId
+	r.MetadataVersion = m.MetadataVersion
 	if rhs := m.CommittedEnds; rhs != nil {
 		tmpContainer := make([]*LogEnd, len(rhs))
 		for k, v := range rhs {
@@ -244,6 +245,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.KeyRetentionNs = m.KeyRetentionNs
 	r.TargetGroupId = m.TargetGroupId
 	r.TargetLogId = m.TargetLogId
+	r.SourceLogId = m.SourceLogId
 	r.Hold = m.Hold
 	r.RetentionVersion = m.RetentionVersion
 	r.SurvivingVersion = m.SurvivingVersion
@@ -361,6 +363,7 @@ func (m *LogEpoch) CloneVT() *LogEpoch {
 	r.StartOffset = m.StartOffset
 	r.LogId = m.LogId
 	r.LostFenceTime = m.LostFenceTime
+	r.MetadataVersion = m.MetadataVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1986,6 +1989,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MetadataVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.CommittedEnds) > 0 {
 		for iNdEx := len(m.CommittedEnds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.CommittedEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2170,6 +2180,11 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.SourceLogId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceLogId))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.TargetLogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetLogId))
@@ -2494,6 +2509,11 @@ func (m *LogEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MetadataVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataVersion))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.LostFenceTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostFenceTime))
@@ -5269,6 +5289,9 @@ func (m *Recovery) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MetadataVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetadataVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5334,6 +5357,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.TargetLogId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetLogId))
+	}
+	if m.SourceLogId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceLogId))
 	}
 	if len(m.Epochs) > 0 {
 		for _, e := range m.Epochs {
@@ -5474,6 +5500,9 @@ func (m *LogEpoch) SizeVT() (n int) {
 	}
 	if m.LostFenceTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostFenceTime))
+	}
+	if m.MetadataVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MetadataVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8195,6 +8224,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataVersion", wireType)
+			}
+			m.MetadataVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8591,6 +8639,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TargetLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceLogId", wireType)
+			}
+			m.SourceLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceLogId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9460,6 +9527,25 @@ func (m *LogEpoch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostFenceTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataVersion", wireType)
+			}
+			m.MetadataVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16727,6 +16813,25 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataVersion", wireType)
+			}
+			m.MetadataVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17127,6 +17232,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TargetLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceLogId", wireType)
+			}
+			m.SourceLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceLogId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18001,6 +18125,25 @@ func (m *LogEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostFenceTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataVersion", wireType)
+			}
+			m.MetadataVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
