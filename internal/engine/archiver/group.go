@@ -42,6 +42,7 @@ type Group struct {
 	nextScanAt   time.Duration
 	nextRoundAt  time.Duration
 	nextExpiryAt time.Duration
+	listedNonce  uint64 // Of the location of the last recordUnarchivedTenants that has not failed.
 
 	packs       packCollector
 	coordinator *coordinator // Set in the metadata group.
@@ -123,6 +124,7 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	g.scanLogs(isRound)
 	if isRound && s.acceptsLogs() {
+		g.recordUnarchivedTenants()
 		g.collectPacks(now)
 		g.deleteExpiredSegments(now)
 	}

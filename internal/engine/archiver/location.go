@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cespare/xxhash/v2"
@@ -40,6 +41,39 @@ func (g *Group) hasLogAtEarlierLocation() bool {
 	return false
 }
 
+// recordUnarchivedTenants lists in the bucket the group's tenants of which an earlier bucket has nothing, once for each
+// location. No segment can tell a recovery that.
+func (g *Group) recordUnarchivedTenants() {
+	s := g.service
+	a, location := s.archive, s.config.Metadata.GetArchiveLocation()
+	if location.GetNextId() == 0 || location.FollowsUpgrade || g.listedNonce == location.Nonce {
+		return
+	}
+	g.listedNonce = location.Nonce
+	g.term.ConfirmReads(func(failure *fairlogv1.Failure) {
+		if failure != nil || g.hasEnded {
+			g.listedNonce = 0
+			return
+		}
+		var tenantIDs []uint64
+		for _, tenant := range s.config.Metadata.ListGroupTenants(g.id) {
+			log := g.state.Logs[tenant.LogId]
+			isUnarchived := log == nil || log.GetArchive().Uploaded == groupstate.Progress{}
+			if isUnarchived && tenant.Id < location.NextId && tenant.SurvivingVersion == 0 { // A lost move can have dropped the log.
+				tenantIDs = append(tenantIDs, tenant.Id)
+			}
+		}
+		if len(tenantIDs) == 0 {
+			return
+		}
+		s.runJob(func() error { return a.PutGroupCompletion(location.Nonce, g.id, tenantIDs) }, func(err error) {
+			if err != nil {
+				g.listedNonce = 0
+			}
+		})
+	})
+}
+
 // markLocation changes the nonce of the segment with p, if that leaves nothing of its log in an earlier bucket only.
 func (u *upload) markLocation(id *groupstate.SegmentID, p *part) {
 	log, check := p.tracker.log, u.updateLocationCheck(p.tracker)
@@ -60,9 +94,11 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 			return err
 		}
 		err := probed.CheckLocation(nonce)
-		// In a bucket that has the location, the object counts as the second copy, so that of the previous change must be there.
-		needsRecord := recordedNonce != nonce && (errors.Is(err, archive.ErrLocationMissing) || hasEarlierURL && probed.IsCompleteAt(announced))
-		if needsRecord && probed.PutURLChange(location) == nil {
+		if recordedNonce == nonce {
+			return err
+		}
+		isCompleted := err == nil && hasEarlierURL && probed.IsCompleteAt(announced) && probed.PutCompletion(nonce) == nil
+		if (isCompleted || errors.Is(err, archive.ErrLocationMissing)) && probed.PutURLChange(location) == nil {
 			recordedNonce = nonce
 		}
 		return err
@@ -95,14 +131,28 @@ func (s *Service) announceLocation(a *archive.Archive) {
 	request := &metadatapb.StartArchive{ArchiveId: a.GetID(), ReplacedLocationNonce: s.verifiedNonce}
 	urlHash := xxhash.Sum64String(s.config.URL)
 	// A repeated attempt stores the same object, and another node with this URL stores another.
-	nonce := xxhash.Sum64(codec.AppendUvarints(nil, s.verifiedNonce, urlHash, uint64(s.config.NodeID))) | 1
-	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: nonce}
-	isUpgrade := s.verifiedNonce == 0 && s.config.Metadata.GetArchiveLocation() != nil
+	makeNonce := func(nodeID uint32) uint64 {
+		return xxhash.Sum64(codec.AppendUvarints(nil, s.verifiedNonce, urlHash, uint64(nodeID))) | 1
+	}
+	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: makeNonce(s.config.NodeID)}
+	replaced := s.config.Metadata.GetArchiveLocation()
+	isUpgrade := s.verifiedNonce == 0 && replaced != nil
+	var nonces []uint64
+	for _, node := range s.config.Metadata.GetNodes() {
+		nonces = append(nonces, makeNonce(node.Id))
+	}
 	s.runJob(func() error {
-		if err := a.PutLocation(nonce); err != nil || !isUpgrade {
+		if replaced.GetNonce() != 0 { // A recovery of the metadata can have lost the same change, whose verified chains still count.
+			nonce, err := a.FindLocation(replaced, nonces)
+			if err != nil {
+				return err
+			}
+			request.Location.Nonce = cmp.Or(nonce, request.Location.Nonce)
+		}
+		if err := a.PutLocation(request.Location.Nonce); err != nil || !isUpgrade {
 			return err
 		}
-		return a.PutURLChange(request.Location) // No earlier bucket is known, so no recovery waits for its copy.
+		return a.PutCompletion(request.Location.Nonce) // No earlier bucket is known, so no recovery waits for its copy.
 	}, func(err error) {
 		if s.isAnnouncing = err == nil; s.isAnnouncing {
 			s.announceArchive(request, func() {

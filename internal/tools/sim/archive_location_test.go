@@ -228,9 +228,34 @@ func TestRecoveryAfterASimultaneousChangeOfTheURLAcceptsTheCompleteCopy(t *testi
 		s.waitForArchive()
 		s.loseAllButC()
 		s.advance(10 * time.Second)
-		isWaiting := s.c.process.metadata.GetGroup(scriptGroupID).Recovery != nil
-		knownissue.ExpectFailure(t, "recovery-ignores-complete-copy", isWaiting, "isWaiting = %t, expected false", isWaiting)
+		s.assertTrue(s.c.process.metadata.GetGroup(scriptGroupID).Recovery == nil, "the recovery waits in a verified copy")
 	})
+}
+
+func TestRecoveryAcceptsACopyThatWasVerifiedAfterAMissedChangeOfTheURL(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isAbandoned=%t", isAbandoned), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: scriptGroupID})
+				s.changeURLWithoutC(s.a, s.b)()
+				s.a.restartNode()
+				s.b.restartNode()
+				s.advance(10 * time.Second)
+				if isAbandoned {
+					later := s.a.process.metadata.GetArchiveLocation().CloneVT()
+					later.Nonce++
+					mustSucceed(s.openBucketView().archive.PutURLChange(later))
+				}
+				s.c.stopNode(false)
+				s.c.restartNode()
+				s.loseAllButC()
+				s.advance(10 * time.Second)
+				isWaiting := s.c.process.metadata.GetGroup(scriptGroupID).Recovery != nil
+				s.assertTrue(isWaiting == isAbandoned, "isWaiting = %t, expected %t", isWaiting, isAbandoned)
+				mustSucceed(s.openBucketView().archive.PutCompletion(s.metadata.GetArchiveLocation().Nonce))
+			})
+		})
+	}
 }
 
 func TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed(t *testing.T) {
@@ -271,7 +296,9 @@ func TestRecoveryWaitsForTheSecondCopyOfTheBucket(t *testing.T) {
 		s.advance(5 * time.Second)
 		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used an outdated copy")
 		copySegment()
-		mustSucceed(s.openBucketView().archive.PutURLChange(s.metadata.GetArchiveLocation()))
+		name := fmt.Sprintf("%s/completions/%016x", s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().Nonce)
+		s.expectProblem(s.c, "recovery_waiting", name)
+		mustSucceed(s.bucket.Memory.Put(name, nil))
 		s.appendRecords(1)
 		s.expectReadable(0, archivedOffset+1)
 	})
@@ -279,12 +306,13 @@ func TestRecoveryWaitsForTheSecondCopyOfTheBucket(t *testing.T) {
 
 func TestRecoveryWaitsForASecondCopyInAnyOrder(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		s.recoverInOutdatedCopy()
+		copySegment := s.recoverInOutdatedCopy()
 		s.advance(5 * time.Second)
 		mustSucceed(s.openBucketView().archive.PutURLChange(s.metadata.GetArchiveLocation()))
 		s.advance(5 * time.Second)
-		isWaiting := s.metadata.GetGroup(scriptGroupID).Recovery != nil
-		knownissue.ExpectFailure(t, "recovery-reads-unverified-copy", !isWaiting, "isWaiting = %t during the copy, expected true", isWaiting)
+		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has ended during the copy")
+		copySegment()
+		mustSucceed(s.openBucketView().archive.PutCompletion(s.metadata.GetArchiveLocation().Nonce))
 	})
 }
 
@@ -310,8 +338,8 @@ func TestSecondSpellingOfANewURLIsNoEvidenceOfACopy(t *testing.T) {
 					restartWithURL("copy", s.listMachines()...)
 				}
 				restartWithURL(s.settings.archive.URL+"/", s.a)
-				names := s.listObjects("url-changes/")
-				s.assertTrue((len(names) == 0) == isNewURL, "objects in url-changes/ = %q, expected none: %t", names, isNewURL)
+				names := s.listObjects("completions/")
+				s.assertTrue((len(names) == 0) == isNewURL, "objects in completions/ = %q, expected none: %t", names, isNewURL)
 			})
 		})
 	}
