@@ -56,16 +56,3 @@ func TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord(t *testing.T) {
 	output := c.readOutput("read payments --timeout 3s", "")
 	knownissue.AllowFailure(t, "url-change-to-copy-splits-chains", output != record+"\n", "a read = %.300q, expected the record", output)
 }
-
-func TestTenantThatIsRestoredUnderItsIDRefusesTheEpochOfADeletedNamesake(t *testing.T) {
-	source, address := startSourceWithOneRecord(t)
-	source.checkCommand("append payments", "second\n", 0, "")
-	source.waitForUploads()
-	target := startRestoreTarget(t)
-	target.checkCommand("tenant create payments", "", 0, "")
-	target.checkCommand("append payments", "interim\n", 0, "")
-	target.checkCommand("tenant delete payments --yes", "", 0, "")
-	target.checkCommand("restore --archive-url "+address, "", 0, "")
-	output := target.readOutput("read payments --offset 1 --log-epoch 1", "")
-	knownissue.ExpectFailure(t, "restore-accepts-deleted-namesakes-epoch", output == "second\n", "a read at its offset = %q, expected a refusal", output)
-}

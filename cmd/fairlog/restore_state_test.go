@@ -16,6 +16,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/serving/restore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
@@ -401,4 +402,50 @@ func TestTenantThatIsRestoredUnderANewIDRefusesTheEpochOfADeletedNamesake(t *tes
 	target.checkCommand("restore --archive-url "+address, "", 0, "")
 	target.checkCommand("read payments --offset 1 --log-epoch 1", "", exitFailure, "POSITION_DISCARDED")
 	target.checkStdout("read payments", "first\nsecond\n")
+}
+
+func TestTenantThatIsRestoredUnderItsIDRefusesTheEpochOfADeletedNamesake(t *testing.T) {
+	source, address := startSourceWithOneRecord(t)
+	source.checkCommand("append payments", "second\n", 0, "")
+	source.waitForUploads()
+	target := startRestoreTarget(t)
+	target.checkCommand("tenant create payments", "", 0, "")
+	target.checkCommand("append payments", "interim\ninterim\n", 0, "")
+	target.checkCommand("tenant delete payments --yes", "", 0, "")
+	target.checkCommand("restore --archive-url "+address, "", 0, "")
+	for _, commandLine := range []string{"read payments --offset 1", "tail payments --limit 1 --offset 1", "trim payments 2 --yes", "append payments --expected-offset 2"} {
+		target.checkCommand(commandLine+" --log-epoch 1", "x\n", exitFailure, "deleted and created again")
+	}
+	target.checkCommand("append payments --expected-offset 2 --log-epoch 1", strings.Repeat("x", 1<<20), exitFailure, "deleted and created again")
+
+	ctx := target.newContext()
+	connection, err := target.sdk.ConnectNode(ctx, 1)
+	target.requireNoError(err)
+	service := fairlogv1.NewLogServiceClient(connection)
+	request := &fairlogv1.AppendRequest{Tenant: "payments", IdempotencyKey: "key", Records: [][]byte{nil}, LogEpoch: 1, ExpectedOffset: new(uint64(2)), RequestId: 1}
+	_, readErr := service.Read(ctx, &fairlogv1.ReadRequest{Tenant: "payments", LogEpoch: 1, Offset: 1})
+	_, trimErr := service.Trim(ctx, &fairlogv1.TrimRequest{Tenant: "payments", LogEpoch: 1, Offset: 1})
+	_, appendErr := service.Append(ctx, request)
+	tailStream, err := service.Tail(ctx, &fairlogv1.TailRequest{Positions: []*fairlogv1.TailPosition{{Tenant: "payments", LogEpoch: 1, Offset: 1}}})
+	target.requireNoError(err)
+	page, err := tailStream.Recv()
+	target.requireNoError(err)
+	appendStream, err := service.AppendStream(ctx)
+	target.requireNoError(err)
+	target.requireNoError(appendStream.Send(&fairlogv1.AppendBatch{Appends: []*fairlogv1.AppendRequest{request}}))
+	var batch *fairlogv1.AppendResultBatch
+	for len(batch.GetResults()) == 0 {
+		batch, err = appendStream.Recv()
+		target.requireNoError(err)
+	}
+	for method, result := range map[string]any{"Read": readErr, "Trim": trimErr, "Append": appendErr, "Tail": page, "AppendStream": batch} {
+		if !strings.Contains(fmt.Sprint(result), "deleted and created again") {
+			t.Errorf("%s without a tenant_id = %v, expected a refusal", method, result)
+		}
+	}
+	archived, err := source.sdk.Read(ctx, client.ReadRequest{Tenant: "payments", MaxBytes: 1})
+	target.requireNoError(err)
+	if result, err := target.sdk.Read(ctx, client.ReadRequest{Tenant: "payments", Position: archived.NextPosition}); err != nil || len(result.Records) != 1 {
+		t.Errorf("a read at the archived position %v = %v, %v, expected one record", archived.NextPosition, result, err)
+	}
 }

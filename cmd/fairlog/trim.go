@@ -35,6 +35,15 @@ func newTrimCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if position.TenantID == 0 && tenantID != 0 && position.LogEpoch != 0 { // The confirmed ID does not identify the offset's log.
+			routes, err := connection.Cluster().GetRoutes(command.Context(), &fairlogv1.GetRoutesRequest{Tenants: arguments[:1]})
+			if err != nil {
+				return err
+			}
+			if len(routes.Routes) > 0 && routes.Routes[0].AmbiguousLogEpoch == position.LogEpoch {
+				position.LogEpoch = 0
+			}
+		}
 		position.TenantID = cmp.Or(position.TenantID, tenantID)
 		startOffset, err := connection.TrimToPosition(command.Context(), arguments[0], position)
 		if err != nil {

@@ -2183,12 +2183,15 @@ func (x *GetRoutesResponse_Group) GetReplicaNodeIds() []uint32 {
 }
 
 type GetRoutesResponse_Route struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	TenantId      uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	GroupId       uint32                 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	GroupId  uint32                 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// If not 0, a deleted tenant of this name had this log_epoch too. A client that adds tenant_id to a request that
+	// has none must omit this log_epoch from it.
+	AmbiguousLogEpoch uint64 `protobuf:"varint,4,opt,name=ambiguous_log_epoch,json=ambiguousLogEpoch,proto3" json:"ambiguous_log_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRoutesResponse_Route) Reset() {
@@ -2238,6 +2241,13 @@ func (x *GetRoutesResponse_Route) GetTenantId() uint64 {
 func (x *GetRoutesResponse_Route) GetGroupId() uint32 {
 	if x != nil {
 		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GetRoutesResponse_Route) GetAmbiguousLogEpoch() uint64 {
+	if x != nil {
+		return x.AmbiguousLogEpoch
 	}
 	return 0
 }
@@ -2375,7 +2385,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x10GetRoutesRequest\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12\x1d\n" +
 	"\n" +
-	"local_only\x18\x02 \x01(\bR\tlocalOnly\"\xc4\x03\n" +
+	"local_only\x18\x02 \x01(\bR\tlocalOnly\"\xf5\x03\n" +
 	"\x11GetRoutesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".fairlog.v1.GetRoutesResponse.NodeR\x05nodes\x12;\n" +
 	"\x06groups\x18\x02 \x03(\v2#.fairlog.v1.GetRoutesResponse.GroupR\x06groups\x12;\n" +
@@ -2386,11 +2396,12 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12(\n" +
-	"\x10replica_node_ids\x18\x03 \x03(\rR\x0ereplicaNodeIds\x1aW\n" +
+	"\x10replica_node_ids\x18\x03 \x03(\rR\x0ereplicaNodeIds\x1a\x87\x01\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"\xeb\x04\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\x12.\n" +
+	"\x13ambiguous_log_epoch\x18\x04 \x01(\x04R\x11ambiguousLogEpoch\"\xeb\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x19\n" +

@@ -111,6 +111,7 @@ func (m *GetRoutesResponse_Route) CloneVT() *GetRoutesResponse_Route {
 	r.Tenant = m.Tenant
 	r.TenantId = m.TenantId
 	r.GroupId = m.GroupId
+	r.AmbiguousLogEpoch = m.AmbiguousLogEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1055,6 +1056,11 @@ func (m *GetRoutesResponse_Route) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AmbiguousLogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AmbiguousLogEpoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.GroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
@@ -3112,6 +3118,9 @@ func (m *GetRoutesResponse_Route) SizeVT() (n int) {
 	if m.GroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
 	}
+	if m.AmbiguousLogEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AmbiguousLogEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4377,6 +4386,25 @@ func (m *GetRoutesResponse_Route) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AmbiguousLogEpoch", wireType)
+			}
+			m.AmbiguousLogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AmbiguousLogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9729,6 +9757,25 @@ func (m *GetRoutesResponse_Route) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AmbiguousLogEpoch", wireType)
+			}
+			m.AmbiguousLogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AmbiguousLogEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -110,6 +110,15 @@ func (s *State) invalidateDeletedEndOffsets(groupID uint32) {
 	}
 }
 
+// GetAmbiguousLogEpoch returns the epoch that a restored tenant can share with a deleted one of its name, or 0. The
+// archived tenant's positions have that epoch, so it cannot get an alias. It is not the current one of a tenant that serves.
+func GetAmbiguousLogEpoch(tenant *metadatapb.Tenant) uint64 {
+	if tenant.GetOrigin() == nil || tenant.AmbiguousEndOffset == 0 || tenant.FirstEpochAlias != 0 {
+		return 0
+	}
+	return FirstLogEpoch
+}
+
 // RefuseAmbiguousOffset returns the failure for an offset up to tenant's ambiguous_end_offset that has no log_epoch.
 func RefuseAmbiguousOffset(tenant *metadatapb.Tenant, offset uint64) *fairlogv1.Failure {
 	logEpoch, verb := GetClientLogEpoch(tenant), "was"

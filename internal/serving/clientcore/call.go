@@ -87,6 +87,8 @@ type call struct {
 	requestID   uint64
 	cancelRun   context.CancelFunc
 	isAbandoned bool // cancelRun was called because the node is silent.
+	// ambiguousEpoch is that of the route at the last send, unless the caller has supplied the tenant ID.
+	ambiguousEpoch uint64
 	// The running RPC sets these without the mutex.
 	hasResponseBegun atomic.Bool
 	hasSentLastChunk atomic.Bool
@@ -184,4 +186,12 @@ func (c *call) detach() {
 		c.stream.inFlight.removeCall(c)
 	}
 	c.state, c.stream = stateDetached, nil
+}
+
+// omitAmbiguousEpoch returns 0 for a logEpoch that would pass for the present tenant's beside the ID that the client adds.
+func (c *call) omitAmbiguousEpoch(logEpoch uint64) uint64 {
+	if logEpoch == c.ambiguousEpoch {
+		return 0
+	}
+	return logEpoch
 }

@@ -122,6 +122,9 @@ func (c *Client) dispatchCall(call *call) {
 	if call.tenantID == 0 {
 		call.tenantID = call.tenant.id
 	}
+	if call.request.TenantID == 0 {
+		call.ambiguousEpoch = call.tenant.ambiguousEpoch
+	}
 	switch call.class {
 	case classPoint:
 		c.enqueueAppend(node, call)

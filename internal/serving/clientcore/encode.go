@@ -39,7 +39,7 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) framed.Buff
 		message := e.messages[index]
 		request := message.setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId, request.AfterRequestId = call.requestID, call.afterRequestID
-		request.ForwardedTokenId = call.forwardedTokenID
+		request.ForwardedTokenId, request.LogEpoch = call.forwardedTokenID, call.omitAmbiguousEpoch(request.LogEpoch)
 		message.sizeBytes = request.SizeVT()
 		batchBytes += message.getFieldBytes()
 	}

@@ -51,6 +51,8 @@ type tenant struct {
 	waitingCalls callList              // For the route.
 	holds        [classCount]*hold
 	window       window
+
+	ambiguousEpoch uint64 // Of the route.
 }
 
 // routeCall returns the node for a detached call, or makes the call wait and returns nil.
@@ -185,7 +187,7 @@ func (c *Client) applyResolution(
 		tenant.resolveTime = c.now
 		var refusal *fairlogv1.Failure
 		if route != nil {
-			tenant.id, tenant.group = route.TenantId, c.groups[route.GroupId]
+			tenant.id, tenant.group, tenant.ambiguousEpoch = route.TenantId, c.groups[route.GroupId], route.AmbiguousLogEpoch
 		} else if failure == nil {
 			refusal = fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant %q does not exist, or the token is for another tenant", tenant.name)
 		} else if !IsTransient(failure.Reason) {

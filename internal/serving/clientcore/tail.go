@@ -150,7 +150,8 @@ func (t *tail) newLocateCall(cursor *tailCursor) *call {
 	// The node guards an offset against a reused name only if it has no epoch. With one, a read confirms the ID.
 	if position := cursor.position; position.TenantID == 0 && position.LogEpoch != 0 && position.Offset != 0 {
 		call.class, call.run = classRead, func(ctx context.Context, connection *grpc.ClientConn, tenantID uint64) (bool, error) {
-			request := &fairlogv1.ReadRequest{Tenant: cursor.tenant, TenantId: tenantID, LogEpoch: position.LogEpoch, Offset: position.Offset, MaxBytes: 1}
+			logEpoch := call.omitAmbiguousEpoch(position.LogEpoch)
+			request := &fairlogv1.ReadRequest{Tenant: cursor.tenant, TenantId: tenantID, LogEpoch: logEpoch, Offset: position.Offset, MaxBytes: 1}
 			return invokeMethod(withoutForwarding(ctx), connection, fairlogv1.LogService_Read_FullMethodName, request, new(readPage))
 		}
 	}

@@ -29,7 +29,7 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, err
 		message.Since = timestamppb.New(request.Since)
 	}
 	response, err := invokeLeader[readPage](ctx, c, fairlogv1.LogService_Read_FullMethodName, message,
-		&message.TenantId, request.Retry)
+		&message.TenantId, &message.LogEpoch, request.Retry)
 	if err == nil && message.Since != nil && response.LogEpoch == 0 {
 		err = newArgumentError("the node has format version 1, and ignores Since")
 	}
@@ -62,13 +62,13 @@ func (c *Client) LookupKey(ctx context.Context, request KeyRequest) (KeyResult, 
 func (c *Client) ForwardRead(ctx context.Context, request *fairlogv1.ReadRequest) (*fairlogv1.ReadResponse, error) {
 	request = request.CloneVT()
 	return invokeLeader[fairlogv1.ReadResponse](ctx, c, fairlogv1.LogService_Read_FullMethodName, request,
-		&request.TenantId, nil)
+		&request.TenantId, &request.LogEpoch, nil)
 }
 
 // ForwardTrim is Trim for a protobuf request.
 func (c *Client) ForwardTrim(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, error) {
 	request = request.CloneVT()
-	return invokeLeader[fairlogv1.TrimResponse](ctx, c, fairlogv1.LogService_Trim_FullMethodName, request, &request.TenantId, nil)
+	return invokeLeader[fairlogv1.TrimResponse](ctx, c, fairlogv1.LogService_Trim_FullMethodName, request, &request.TenantId, &request.LogEpoch, nil)
 }
 
 // ForwardResolveKey is ResolveKey for a protobuf request.
@@ -82,7 +82,7 @@ func (c *Client) ForwardLookupKey(ctx context.Context, request *fairlogv1.KeyReq
 }
 
 func (c *Client) sendKeyRequest(ctx context.Context, method string, request *fairlogv1.KeyRequest, policy *RetryPolicy) (*fairlogv1.KeyResponse, error) {
-	return invokeLeader[fairlogv1.KeyResponse](ctx, c, method, request, &request.TenantId, policy)
+	return invokeLeader[fairlogv1.KeyResponse](ctx, c, method, request, &request.TenantId, new(uint64), policy)
 }
 
 func (c *Client) queryKey(ctx context.Context, method string, request KeyRequest) (KeyResult, error) {
@@ -101,10 +101,10 @@ func (c *Client) queryKey(ctx context.Context, method string, request KeyRequest
 	}, nil
 }
 
-// invokeLeader calls a unary method of LogService on the leader of request's tenant. tenantIDField
-// points into request, and is set before each send.
+// invokeLeader calls a unary method of LogService on the leader of request's tenant. tenantIDField and logEpochField
+// point into request, and are set before each send.
 func invokeLeader[Response any](ctx context.Context, c *Client, method string, request interface{ GetTenant() string },
-	tenantIDField *uint64, policy *RetryPolicy,
+	tenantIDField, logEpochField *uint64, policy *RetryPolicy,
 ) (*Response, error) {
 	var response *Response
 	call := &call{
@@ -113,10 +113,11 @@ func invokeLeader[Response any](ctx context.Context, c *Client, method string, r
 		class:          classRead,
 		isReadOnly:     true,
 		finishedSignal: make(chan struct{}),
-		run: func(ctx context.Context, connection *grpc.ClientConn, tenantID uint64) (bool, error) {
-			*tenantIDField, response = tenantID, new(Response)
-			return invokeMethod(withoutForwarding(ctx), connection, method, request, response)
-		},
+	}
+	logEpoch := *logEpochField
+	call.run = func(ctx context.Context, connection *grpc.ClientConn, tenantID uint64) (bool, error) {
+		*tenantIDField, *logEpochField, response = tenantID, call.omitAmbiguousEpoch(logEpoch), new(Response)
+		return invokeMethod(withoutForwarding(ctx), connection, method, request, response)
 	}
 	if method != fairlogv1.LogService_Read_FullMethodName {
 		call.class, call.isReadOnly = classControl, method == fairlogv1.LogService_LookupKey_FullMethodName

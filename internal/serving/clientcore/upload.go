@@ -37,7 +37,7 @@ func (u *upload) runAttempt(ctx context.Context, connection *grpc.ClientConn, te
 	}
 	deadline, _ := ctx.Deadline()
 	header := new(appendMessage).setRequest(request, tenantID, time.Until(deadline))
-	header.Records = nil
+	header.Records, header.LogEpoch = nil, u.call.omitAmbiguousEpoch(header.LogEpoch)
 	// After a failed send, Recv returns the result or the stream's status.
 	sendError := rpc.Send(&fairlogv1.UploadRequest{Header: &fairlogv1.UploadHeader{
 		Append: header, RecordCount: uint32(len(request.Records)), BodyBytes: uint32(u.bodyBytes), Digest: u.digest,

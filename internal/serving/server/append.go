@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
@@ -89,6 +90,7 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	if failure != nil {
 		return nil, failure
 	}
+	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
 	request.TenantId, request.ForwardedTokenId = tenant.Id, getCaller(ctx).getClientTokenID()
 	local := s.newAttempt()
 	local.TenantID = tenant.Id

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
@@ -51,6 +52,7 @@ type appendSubmitter struct {
 type streamTenant struct {
 	id              uint64
 	metadataVersion uint64 // At which id was looked up.
+	ambiguousEpoch  uint64
 	account         *gate.Account
 	lastRefusedID   uint64 // At least the highest request ID of this tenant that the server refused.
 	unansweredBytes atomic.Int32
@@ -160,6 +162,7 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 	}
 	pending.TenantID, pending.Sink, pending.stream, pending.tenant = tenant.id, pending, s.stream, tenant
 	pending.costBytes, pending.streamBytes = int32(costBytes), tenant.unansweredBytes.Add(int32(costBytes))
+	pending.LogEpoch = omitAmbiguousEpoch(encoded.tenantID, pending.LogEpoch, tenant.ambiguousEpoch)
 	pending.isByName = s.stream.caller.isAddressedByName(encoded.tenantID)
 	s.admitted = append(s.admitted, &pending.Append)
 	return nil
@@ -273,7 +276,7 @@ func (s *appendSubmitter) findTenant(encoded *encodedAppend, metadataVersion uin
 		cached.pipeline.HasOneClient = s.stream.caller.NodeID == 0
 		s.tenants[tenant.Name] = cached
 	}
-	cached.metadataVersion = metadataVersion
+	cached.metadataVersion, cached.ambiguousEpoch = metadataVersion, metadata.GetAmbiguousLogEpoch(tenant)
 	cached.isUsed = true
 	return cached, nil
 }

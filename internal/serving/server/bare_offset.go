@@ -23,6 +23,15 @@ func (p *lastPages) hasOffset(tenantID, offset uint64) bool {
 	return offset == last.offset || offset == last.nextOffset
 }
 
+// omitAmbiguousEpoch returns the log_epoch of a request, or 0 if neither that nor its tenantID identifies a log.
+// ambiguousEpoch is the result of metadata.GetAmbiguousLogEpoch.
+func omitAmbiguousEpoch(tenantID, logEpoch, ambiguousEpoch uint64) uint64 {
+	if tenantID == 0 && logEpoch == ambiguousEpoch {
+		return 0
+	}
+	return logEpoch
+}
+
 // checkBareOffset refuses an offset that may belong to a deleted tenant's log.
 func (s *Server) checkBareOffset(ctx context.Context, tenantID, logEpoch, offset uint64) *fairlogv1.Failure {
 	c := getCaller(ctx)

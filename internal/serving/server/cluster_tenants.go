@@ -98,7 +98,9 @@ func (s clusterService) GetRoutes(ctx context.Context, request *fairlogv1.GetRou
 			continue
 		}
 		groupID := metadata.GetServingGroupID(tenant)
-		response.Routes = append(response.Routes, &fairlogv1.GetRoutesResponse_Route{Tenant: tenant.Name, TenantId: tenant.Id, GroupId: groupID})
+		response.Routes = append(response.Routes, &fairlogv1.GetRoutesResponse_Route{
+			Tenant: tenant.Name, TenantId: tenant.Id, GroupId: groupID, AmbiguousLogEpoch: metadata.GetAmbiguousLogEpoch(tenant),
+		})
 		if replicasByGroup[groupID] == nil {
 			replicasByGroup[groupID] = getNodeIDs(s.metadata.GetGroup(groupID).GetMemberReplicas())
 		}

@@ -108,6 +108,7 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 			return nil, failure
 		}
 	}
+	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
 	request.TenantId = tenant.Id
 	request.MaxBytes = limitReadBytes(request.MaxBytes)
 	result, failure := s.readPage(ctx, request, readMode{skipsArchive: request.SkipsArchive && getCaller(ctx).NodeID != 0})

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
@@ -199,8 +200,9 @@ func (t *tailStream) startAfterMetadataUpdate(positions []*fairlogv1.TailPositio
 }
 
 func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID uint64, failure *fairlogv1.Failure) {
+	logEpoch := omitAmbiguousEpoch(requested.TenantId, requested.LogEpoch, metadata.GetAmbiguousLogEpoch(t.server.metadata.GetTenant(tenantID)))
 	position := &tailPosition{
-		name: requested.Tenant, tenantID: tenantID, logEpoch: requested.LogEpoch, offset: requested.Offset,
+		name: requested.Tenant, tenantID: tenantID, logEpoch: logEpoch, offset: requested.Offset,
 		failure: failure, readBytes: smallResponseBytes,
 	}
 	// checkBareOffset guards an offset against a reused name only if it has no epoch.

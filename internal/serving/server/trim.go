@@ -16,6 +16,7 @@ func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest
 	if failure != nil {
 		return nil, failure
 	}
+	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
 	request.TenantId = tenant.Id
 	if getCaller(ctx).NodeID != 0 { // The forwarding node has checked the hold, and logs the outcome.
 		return s.runTrim(ctx, request)

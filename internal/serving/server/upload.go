@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
@@ -107,6 +108,7 @@ func (s *Server) receiveUploadHeader(ctx context.Context, messages *messageReade
 	if header.BodyBytes > fairlogv1.MaxPayloadBytes+maxLengthPrefixBytes*header.RecordCount {
 		return false, newTooLarge("body_bytes is %d, above the limit of %d bytes of records per append", header.BodyBytes, fairlogv1.MaxPayloadBytes)
 	}
+	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
 	converted.TenantID, converted.RecordCount, converted.BodyBytes, converted.Digest = tenant.Id, header.RecordCount, header.BodyBytes, header.Digest
 	_, failure = convertEnvelope(request, converted)
 	return c.isAddressedByName(request.TenantId), failure
