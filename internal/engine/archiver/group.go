@@ -282,12 +282,15 @@ func (g *Group) measureLag() (lag time.Duration, sizeBytes uint64) {
 	return lag, sizeBytes
 }
 
+// isCurrentLog includes a sealed log, which has its tenant's last changes until its move has ended.
+func (s *Service) isCurrentLog(logID uint64, log *groupstate.Log) bool {
+	return log.Phase == groupstate.Active || log.Phase == groupstate.Sealed && s.config.Metadata.GetTenantByLog(logID).GetLogId() == logID
+}
+
 // measureLogs is measureLag for the records and keys of state. trackers may lack any log.
 func (s *Service) measureLogs(state *groupstate.State, trackers map[uint64]*tracker, elapsed int64) (lag time.Duration, sizeBytes uint64) {
 	for logID, log := range state.Logs {
-		// A sealed log has its tenant's last changes until its move has ended.
-		isCurrent := log.Phase == groupstate.Active ||
-			log.Phase == groupstate.Sealed && s.config.Metadata.GetTenantByLog(logID).GetLogId() == logID
+		isCurrent := s.isCurrentLog(logID, log)
 		if isCurrent && s.lacksLocation(log) { // The bucket can lack any of its objects.
 			lag = max(lag, time.Duration(elapsed-log.Timeline.FindElapsed(log.FirstTime)), s.measureAge(log, log.FirstTime), 1)
 		}

@@ -32,9 +32,13 @@ func (s *Service) lacksLocation(log *groupstate.Log) bool {
 		(state.Head.Nonce^location.Nonce)&locationNonceMask != 0
 }
 
-func (g *Group) hasLogAtEarlierLocation() bool {
-	for _, log := range g.state.Logs {
-		if g.service.lacksLocation(log) {
+// HasLogAtEarlierLocation reports whether a replica's applied state has a tenant that may need an earlier bucket.
+func (s *Service) HasLogAtEarlierLocation(state *groupstate.State) bool {
+	if s.config.Metadata.GetArchiveLocation().GetNextId() == 0 {
+		return false
+	}
+	for logID, log := range state.Logs {
+		if s.lacksLocation(log) && s.isCurrentLog(logID, log) {
 			return true
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -213,8 +212,9 @@ func (s *Service) ReportLeaderlessGroup(report *fairlogv1.NodeReport, groupID ui
 	report.Archive.LagSeconds = max(report.Archive.LagSeconds, lag.Seconds())
 }
 
-// FillReport sets report.Archive, and adds the archive's problems.
-func (s *Service) FillReport(report *fairlogv1.NodeReport) {
+// FillReport sets report.Archive, and adds the archive's problems. hasUnverifiedLog is whether HasLogAtEarlierLocation
+// holds for any of the node's replicas, so that the problem does not end during a change of the leader.
+func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool) {
 	if s.config.Bucket == nil && s.config.Metadata.GetArchiveID() == "" {
 		return
 	}
@@ -241,12 +241,14 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport) {
 		addProblem("archive_failing", "warning", "cannot use the archive: %s", report.Archive.Error)
 	}
 	isStarting := err == nil && s.config.Loop.Now() < s.config.Interval // It may not have listed the catalogs yet.
-	if lag > maxLagIntervals*s.config.Interval && !isStarting {
+	hasUnannouncedURL := s.config.Bucket != nil && s.config.Metadata.GetArchiveLocation() != nil && s.needsLocation()
+	if hasUnverifiedLog || hasUnannouncedURL && !s.config.Metadata.IsArchiveProvisional() {
+		addProblem("archive_lagging", "critical", "has logs whose archive can be incomplete. "+
+			"An upgrade or a new --archive-url is being verified: keep any earlier bucket until this problem has ended")
+	} else if lag > maxLagIntervals*s.config.Interval && !isStarting {
 		remark := "Their records stay on the disks meanwhile"
 		if s.config.Metadata.IsArchiveProvisional() {
 			remark = "Uploads start once a majority of the nodes has found the archive at its --archive-url"
-		} else if slices.ContainsFunc(s.groups, (*Group).hasLogAtEarlierLocation) {
-			remark = "An upgrade or a new --archive-url is being verified: keep any earlier bucket until this problem has ended"
 		}
 		addProblem("archive_lagging", "critical", "leads groups whose last %v are not archived. %s", lag.Round(time.Second), remark)
 	}

@@ -43,7 +43,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	report.Problems = n.clearance.ListProblems()
 	n.FillReport(report)
 	report.BalancePlan = n.getBalancePlan()
-	n.archiver.FillReport(report)
+	n.archiver.FillReport(report, slices.ContainsFunc(n.groups, func(g *group) bool { return n.archiver.HasLogAtEarlierLocation(g.state) }))
 	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listRecoveryProblems(), n.listMoveProblems())
 	outstandingByNode := map[uint32]uint64{}
 	for _, g := range n.groups {

@@ -163,3 +163,27 @@ func TestEndOfAVerificationChecksOnlyOneListing(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedNodeReportsTheVerificationOfANewURL(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(3)
+		repair := s.continueInDamagedCopy(1, func(object []byte) []byte { return object[:1] })
+		s.settings.archive.Interval = 15 * time.Second
+		s.restartAllNodes()
+		s.c.setIsolated(true) // Its replicas have no leader.
+		s.advance(2 * time.Second)
+		for _, m := range s.machines {
+			s.expectProblem(m, "archive_lagging", "keep any earlier bucket")
+		}
+		repair()
+		s.healNetwork()
+		s.settings.archive.Interval = archiveInterval
+		s.restartAllNodes()
+		s.expectCompleteRestore()
+		s.advance(time.Second)
+		for _, m := range s.machines {
+			problems := m.process.engine.GetReport().Problems
+			s.assertTrue(len(problems) == 0, "problems of node %d = %v, expected none", m.id, problems)
+		}
+	})
+}
