@@ -8,6 +8,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // The survivor is a replaced leader. The lost members have committed other records than its last entries hold.
@@ -176,4 +177,16 @@ func (s *script) crashAfterSalvage() {
 	p.crash(false)
 	s.waitFor("the restart", func() bool { return s.c.process != p && s.c.process.isServing() })
 	s.metadata = s.c.process.metadata
+}
+
+func TestRestoreKeepsAnArchivedFenceAfterARecoveryOnAFullDisk(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		hasFence, isOmitted := s.startRecoveryWithArchivedFence(1, false), false
+		for range 300 {
+			s.c.disk.setFreeBytes(500 << 10)
+			s.advance(10 * time.Millisecond)
+			isOmitted = isOmitted || !hasFence()
+		}
+		knownissue.ExpectFailure(t, "restore-after-recovery-loses-fence", isOmitted, "isOmitted = %t, expected false", isOmitted)
+	})
 }
