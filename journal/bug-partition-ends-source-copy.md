@@ -19,4 +19,10 @@ If both groups of a move are lost, the target's recovery can wait until the sour
 
 **Tests.** `TestRecoveryCopiesARemoteSourceDespiteFaults`, `TestRecoveryWaitsForTheLastNodeWithASource`.
 
-**Open.** The sealed source of an earlier move passes for that of the last one, so the recovery does not wait. `TestRecoveryWaitsForTheSourceOfTheLastMove` is expected to fail.
+## The source of an earlier move
+
+A sealed one passed for that of the last move, so the recovery did not wait.
+
+**Fix.** From format version 3, the end of a move records its source in `source_log_id`, and only that log ends the wait. After a move in an earlier version, the recovery waits for every node.
+
+**Test.** `TestRecoveryWaitsForTheSourceOfTheLastMove`.

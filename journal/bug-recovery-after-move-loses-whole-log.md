@@ -33,12 +33,23 @@ A recovery whose log of a moved tenant is missing or unfinished asks every regis
 | Retaining the source without a limit (the first build) | The old copy of a move must be erased within 24 hours. The limit is 6 hours of the cluster's time, which the checkpoint carries across restarts |
 | Asking the other nodes only before the copy (the first build) | After a crash at 11 of 16 points of the recovery, the records were kept, but the epoch began at offset 0. A resumed recovery now asks again |
 
-**What remains.** The source is unavailable if all its nodes were low on space or have kept it for 6 hours, or below format version 3.
-Nor is a log used in which an earlier recovery began an epoch: a node that has been down since can have discarded records under the same ID.
-The sealed source of an earlier move passes for that of the last one while the nodes with the latter are down. The loss is reported in each case.
+**What remains.** The source is unavailable if all its nodes were low on space or have kept it for 6 hours, or below format version 3. The loss is reported in each case.
 
 **Cost.** A source is freed up to a second later, and up to 6 hours later beside a dead member of the target. A recovery that asks takes a second longer if a node is down.
 If it finds no source, it [waits for every node](bug-partition-ends-source-copy.md).
 
 **Tests.** `TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes` and the others in `recovery_remote_source_test.go`.
 `TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed` expected the loss from offset 0, and now expects it from the source's end. `TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed` has the former expectation. `TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace` is expected to fail, and shows what remains.
+
+## A source in which a recovery began an epoch
+
+**Symptom.** No node outside the target group retained or offered such a log, because one that has been down can have discarded records under the same ID. 0 of 5 records were kept.
+
+**Fix.** Each copy carries the metadata version that its replica had required, and the epoch records the version that started its recovery, which no replica of the lost group can have required.
+A copy counts if its version is not lower. An epoch from format version 2, or from a verification of the logs, gets a version at the end of the next move, so its copies count once their drop is applied.
+
+**Cost.** A field in the epoch, in the recovery's record, and for each retained log in the checkpoint and the list of sources.
+
+**Tests.** `TestRecoveryUsesASourceInWhichAnEarlierRecoveryBeganAnEpoch`, `TestCopyFromBeforeAnEpochIsNoEarlierLog`.
+
+**Not reproduced.** The survivor's own copy is used without this check, which would refuse a valid one in an epoch of the second kind. By reading, it can be outdated if the survivor was down from a move that a recovery of the metadata lost until the end of the next move.

@@ -19,7 +19,10 @@ If the new bucket is lost, the operator deletes the object, as the status says.
 
 **Test.** `TestRecoveryWaitsAfterARollingChangeOfTheURLThatTheSurvivorHasMissed`.
 
-**Open.** If all other nodes get the new URL at once, or the old bucket is read-only, nothing writes to it, so the survivor can reach no evidence of the change.
+**Inherent.** If all other nodes get the new URL at once, or the old bucket is read-only, nothing writes to it, so the survivor can reach no evidence of the change.
+Its disk, its flags and its bucket are then the same as if the others had been lost at their restart, without a change. That recovery must finish, so this one does too.
+Only the change itself could leave evidence, by waiting for the old bucket or for every node. The first would keep a cluster from leaving a lost bucket.
+With the second, the same records would be on the two lost disks alone, and in no bucket.
 `TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed` is expected to fail.
 
 **Rejected.** Storing the earlier URL so that a restarted node writes the object: its credentials are those of the new bucket, and the operator has withdrawn that URL.

@@ -6,13 +6,15 @@
 
 **Cause.** The location proves that a bucket is the newest, not that the second copy has filled it.
 
-**Fix.** A tenant from before the change needs a head that marks a verified chain. Otherwise the recovery waits for `url-changes/NEXT_ID-NONCE`, which nodes store only in the old bucket.
-The second copy brings it, last if it goes by name. If no node has stored it, the operator creates it, as the status says. A survivor with a new URL first announces it.
+**Fix.** A tenant from before the change needs evidence that was stored in the new bucket itself: a head that marks a verified chain, [its leader's list](bug-recovery-ignores-complete-copy.md), or `completions/NONCE`.
+The operator creates the last once the copy has ended, as the status says. A survivor with a new URL first announces it.
 An upgrade has no earlier bucket, so the announcing node stores the object itself.
 
-**Test.** `TestRecoveryWaitsForTheSecondCopyOfTheBucket`.
+| Tried or rejected | Why |
+|---|---|
+| Waiting until the copy brings `url-changes/NEXT_ID-NONCE` from the old bucket (the first fix) | A copy in another order, or in parallel, brings it before the last segments |
+| An inventory of the old bucket in that object (on paper) | Other nodes can still upload after the listing, and the new leaders delete listed objects |
 
-**Cost.** Such a recovery waits for the second copy, also if the survivor lacks nothing.
+**Tests.** `TestRecoveryWaitsForASecondCopyInAnyOrder`, and `TestRecoveryWaitsForTheSecondCopyOfTheBucket`, which now ends the wait with the object that the status names instead of the copied one.
 
-**Open.** A copy is not atomic. One that runs in another order, or in parallel, can bring the object before the last segments, and a waiting recovery then continues too early.
-`TestRecoveryWaitsForASecondCopyInAnyOrder` is expected to fail.
+**Cost.** A recovery before the end of the verification waits for the operator, also if the copy is complete or the survivor lacks nothing.

@@ -11,10 +11,23 @@ No format or command changes.
 
 **Test.** `TestRestoreAfterARecoveryKeepsTheFencesOfEarlierPacks`.
 
-**Open.** Until that upload, a restore still omits fences that the survivor has in two cases:
-
-- It has missed their pack, and keeps appends that may be uncommitted. The pack can also have fences of those appends' keys.
-  `TestRestoreAfterARecoveryWithUncommittedAppendsKeepsTheFenceOfAMissedPack` is expected to fail.
-- It restarts between the salvage's checkpoint and the end of the recovery, because the time is only in memory. This was found by reading.
-
 **Rejected on paper.** The log's last commit time: an uncommitted append can be later than the fence of its key.
+
+## The time was still too low
+
+It was if the survivor had missed the pack and kept uncommitted appends, restarted after the salvage's checkpoint, or took the fences from a segment that it had missed.
+The third case came from a fuzzer's run on real processes, in which 31 of 150 restored tenants lacked a fence of the recovered cluster. In a repetition 8 did, all before their first upload.
+In 2 of them the fence had been archived. The other 6 lacked only the survivor's uncommitted fences, which no client had been told of.
+
+**Fix.** A fence can hide only an append that its epoch has not committed. So a restore applies `lost_fence_time` only if its log goes beyond that epoch's end.
+It then has an upload of the recovered log, whose fences precede its appends. With the same seed, no tenant lacks an archived fence. Only the restore changes.
+
+**Test.** `TestRestoreKeepsAnArchivedFenceThroughoutARecovery`.
+
+**Open.** On a full disk, or after a minute without a checkpoint, an upload has appends without the keys. A restore omits those fences until the keys follow, which counts as lag.
+`TestRestoreKeepsAnArchivedFenceAfterARecoveryOnAFullDisk` is expected to fail. By reading, a missed segment's fences are also omitted during an export that takes several segments.
+
+| Not built | Why |
+|---|---|
+| The upload waits for its keys | Their checkpoint can need the space that only this upload frees |
+| The restore reads the earlier epoch's history too, and omits only the fences whose hashes the later appends have | It needs a second history, whose segments can have expired, and another pass over the appends |

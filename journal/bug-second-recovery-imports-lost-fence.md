@@ -10,4 +10,4 @@
 
 **Test.** `TestSecondRecoveryOmitsAFenceThatTheFirstHasOmitted`.
 
-**Cost.** A recovered log uploads its fences again. Until then, a second recovery without a replica can lose some, [as a restore can](bug-restore-after-recovery-loses-fence.md).
+**Cost.** A recovered log uploads its fences again. Until then, a second recovery without a replica can lose some: unlike [a restore](bug-restore-after-recovery-loses-fence.md), it does not know the log's end when it reads them.

@@ -4,13 +4,12 @@
 
 **Symptom.** During a change of `--archive-url`, one node got `file:///new` and the others `file:///new/`. A recovery used the outdated copy, and kept 5 of 10 archived records.
 
-**Cause.** The second spelling is another change. The first node recorded it in `url-changes/` of its own bucket, where a recovery takes the object as evidence of the second copy.
+**Cause.** The second spelling is another change. The first node recorded it in `url-changes/` of its own bucket, where a recovery took the object as evidence of the second copy.
 
-**Fix.** In a bucket that has the new location, a node stores the object only if the location of its own URL is the archive's first, or has its object there too.
-Nodes with the old URL still store it in the old bucket, and the second copy brings it.
+**Fix.** In a bucket that has the new location, a node stores the evidence, now `completions/NONCE`, only if the location of its own URL is the archive's first, or has its object there too.
 
 **Rejected on paper.** Never storing it in such a bucket: a recovery after a mere change of the spelling would wait for a copy that nobody makes.
 
-**Cost.** If no node has the old URL at the second change, and the second copy follows that change, a recovery can [wait for the operator](bug-recovery-ignores-complete-copy.md).
+**Cost.** Until the chains are verified, a recovery can [wait for the operator](bug-recovery-ignores-complete-copy.md).
 
 **Test.** `TestSecondSpellingOfANewURLIsNoEvidenceOfACopy`.

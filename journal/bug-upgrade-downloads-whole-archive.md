@@ -3,7 +3,7 @@
 **Found by** a model that reviewed the cost of [this fix](bug-url-change-accepts-truncated-segment.md). It was not released.
 
 **Symptom.** After an upgrade from 77f9a9b with an unchanged URL, `archive_lagging` lasted until every segment was downloaded. With hundreds of terabytes it would hide a real lag for months.
-A `node recover` did not wait for it, because the first location [comes with its object in `url-changes/`](bug-recovery-reads-unverified-copy.md).
+A `node recover` did not wait for it, because the first location [comes with its object in `completions/`](bug-recovery-reads-unverified-copy.md).
 
 **Cause.** The first recorded location [counted as a change of the URL](bug-upgrade-with-new-url-skips-verification.md).
 
