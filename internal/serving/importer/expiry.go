@@ -20,8 +20,12 @@ const (
 	minMarkerInterval = 100 * time.Millisecond
 	// maxUncheckedIdleTime is the age of its last append from which an import checks that it still owns its run.
 	maxUncheckedIdleTime = 2 * time.Second
-	// finalMarkerTimeout limits the renewal of the marker after a failure or an interruption.
+	// finalMarkerTimeout limits the renewal of the marker after a failure, an interruption or a pause.
 	finalMarkerTimeout = 2 * time.Second
+	// pendingMarkerInterval is the period of the marker's renewal while an append has no result.
+	pendingMarkerInterval = time.Second
+	// maxUnmarkedTime bounds the time from an import's last marker to its last append, with slack above maxUncheckedIdleTime.
+	maxUnmarkedTime = 10 * time.Second
 )
 
 // beforeAllKeys is a FirstSentTime with which a missing key is KeyExpired if the tenant has forgotten any.
@@ -29,6 +33,9 @@ var beforeAllKeys = time.Unix(1, 0)
 
 // ErrProgressExpired means that the tenant may have forgotten an earlier run of the import. Nothing was appended.
 var ErrProgressExpired = errors.New("the tenant's oldest keys have expired, so an earlier import of this input cannot be ruled out")
+
+// ErrProgressUnreadable means that only the log's records can rule out an earlier run of the import. Nothing was appended.
+var ErrProgressUnreadable = errors.New("the tenant's oldest keys have expired, so an earlier run cannot be ruled out with a token that lacks the scope read")
 
 // errNoKeyState is the result of probeKey for a key that is neither stored nor fenced.
 var errNoKeyState = errors.New("the key is neither stored nor fenced")
@@ -57,7 +64,8 @@ func isPositionDiscarded(err error) bool {
 // checkUnstarted returns nil if the import, whose first key is not stored, has never stored one.
 func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyRequest) error {
 	hasStarted, err := m.hasUnexpiredState(ctx)
-	if err != nil {
+	// With EarliestStartTime, the lookup below rules out an expired first key without a read.
+	if err != nil && (!errors.Is(err, ErrProgressUnreadable) || m.options.EarliestStartTime.IsZero()) {
 		return err
 	}
 	firstKey.FirstSentTime = m.options.EarliestStartTime
@@ -68,16 +76,36 @@ func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyReques
 	return err
 }
 
-// checkOwnership returns ErrSuperseded if another process has resumed an import that was idle for so long that the
-// fence of its next key may have expired. That fence is newer than the last key, and so is the other process's marker.
-// records are those of the next append.
-func (m *Importer) checkOwnership(ctx context.Context, records [][]byte) error {
+// resumeAfterPause precedes the append of records. After a pause, it checks that the import still owns its run, and
+// renews the marker, so that the append follows one within maxUnmarkedTime.
+func (m *Importer) resumeAfterPause(ctx context.Context, records [][]byte) error {
 	last := m.getLastAppend()
 	// The monotonic clock stops while the machine is suspended.
 	if max(time.Since(last.resultTime), time.Since(last.resultTime.Round(0))) < maxUncheckedIdleTime {
 		return nil
 	}
-	query := m.newKeyRequest(last.key)
+	if err := m.checkOwnership(ctx, last.key, records); err != nil {
+		return err
+	}
+	m.tryRenewMarker(ctx)
+	return nil
+}
+
+// tryRenewMarker renews the marker before an append has a result, unless a recovery may have discarded the last one.
+// After a failure, renewMarkerAfterAppends repeats it while the append is pending.
+func (m *Importer) tryRenewMarker(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finalMarkerTimeout)
+	defer cancel()
+	if err := m.checkLastKey(ctx); err == nil || errors.Is(err, ErrProgressExpired) {
+		_ = m.renewMarker(ctx)
+	}
+}
+
+// checkOwnership returns ErrSuperseded if another process has resumed an import that was idle for so long that the
+// fence of its next key may have expired. That fence is newer than lastKey, and so is the other process's marker.
+// records are those of the next append.
+func (m *Importer) checkOwnership(ctx context.Context, lastKey string, records [][]byte) error {
+	query := m.newKeyRequest(lastKey)
 	query.FirstSentTime = beforeAllKeys
 	if isBulk(records) { // An outage that the append would outlast must not end the import here.
 		query.Retry = m.options.BulkRetry
@@ -88,6 +116,8 @@ func (m *Importer) checkOwnership(ctx context.Context, records [][]byte) error {
 	isResumed, err := m.hasUnexpiredState(ctx)
 	if isResumed {
 		return ErrSuperseded
+	} else if errors.Is(err, ErrProgressUnreadable) {
+		return nil // The marker decides, because a failure would end every pipe that is idle for longer than its keys last.
 	}
 	return err
 }
@@ -111,21 +141,35 @@ func (m *Importer) hasUnexpiredState(ctx context.Context) (bool, error) {
 	return m.hasRetainedKey(ctx)
 }
 
-// hasRetainedKey reports whether the log's first page has an append of the import whose key is still stored.
-// That finds the appends after the last marker of a killed process: once the marker has expired, they are the oldest.
+// hasRetainedKey reports whether the log's first maxUnmarkedTime has an append of the import whose key is still stored.
+// That finds the appends after the last marker of a killed process: once the marker has expired, the log starts after it.
 func (m *Importer) hasRetainedKey(ctx context.Context) (bool, error) {
-	page, err := ReadFirstPage(ctx, m.client, client.ReadRequest{Tenant: m.options.Tenant, Position: client.Position{TenantID: m.tenantID}})
-	if client.GetFailure(err).GetReason() == fairlogv1.Reason_PERMISSION_DENIED {
-		return false, nil // The token cannot read, so the marker decides.
-	}
-	for _, record := range slices.Backward(page.Records) {
-		// Another ID can start with this ID and a slash.
-		if suffix, ok := strings.CutPrefix(record.Key, m.formatKeyPrefix()); ok && strings.Count(suffix, "/") == 1 {
-			key, err := m.client.LookupKey(ctx, m.newKeyRequest(record.Key))
-			return key.State == client.KeyStored, err
+	request := client.ReadRequest{Tenant: m.options.Tenant, Position: client.Position{TenantID: m.tenantID}}
+	var endTime time.Time
+	for {
+		page, err := ReadFirstPage(ctx, m.client, request)
+		if client.GetFailure(err).GetReason() == fairlogv1.Reason_PERMISSION_DENIED {
+			return false, ErrProgressUnreadable
+		} else if err != nil || len(page.Records) == 0 {
+			return false, err
 		}
+		for _, record := range slices.Backward(page.Records) {
+			// Another ID can start with this ID and a slash.
+			if suffix, ok := strings.CutPrefix(record.Key, m.formatKeyPrefix()); ok && strings.Count(suffix, "/") == 1 {
+				if key, err := m.client.LookupKey(ctx, m.newKeyRequest(record.Key)); err != nil || key.State == client.KeyStored {
+					return err == nil, err
+				}
+				break // Keys expire in order.
+			}
+		}
+		if endTime.IsZero() {
+			endTime = page.Records[0].CommitTime.Add(maxUnmarkedTime)
+		}
+		if page.NextOffset >= page.EndOffset || page.Records[len(page.Records)-1].CommitTime.After(endTime) {
+			return false, nil
+		}
+		request.Position = page.NextPosition
 	}
-	return false, err
 }
 
 // ReadFirstPage reads at the log's start offset, which a concurrent trim can advance.
@@ -158,11 +202,16 @@ func (m *Importer) checkLastKey(ctx context.Context) error {
 	return ErrProgressExpired
 }
 
-// renewMarkerAfterAppends renews the marker after each signal of m.appendSignal, until ctx ends.
+// renewMarkerAfterAppends renews the marker after each signal of m.appendSignal, and while an append is pending, until ctx ends.
 func (m *Importer) renewMarkerAfterAppends(ctx context.Context) {
 	for {
 		select {
 		case <-m.appendSignal:
+		case <-time.After(pendingMarkerInterval):
+			if m.pendingCount.Load() > 0 {
+				m.tryRenewMarker(ctx)
+			}
+			continue
 		case <-ctx.Done():
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
@@ -129,11 +130,87 @@ func TestInputThatEndsAtARunBoundaryDiffersFromALongerImport(t *testing.T) {
 	checkRecords(t, node, "a", "b")
 }
 
-func TestNewImportIDIsAcceptedWithATokenThatCannotRead(t *testing.T) {
-	node := mocknode.Start(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
+func startNodeThatRefusesReads(t *testing.T) *mocknode.Node {
+	return mocknode.Start(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "the token lacks the scope read")
 	}})
-	node.ExpireKey("unrelated", time.Now())
+}
+
+// expireFirstAppend also expires the marker, because that of a killed process precedes its last append.
+func expireFirstAppend(t *testing.T, node *mocknode.Node) {
+	t.Helper()
+	if _, err := node.Trim(t.Context(), &fairlogv1.TrimRequest{Offset: 1}); err != nil {
+		t.Fatal(err)
+	}
+	node.ExpireKey("import/test/0/0", time.Now())
+	node.ExpireKey(markerKey, time.Now())
+}
+
+func importWithOptions(t *testing.T, node *mocknode.Node, input string, options Options) {
+	t.Helper()
+	connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Tenant = mocknode.TenantName
+	if err := errors.Join(New(connection, options).ImportLines(t.Context(), strings.NewReader(input)), connection.Close()); err != nil {
+		t.Fatalf("import with %+v = %v, expected no error", options, err)
+	}
+}
+
+func TestProvablyNewImportIsAcceptedWithATokenThatCannotRead(t *testing.T) {
+	node := startNodeThatRefusesReads(t)
+	importWithOptions(t, node, "a\n", Options{ID: "before-any-expiry"})
+	node.ExpireKey("unrelated", time.Now().Add(-24*time.Hour))
+	importWithOptions(t, node, "b\n", Options{ID: NewID(), IsNewID: true})
+	importWithOptions(t, node, "c\n", Options{ID: "file", EarliestStartTime: time.Now()})
+	checkRecords(t, node, "a", "b", "c")
+}
+
+func TestKilledImportIsNotStoredAgainWithATokenThatCannotRead(t *testing.T) {
+	node := startNodeThatRefusesReads(t)
+	importEachLine(t, node, "a", "b")
+	expireFirstAppend(t, node)
+	// A renewal that was in flight at the import's end can restore the marker.
+	_, err := runImport(t.Context(), node, strings.NewReader("a\nb\n"), false)
+	if !errors.Is(err, ErrProgressUnreadable) && !errors.Is(err, ErrProgressExpired) {
+		t.Errorf("error of the second run = %v, expected a refusal", err)
+	}
+	checkRecords(t, node, "a", "b")
+}
+
+func TestKilledImportIsFoundBeyondTheFirstPage(t *testing.T) {
+	node := mocknode.Start(t, mocknode.Options{})
 	requireImportError(t, node, "a\n", nil)
-	checkRecords(t, node, "a")
+	importWithOptions(t, node, "other\n", Options{ID: "other"})
+	requireImportError(t, node, "a\nb\n", nil)
+	expireFirstAppend(t, node)
+	requireImportError(t, node, "a\nb\n", ErrProgressExpired)
+	checkRecords(t, node, "a", "other", "b")
+}
+
+func TestMarkerPrecedesTheAppendAfterAPauseAndIsRenewedWhileItIsPending(t *testing.T) {
+	t.Parallel()
+	arrival, release := make(chan struct{}, 10), make(chan struct{})
+	defer close(release)
+	node := mocknode.Start(t, mocknode.Options{HandleAppend: func(request *fairlogv1.AppendRequest, store storeFunc) *fairlogv1.AppendResult {
+		if request.IdempotencyKey == "import/test/0/1" {
+			arrival <- struct{}{}
+			<-release
+		}
+		return store()
+	}})
+	pipe, _ := startPipeImport(t, node)
+	writeLineAndWait(t, pipe, "a", node, 1)
+	waitForMarker(t, node)
+	time.Sleep(maxUncheckedIdleTime)
+	node.ExpireKey(markerKey, time.Time{})
+	if _, err := io.WriteString(pipe, "b\n"); err != nil {
+		t.Fatal(err)
+	}
+	if <-arrival; !node.IsFenced(markerKey) {
+		t.Error("the marker has no fence at the arrival of the append, expected one")
+	}
+	node.ExpireKey(markerKey, time.Time{})
+	waitForMarker(t, node)
 }

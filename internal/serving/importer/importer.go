@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -84,6 +85,7 @@ type Importer struct {
 	recordIndex  uint64        // Number of records before the next append.
 	hasSent      bool          // This process has sent an append that may be new.
 	appendSignal chan struct{} // Has an element while a new append is not followed by a renewal of the marker.
+	pendingCount atomic.Int32  // The appends that may be new and have no result yet.
 
 	mutex    sync.Mutex
 	progress Progress     // Protected by mutex.
@@ -278,7 +280,10 @@ func (m *Importer) startRun(ctx context.Context) (owned bool, err error) {
 		m.options.OnLongInput()
 	}
 	m.hasSent = true
+	m.tryRenewMarker(ctx)
+	m.pendingCount.Add(1)
 	result, err := m.client.Append(ctx, m.newAppend(m.formatNextKey(), records))
+	m.pendingCount.Add(-1)
 	if errors.Is(err, client.ErrKeyConflict) {
 		m.reader.pushBack(records)
 		return false, nil
@@ -322,7 +327,7 @@ func (m *Importer) appendRemainder(ctx context.Context) error {
 	for {
 		records, readErr := m.readNewBatch(readContext)
 		if readErr == nil {
-			readErr = m.checkOwnership(ctx, records)
+			readErr = m.resumeAfterPause(ctx, records)
 		}
 		if readErr != nil {
 			// Cancellation of ctx ends each pending append, so this wait is bounded.
@@ -332,9 +337,10 @@ func (m *Importer) appendRemainder(ctx context.Context) error {
 			return readErr
 		}
 		inputBytes := m.reader.current.inputBytes
+		m.pendingCount.Add(1)
 		writer.AppendAsync(ctx, m.newAppend(m.formatNextKey(), records),
 			func(result client.AppendResult, err error) {
-				if err != nil {
+				if m.pendingCount.Add(-1); err != nil {
 					stopReading()
 					return
 				}
