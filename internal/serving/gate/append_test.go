@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestNewFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
@@ -52,6 +54,11 @@ func TestFloodsOfLargeAppendsLeaveMemoryForOverlappingSmallOnes(t *testing.T) {
 	if refusal := submitAppends(startFloodedGate(30_000), 1, 5, 0).Refusal; refusal != nil {
 		t.Errorf("refusal of the fifth append of 1000 bytes = %v, expected none", refusal)
 	}
+}
+
+func TestFloodsOfLargeAppendsLeaveMemoryForABurstOfSmallOnes(t *testing.T) {
+	refusal := submitAppends(startFloodedGate(30_000), 1, 20, 0).Refusal
+	knownissue.ExpectFailure(t, "second-small-append-refused-in-scarce-pool", refusal != nil, "refusal of the 20th append of 1000 bytes = %v, expected none", refusal)
 }
 
 func TestWindowFitsTheQueueOfALimitedTenant(t *testing.T) {
