@@ -32,6 +32,8 @@ type Leader interface {
 	PrepareReplicas(done func(*fairlogv1.Failure))
 	// ReserveTenants refuses tenants that may not fit into a node's memory. Otherwise it counts them until release is called.
 	ReserveTenants(requests []*fairlogv1.CreateTenantRequest) (release func(), failure *fairlogv1.Failure)
+	// ReserveMove is ReserveTenants for the nodes that a move to groupID adds. tenant may be nil.
+	ReserveMove(tenant *metadatapb.Tenant, groupID uint32) (release func(), failure *fairlogv1.Failure)
 	// FindCatalogTime returns the next command's catalog_time, or 0.
 	FindCatalogTime() int64
 }
@@ -74,6 +76,11 @@ func (c *Cache) commitChange(l Leader, command *metadatapb.Command, data []byte,
 		failure = c.state.CheckGroupAddition()
 	} else if failure == nil && command.GetCreateTenants() != nil {
 		releaseTenants, failure = l.ReserveTenants(command.GetCreateTenants().Tenants)
+	} else if move := command.GetMoveTenant(); failure == nil && move != nil {
+		releaseTenants, failure = l.ReserveMove(c.state.GetTenantByName(move.Name), move.GroupId)
+	} else if failure == nil && command.GetStartMoves() != nil {
+		releaseTenants, failure = c.reserveMoves(l, command.GetStartMoves())
+		data = codec.MustMarshal(command)
 	} else if failure == nil && command.GetDeleteTenant() != nil {
 		failure = c.state.CheckCommandFields(command) // The proposer may run the first release.
 	}
@@ -92,6 +99,26 @@ func (c *Cache) commitChange(l Leader, command *metadatapb.Command, data []byte,
 		respond(&peerpb.Response{Version: c.state.GetVersion()}, failure)
 	})
 	l.ProposeEntry()
+}
+
+// reserveMoves removes from request the moves that ReserveMove refuses. It fails if that leaves none.
+func (c *Cache) reserveMoves(l Leader, request *metadatapb.StartMoves) (release func(), failure *fairlogv1.Failure) {
+	var releases []func()
+	request.Moves = slices.DeleteFunc(request.Moves, func(move *metadatapb.StartMoves_Move) bool {
+		releaseMove, refusal := l.ReserveMove(c.state.GetTenantByLog(move.LogId), move.GroupId)
+		if failure = refusal; refusal == nil {
+			releases = append(releases, releaseMove)
+		}
+		return refusal != nil
+	})
+	if len(releases) > 0 {
+		failure = nil
+	}
+	return func() {
+		for _, releaseMove := range releases {
+			releaseMove()
+		}
+	}, failure
 }
 
 // checkRegistration decides on a new disk from the applied metadata, so it waits for the proposed commands.

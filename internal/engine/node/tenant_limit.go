@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
 // ReserveTenants implements metasync.Leader.
@@ -25,6 +26,27 @@ func (l *leadership) ReserveTenants(requests []*fairlogv1.CreateTenantRequest) (
 			}
 		}
 	}
+	return l.reserveTenantCounts(addedCounts)
+}
+
+// ReserveMove implements metasync.Leader.
+func (l *leadership) ReserveMove(tenant *metadatapb.Tenant, groupID uint32) (release func(), failure *fairlogv1.Failure) {
+	addedCounts := map[uint32]int{}
+	if state := l.node.metadata; tenant != nil && tenant.TargetGroupId == 0 { // Otherwise Apply starts no move.
+		for _, replicaID := range state.GetGroup(groupID).GetDesiredReplicas() {
+			addedCounts[metadata.GetNodeID(replicaID)] = 1
+		}
+		for _, replicaID := range state.GetGroup(tenant.GroupId).GetDesiredReplicas() {
+			delete(addedCounts, metadata.GetNodeID(replicaID))
+		}
+	}
+	return l.reserveTenantCounts(addedCounts)
+}
+
+// reserveTenantCounts counts addedCounts, by node ID, until release is called, unless a node would exceed its limit.
+func (l *leadership) reserveTenantCounts(addedCounts map[uint32]int) (release func(), failure *fairlogv1.Failure) {
+	n := l.node
+	counts := n.metadata.CountTenantsByNode()
 	for _, nodeID := range slices.Sorted(maps.Keys(addedCounts)) {
 		count, maxCount := counts[nodeID]+l.proposedTenantCounts[nodeID], int(n.getPeer(nodeID).Status.GetMaxTenantCount())
 		if maxCount != 0 && count+addedCounts[nodeID] > maxCount {

@@ -9,7 +9,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestConcurrentCreationsStayWithinEachNodesTenantLimit(t *testing.T) {
@@ -43,7 +42,25 @@ func TestMoveStaysWithinTheTargetsTenantLimit(t *testing.T) {
 		s.advance(2 * time.Second)
 		target := s.listMemberMachines(2)[0]
 		count := target.process.metadata.CountTenantsByNode()[target.id]
-		knownissue.ExpectFailure(t, "many-tenants-exceed-memory-limit", count > sizes.maxTenantCount,
-			"node %d has %d tenants after a move, expected at most %d", target.id, count, sizes.maxTenantCount)
+		s.assertTrue(count <= sizes.maxTenantCount, "node %d has %d tenants after a move, expected at most %d", target.id, count, sizes.maxTenantCount)
+	})
+}
+
+func TestAutomaticMovesStartAsFarAsTheTargetsTenantLimitAllows(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount, sizes.maxTenantCount = 6, 2, 2
+	runScriptWith(t, sizes, func(s *script) {
+		s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 1})
+		s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+		s.advance(2 * time.Second) // The metadata leader then has a status of each node.
+		state, request := s.findLeader(metadata.GroupID).process.metadata, new(metadatapb.StartMoves)
+		for _, tenant := range state.ListTenants("", metadata.MaxTenantCount) {
+			request.Moves = append(request.Moves, &metadatapb.StartMoves_Move{LogId: tenant.LogId, GroupId: 2})
+		}
+		s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_StartMoves{StartMoves: request}}, nil)
+		s.advance(2 * time.Second)
+		target := s.listMemberMachines(2)[0]
+		count := state.CountTenantsByNode()[target.id]
+		s.assertTrue(count == sizes.maxTenantCount, "node %d has %d tenants after the moves, expected %d", target.id, count, sizes.maxTenantCount)
 	})
 }
