@@ -10,6 +10,9 @@
 
 **Tests.** `TestTailOfSeveralTenantsDelaysOnlyTheOneInDebt`. `TestDuplicatesOnASharedStreamDelayOnlyTheirTenant` relied on a free stored append; it now asserts the charge.
 
-**Cost.** One tenant gets the same rate through such a token as through its own: about 170,000 appends/s on 8 cores. Frames and invalid requests of such a token remain unpaced.
+**Cost.** One tenant gets the same rate through such a token as through its own: about 170,000 appends/s on 8 cores.
+
+**Inherent** for frames and requests without a valid tenant. They have no tenant to charge, and a stream is read in order, so pacing them delays the valid appends of every tenant behind them.
+Nor would it protect a tenant from the token's holder, who may send valid requests in that tenant's name and so use up its share and its processor time.
 
 **Expected to fail.** `TestInvalidAppendsOfATokenForAllTenantsAreCharged`.

@@ -11,17 +11,17 @@ Found by a model that tested the clients. An import was interrupted after 600 li
 
 **Rejected.** One marker after the first append expires together with the first key. Refusing every unknown ID in a tenant that has forgotten keys would refuse all daily imports.
 
-**Limit.** The page check needs a token that can read, and covers 1 MiB. Without it, the appends of a killed process's last 100 ms are missed if the log is trimmed to exactly there.
-After a pause of its input, the last marker is as old as that pause, so any trim into the pause counts.
+**Second fix.** The page check was skipped for a token that cannot read, and covered 1 MiB, although the last marker could be as old as a pause of the input.
+- A token that cannot read is refused a named import whose first key is missing, in a tenant that has forgotten keys. This had been tried and dropped, because it refuses unused IDs too.
+  But without a read, the two cases differ only in a key whose index is unknown. `TestNewImportIDIsAcceptedWithATokenThatCannotRead` required the acceptance,
+  and is replaced by `TestProvablyNewImportIsAcceptedWithATokenThatCannotRead`.
+- The marker is also renewed before the append that follows a pause or starts a later run, and each second while an append is pending. The check reads the log's first 10 s.
 
-**Failed attempt at the limit.** Refusing a named import whose token cannot read, in a tenant that has forgotten keys. The killed import was then stored once, but an ID that had never been used was refused too,
-so such a token could not start any named import once its tenant had forgotten a key. `TestNewImportIDIsAcceptedWithATokenThatCannotRead` failed.
+**Not built.** An append that renews a fence atomically, or a lookup by key prefix. Either is a new request. Reading the whole log would take hours for each daily import.
 
-**Not built.** A marker ahead of its appends is older than they are, and keys expire in order, so it is gone whenever it is needed. Only the last append's own key is certain to remain, and finding
-that without a read takes a lookup for each record of an input of any length. A fix needs a new request: an append that renews a fence atomically, or a lookup by key prefix.
+**Open.** An append is still missed if it commits over 10 s after the last successful renewal, the process is killed before the next one, and the log is later trimmed to over 10 s and a page before it.
 
-**Tests.** `import_progress_test.go` in the importer.
+**Tests.** `import_progress_test.go` in the importer. `TestKilledImportIsFoundLongAfterItsLastMarker` is expected to fail.
 
-**Cost.** Up to 10 fences a second for each import. In a tenant that has forgotten keys, the first run of a named import reads one page, and fails if that needs an unavailable archive.
-
-**Expected to fail.** `TestKilledImportIsNotStoredAgainWithATokenThatCannotRead`.
+**Cost.** Up to 10 fences a second for each import, and a lookup and a fence before the first line after a pause of 2 s. In a tenant that has forgotten keys, the first run of a named import or a file reads
+the log's first 10 s, and fails if that needs an unavailable archive. There, a new `--import-id` needs the scope `read`.

@@ -15,4 +15,7 @@ Found by a model that tested the clients. After SIGINT to `producer | fairlog ap
 
 **Cost.** A long pipe ends up to 100 ms later. One in 4,096 complete pipes of several lines without a final newline fails at its last line.
 
+**Inherent** for the rest. A pipe carries bytes and their end, but no exit status. A producer that crashes after `a\nb` and `printf 'a\nb'` give the reader the same input, so any rule treats both alike.
+Refusing both drops the last line of complete inputs, which both releases store and the documentation allows. [That was tried](bug-piped-file-without-final-newline.md), and a script that repeated the command stored duplicates.
+
 **Expected to fail.** `TestPipeThatEndsInsideALineStoresNoTruncatedLine`.

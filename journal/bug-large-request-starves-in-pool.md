@@ -16,5 +16,7 @@
 
 **Cost.** While a request waits, reservations take the pool's lock, and the others have its size less to use.
 
-**Open.** The waiter can wait for two generations of reservations. A second reviewer showed that at 512 MiB, beside ten uploads of 8 s each, 5 of 8 attempts of 16 MB were refused after 10 s; with the second design (835c402), none of 4.
-The pool cannot know how long a holder will take. This design was kept because it delays the large request, and not a third tenant. Neither case showed at 1 GiB. `TestWaiterWaitsOnlyForThePrecedingReservations` is expected to fail.
+**Inherent** for the rest. The waiter can wait for two generations of reservations. A second reviewer showed that at 512 MiB, beside ten uploads of 8 s each, 5 of 8 attempts of 16 MB were refused after 10 s; with the second design (835c402), none of 4.
+In a pool of 100, let 40 be held, 75 wait and 35 arrive. The 75 fit beside neither. If the 35 are granted and turn out slow, they delay the waiter. If not, and the 40 turn out slow, they wait beside free memory.
+The pool must decide before it knows which is slow, and revoking a reservation refuses its holder. So every rule delays or refuses one of the three in some run.
+This design was kept because it delays the large request, and not a third tenant. Neither case showed at 1 GiB. `TestWaiterWaitsOnlyForThePrecedingReservations` is expected to fail.

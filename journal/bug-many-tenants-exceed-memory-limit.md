@@ -9,11 +9,12 @@ key probes 26, admission 22, offset index sections 16, its logs 14 and snapshots
 
 **Fix.** Each node announces how many tenants its limit allows: one for each 8 KiB above 128 MiB. The metadata leader refuses a creation that could exceed that
 on a node, and counts the commands in flight. `Apply` is unchanged. The same case now stops at 16,000 tenants and peaks at 217 MiB.
+It checks a move in the same way, for the nodes that the move adds, and drops from a batch of automatic moves those that do not fit.
 Shrinking the usage histograms was rejected: without them the heap is still about 215 MB, and any saving only moves the threshold.
 
 **Open.** The state has no part of its own in the plan, so full pools beside many tenants can still exceed the limit. A part for 100,000 tenants would take three
-quarters of 1 GiB. A restore, a move, a drain or a lower limit can put a node above its number. A node that the leader has not heard since its own start is not checked.
+quarters of 1 GiB. A restore, a drain or a lower limit can put a node above its number. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
 
-**Tests.** `TestConcurrentCreationsStayWithinEachNodesTenantLimit`. `TestMoveStaysWithinTheTargetsTenantLimit` is marked as expected to fail.
+**Tests.** `TestConcurrentCreationsStayWithinEachNodesTenantLimit`, `TestMoveStaysWithinTheTargetsTenantLimit`, `TestAutomaticMovesStartAsFarAsTheTargetsTenantLimitAllows`.
 
-**Cost.** Below 910 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes.
+**Cost.** Below 910 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes, and no tenant moves to it.

@@ -10,6 +10,8 @@
 
 **Result.** In the finder's script, none of 3,763 payments was refused, and 3 of 944 appends in bursts. Those were not traced. They are listed with [the bursts](bug-bursts-within-a-share-wait.md).
 
+**Open.** The rule still refuses a burst above both half of the mean holder and 250 ms of the tenant's share, which may explain those three. `TestFloodsOfLargeAppendsLeaveMemoryForABurstOfSmallOnes` is expected to fail.
+
 **Test.** `TestFloodsOfLargeAppendsLeaveMemoryForOverlappingSmallOnes`.
 
 **Cost.** One more atomic operation when a holder takes its first reservation or ends its last.

@@ -12,5 +12,5 @@
 
 **Cost.** A client with a round trip of over 500 ms does not reach the limit.
 
-**Open.** The initial window applies until a result has been queued, so the refusals of a flood's first second remain. Lowering it would need a first message that released clients do not expect, and queueing it would exceed the bound of a second on a wait.
-`TestInitialWindowOfALimitedTenantIsNotRefused` is expected to fail.
+**Inherent** for the initial window. The protocol lets a client send 256 KiB before the node's first message, and released clients do. At 100 KB/s those take 2.6 s.
+So the node must exceed the `limit_rate`, queue an append for longer than the guaranteed second, or refuse it. `TestInitialWindowOfALimitedTenantIsNotRefused` is expected to fail.

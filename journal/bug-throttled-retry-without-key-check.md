@@ -19,6 +19,14 @@ The others had no answer when the node closed their connection or the run ended 
 
 **Discarded attempt.** Waits of a second for each 64 appends did as well in such runs. But by its code, slow key checks could then hold one message for minutes, and turn its refusals into timeouts.
 
-**Open** beyond that wait, and with a token for all tenants, which includes forwarded appends. A stream that waits would stop the other tenants on it, and parking the append needs memory for each refused one, which is what the pool bounds.
-Answering `UNKNOWN` would take the guarantee of a refusal from every append of a flood. The refusal is true of its own attempt, and the SDK keeps the outcome `UNKNOWN` and retries.
-`TestStreamAppendOfAThrottledTenantAlwaysGetsAKeyCheck` shows the gap.
+**Inherent** beyond that wait, and with a token for all tenants, which includes forwarded appends. A client that ignores its window can send keys faster than the node looks them up, for any length of time,
+and a retry has the same bytes as a first attempt. Each way to treat the excess gives something up:
+
+| The node | Gives up |
+|---|---|
+| Keeps it | The memory limit |
+| Leaves it unread | The bounded wait of an append, and the isolation of the stream's other tenants |
+| Answers `UNKNOWN`, or closes the stream | The refusal of an overload, which guarantees that the attempt is not stored |
+| Refuses it without a lookup (chosen) | The offsets of a retry, until a later attempt |
+
+The refusal is true of its own attempt, and the SDK keeps the outcome `UNKNOWN` and retries. `TestStreamAppendOfAThrottledTenantAlwaysGetsAKeyCheck` is expected to fail.
