@@ -16,5 +16,6 @@ Shrinking the usage histograms was rejected: without them the heap is still abou
 quarters of 1 GiB. A restore, a drain or a lower limit can put a node above its number. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
 
 **Tests.** `TestConcurrentCreationsStayWithinEachNodesTenantLimit`, `TestMoveStaysWithinTheTargetsTenantLimit`, `TestAutomaticMovesStartAsFarAsTheTargetsTenantLimitAllows`.
+`TestDrainStaysWithinTheTargetsTenantLimit` is expected to fail.
 
 **Cost.** Below 910 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes, and no tenant moves to it.

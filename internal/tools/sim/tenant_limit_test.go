@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestConcurrentCreationsStayWithinEachNodesTenantLimit(t *testing.T) {
@@ -62,5 +64,18 @@ func TestAutomaticMovesStartAsFarAsTheTargetsTenantLimitAllows(t *testing.T) {
 		target := s.listMemberMachines(2)[0]
 		count := state.CountTenantsByNode()[target.id]
 		s.assertTrue(count == sizes.maxTenantCount, "node %d has %d tenants after the moves, expected %d", target.id, count, sizes.maxTenantCount)
+	})
+}
+
+func TestDrainStaysWithinTheTargetsTenantLimit(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount, sizes.maxTenantCount = 6, 2, 1
+	runScriptWith(t, sizes, func(s *script) {
+		s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+		s.drainNode(s.a)
+		s.advance(30 * time.Second)
+		actual := slices.Max(slices.Collect(maps.Values(s.findLeader(metadata.GroupID).process.metadata.CountTenantsByNode())))
+		knownissue.ExpectFailure(t, "many-tenants-exceed-memory-limit", actual > sizes.maxTenantCount,
+			"a node has %d tenants after a drain, expected at most %d", actual, sizes.maxTenantCount)
 	})
 }
