@@ -6,10 +6,11 @@
 
 **Cause.** Linux marks the pages of a failed writeback clean. The restart read the frame from them, and its own fsync succeeded without writing anything.
 
-**Fix.** Opening a file for direct I/O on such a filesystem evicts its clean pages, so the restart reads what the disk has.
+**Fix.** Opening a file for direct I/O on such a filesystem evicts its clean pages, so the restart reads what the disk has. A start also rewrites the frames that are not known to be synced.
 
-**Rejected.** Rewriting the unsynced end of the WAL at each start, as the finder proposed, needs free space on a copy-on-write filesystem, and a full node must start.
+**Failed attempt.** The eviction alone (c27aeae) failed the finder's run, whose file system has its own cache. macOS has no such call either. The rewrite alone, which the finder proposed,
+is not enough after ENOSPC: it fails again, and a full node must start.
 
-**Cost and limit.** Such filesystems cache less of the WAL. macOS has no such call, and was not tested.
+**Cost and limit.** A start writes its last flushes again. A filesystem with its own cache that is still full at the restart is not covered.
 
-**Test.** `TestFallbackFromDirectEvictsCleanPages`, which cannot run on tmpfs, and the finder's run on real processes.
+**Test.** `TestRestartMakesTheFramesOfAFailedSyncDurable`, and `TestFallbackFromDirectEvictsCleanPages`, which cannot run on tmpfs.

@@ -186,7 +186,34 @@ func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint
 	if epoch.EndPosition = frames.end; epoch.EndPosition == epoch.StartPosition {
 		return nil
 	}
+	// A full copy-on-write filesystem refuses the rewrite, and the node must start to free space.
+	if err := l.rewriteBlocks(window, syncedPosition, epoch.EndPosition); err != nil && !vfs.IsNoSpace(err) {
+		return err
+	}
 	return l.syncSegments(l.getNumber(syncedPosition), l.getNumber(epoch.EndPosition))
+}
+
+// rewriteBlocks durably repeats the writes of the frames from start to end. After a failed fsync, a cache can
+// return blocks that the disk lacks, and that no later fsync writes.
+func (l layout) rewriteBlocks(window *window, start, end uint64) error {
+	for position := vfs.AlignUp(start); position < end; {
+		blocks, err := window.readBytes(position, min(vfs.AlignUp(end), l.getNextStart(position), position+windowBytes)-position)
+		if err != nil {
+			return err
+		}
+		segment, err := l.openSegment(l.getNumber(position))
+		if err != nil {
+			return err
+		}
+		if _, err = segment.file.WriteAt(blocks, l.getOffset(position)); err == nil {
+			err = segment.file.Sync()
+		}
+		if err = errors.Join(err, segment.file.Close()); err != nil {
+			return fmt.Errorf("rewrite recovered WAL segment %d: %w", segment.number, err)
+		}
+		position += uint64(len(blocks))
+	}
+	return nil
 }
 
 // syncSegments makes durable what a killed process wrote and did not sync.
