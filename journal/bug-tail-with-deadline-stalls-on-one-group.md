@@ -4,9 +4,16 @@
 
 **Cause.** A forwarded read is [repeated until its deadline](bug-forwarded-timeout-ignored.md), which was the stream's, and it occupied the stream's worker.
 
-**Fix.** A Tail's read makes one attempt. Its retries run on other workers.
+**First fix.** A Tail's read makes one attempt, and its retries run on other workers. The first attempt for each tenant still occupied a worker for 5 s, and retries shared one queue:
+a model that reviewed it saw a tenant wait 33 s behind eight others after its own outage.
 
-**Test.** `TestForwardedTailServesOtherTenantsBesideOneWithoutALeader`.
+**Second fix.** A read that may be forwarded goes through a queue of its group, with its own workers and one for the retries. Each worker reserves one of the node's `calls`, which bounds its page.
+On six nodes, a new stream's first record of the healthy tenant took under 0.1 s instead of 5 s.
 
-**Open.** The first attempt for each such tenant still occupies a worker for 5 s, and retries share one queue: a reviewer saw a tenant wait 33 s behind eight others after its own outage.
-A goroutine for each forwarded read would lift the bound on a stream's pages in memory. The SDK's `Tail` is not forwarded.
+**Rejected.** A goroutine for each forwarded read: the tenants of one group without a leader would take all 32 `forwarded_reads`.
+
+**Tests.** `TestForwardedTailServesOtherTenantsBesideOneWithoutALeader`, `TestFirstAttemptOfAForwardedTailDelaysNoOtherTenant`, `TestRetriesOfOneGroupDelayNoOtherGroup`.
+
+**Cost.** A forwarded Tail of several tenants holds up to 16 more calls and concurrent reads.
+
+**Limit.** Eight groups without a leader can occupy all 16 workers, and none starts while half of the node's `calls` are in use. The other reads then share the stream's workers, as after the first fix.

@@ -49,6 +49,7 @@ type page struct {
 type readMode struct {
 	isTailing, skipsArchive bool
 	isSingleAttempt         bool // A forwarded read is not repeated until the deadline.
+	isLocalOnly             bool // The read is not forwarded.
 }
 
 func (p *page) release() {
@@ -132,7 +133,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 	result := &page{account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
 	for {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
-		if result.isForwarded = shouldForward(ctx, failure); result.isForwarded {
+		if result.isForwarded = !mode.isLocalOnly && shouldForward(ctx, failure); result.isForwarded {
 			sizeBytes, failure = s.readFromLeader(ctx, request, mode, result)
 		}
 		// The page can have records that were appended after the token had ended.

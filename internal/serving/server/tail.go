@@ -40,7 +40,8 @@ type tailStream struct {
 	activeCount  atomic.Int64
 	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
 	archiveQueue archiveQueue
-	retryQueue   archiveQueue // For the forwarded positions whose leader has not answered.
+	groupQueues  groupQueues
+	retryQueue   archiveQueue // For the forwarded positions whose leader has not answered, if groupQueues has no worker left.
 
 	mutex sync.Mutex
 	ready []*tailPosition
@@ -53,7 +54,9 @@ type tailPosition struct {
 	offset     uint64
 	isRemote   bool // Another node leads the tenant.
 	isArchived bool // The next read goes through the archiveQueue.
-	isRetried  bool // The next read goes through the retryQueue.
+	isRetried  bool // The leader has not answered the last read.
+	// mayForward is set if the next read goes through the groupQueues. Any other read is only local.
+	mayForward bool
 	// nextWatchTime is the time until which the position polls, after its leader has refused a watch.
 	nextWatchTime time.Time
 	// hasAwaitedWork is set if the next read has waited for its tenant's processor time.
@@ -119,15 +122,19 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	}
 	runWorker := func() { endStream(stream.servePositions()) }
 	workerCount := max(min(positionCount/positionsPerWorker, maxTailWorkerCount), 1)
+	startWorker := func(serve func() error) {
+		workers.Go(func() {
+			if err := serve(); err != nil {
+				endStream(err)
+			}
+		})
+	}
 	for _, queue := range []*archiveQueue{&stream.archiveQueue, &stream.retryQueue} {
-		queue.maxWorkerCount, queue.servePosition = workerCount, stream.servePosition
-		queue.startWorker = func(serve func() error) {
-			workers.Go(func() {
-				if err := serve(); err != nil {
-					endStream(err)
-				}
-			})
-		}
+		queue.maxWorkerCount, queue.startWorker, queue.servePosition = workerCount, startWorker, stream.servePosition
+	}
+	stream.groupQueues = groupQueues{
+		sharedWorkerCount: workerCount, calls: c.account.GetHolder(gate.Calls), startWorker: startWorker, servePosition: stream.servePosition,
+		queues: map[groupQueueKey]*groupQueue{},
 	}
 	for range workerCount - 1 {
 		workers.Go(runWorker)
@@ -203,7 +210,7 @@ func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID u
 	logEpoch := omitAmbiguousEpoch(requested.TenantId, requested.LogEpoch, metadata.GetAmbiguousLogEpoch(t.server.metadata.GetTenant(tenantID)))
 	position := &tailPosition{
 		name: requested.Tenant, tenantID: tenantID, logEpoch: logEpoch, offset: requested.Offset,
-		failure: failure, readBytes: smallResponseBytes,
+		failure: failure, readBytes: smallResponseBytes, mayForward: t.caller.mayForward,
 	}
 	// checkBareOffset guards an offset against a reused name only if it has no epoch.
 	if requested.TenantId == 0 && (requested.Offset == 0 || requested.LogEpoch == 0) {
@@ -230,17 +237,29 @@ func (t *tailStream) servePositions() error {
 		if failure := t.server.checkStream(t.caller); failure != nil {
 			return newStatusError(failure)
 		}
-		if position := t.takeReady(); position != nil && position.isArchived {
+		switch position := t.takeReady(); {
+		case position == nil:
+		case position.isArchived:
 			t.archiveQueue.addPosition(position)
-		} else if position != nil && position.isRetried {
+		case t.tryAddToGroupQueue(position):
+		case position.isRetried:
 			t.retryQueue.addPosition(position)
-		} else if position != nil {
+		default:
 			if err := t.servePosition(position); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// tryAddToGroupQueue reports whether it has queued position. The only position of a stream can delay no other.
+func (t *tailStream) tryAddToGroupQueue(position *tailPosition) bool {
+	if !position.mayForward || t.activeCount.Load() == 1 {
+		return false
+	}
+	tenant := t.server.metadata.GetTenant(position.tenantID)
+	return tenant != nil && t.groupQueues.tryAddPosition(groupQueueKey{metadata.GetServingGroupID(tenant), position.isRetried}, position)
 }
 
 func (t *tailStream) markReady(position *tailPosition) {
@@ -294,13 +313,19 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	// The read that finds the log's identity is linearizable, so that a replaced leader cannot supply a deleted log.
 	mode := readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived, isSingleAttempt: true}
+	mode.isLocalOnly = !position.mayForward
 	result, failure := t.server.readPage(t.ctx, request, mode)
+	if mode.isLocalOnly && shouldForward(t.ctx, failure) {
+		position.mayForward = true
+		t.markReady(position)
+		return nil
+	}
 	position.isRetried = t.caller.mayForward && (isMisrouted(failure) || failure.GetReason() == fairlogv1.Reason_TIMEOUT)
 	if failure != nil {
 		return t.handleFailure(position, failure)
 	}
 	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
-	position.isArchived, position.byName = result.isArchived, nil
+	position.isArchived, position.mayForward, position.byName = result.isArchived, result.isForwarded, nil
 	pageWork := estimatePageWork(result.Records)
 	if payer != t.caller.account {
 		payer.ChargeWork(pageWork)
@@ -361,6 +386,7 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 
 func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Failure) error {
 	t.activeCount.Add(-1)
+	defer signalWakeup(t.wakeup) // The worker of a queue can end the last position.
 	return t.call.SendMsg(position.newResponse(failure))
 }
 

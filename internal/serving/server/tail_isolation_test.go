@@ -6,15 +6,16 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	grpcmetadata "google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
@@ -105,6 +106,41 @@ func TestFirstAttemptOfAForwardedTailDelaysNoOtherTenant(t *testing.T) {
 	t.Parallel()
 	startTime := time.Now()
 	openTailWithoutLeader(t)("key")
-	actual := time.Since(startTime)
-	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", actual > 4*time.Second, "delay = %v, expected less than an attempt", actual)
+	if actual := time.Since(startTime); actual > 4*time.Second {
+		t.Errorf("delay = %v, expected less than an attempt", actual)
+	}
+}
+
+func TestRetriesOfOneGroupDelayNoOtherGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outageEnd, servedCount := make(chan struct{}), 0
+		queues := groupQueues{
+			calls: &fairpool.Holder{Pool: fairpool.New(1000)}, queues: map[groupQueueKey]*groupQueue{},
+			startWorker: func(serve func() error) { go func() { _ = serve() }() },
+			servePosition: func(position *tailPosition) error {
+				if position.name == "available" {
+					servedCount++
+				} else {
+					<-outageEnd
+				}
+				return nil
+			},
+		}
+		for range 100 {
+			queues.tryAddPosition(groupQueueKey{1, true}, new(tailPosition))
+		}
+		queues.tryAddPosition(groupQueueKey{2, true}, &tailPosition{name: "available"})
+		if synctest.Wait(); servedCount != 1 || queues.calls.GetUsed() != 1 {
+			t.Errorf("servedCount = %d and reserved calls = %d, expected 1 and 1", servedCount, queues.calls.GetUsed())
+		}
+		for groupID := uint32(2); groupID <= maxGroupWorkerCount+1; groupID++ {
+			if actual, expected := queues.tryAddPosition(groupQueueKey{groupID, true}, new(tailPosition)), groupID <= maxGroupWorkerCount; actual != expected {
+				t.Errorf("tryAddPosition of group %d = %t, expected %t", groupID, actual, expected)
+			}
+		}
+		close(outageEnd)
+		if synctest.Wait(); queues.calls.GetUsed() != 0 || len(queues.queues) != 0 {
+			t.Errorf("reserved calls = %d and queues = %v after the outage, expected none", queues.calls.GetUsed(), queues.queues)
+		}
+	})
 }
