@@ -35,25 +35,3 @@ func TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage(t *testing
 	requireEqual(t, "error of Tail", err, errTailDone)
 	knownissue.ExpectFailure(t, "read-in-tail-handler", readErr != nil, "error of Read = %v, expected none", readErr)
 }
-
-func TestSlowReadOfAnotherTenantDoesNotSuspendATail(t *testing.T) {
-	cluster, ctx := startCluster(t), newContext(t)
-	cluster.createTenant("archived", 1)
-	for index := range 3 * mockPageRecords {
-		cluster.storeRecord("a", fmt.Sprint(index), nil)
-	}
-	cluster.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
-		if _, isRead := request.(*fairlogv1.ReadRequest); isRead {
-			<-ctx.Done()
-		}
-		return nil
-	})
-	c, isSuspended := cluster.newClient(client.Config{}), false
-	err := c.Tail(ctx, client.TailRequest{Offsets: map[string]uint64{"a": 0}}, func(client.TailBatch) error {
-		go func() { _, _ = c.Read(ctx, client.ReadRequest{Tenant: "archived"}) }()
-		isSuspended = cluster.awaitState(ctx, func() bool { return cluster.eventCounts["open tails of node 1"] == 0 }) == nil
-		return errTailDone
-	})
-	requireEqual(t, "error of Tail", err, errTailDone)
-	knownissue.ExpectFailure(t, "delayed-read-collapses-tail-throughput", isSuspended, "isSuspended = %t, expected false", isSuspended)
-}

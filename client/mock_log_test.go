@@ -251,6 +251,9 @@ func (n *mockNode) Tail(request *fairlogv1.TailRequest, stream fairlogv1.LogServ
 	if len(positions) > fairlogv1.MaxTailPositions {
 		return newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "positions has %d elements", len(positions)))
 	}
+	if slices.Contains(metadata.ValueFromIncomingContext(stream.Context(), "fairlog-resumed-tail"), "1") {
+		m.update(func() { m.eventCounts["resumed tails"]++ })
+	}
 	m.update(func() { m.eventCounts[counter]++; m.eventCounts["tailed tenants"] += len(request.Positions) })
 	defer m.update(func() { m.eventCounts[counter]--; m.eventCounts["tailed tenants"] -= len(request.Positions) })
 	for len(positions) > 0 {

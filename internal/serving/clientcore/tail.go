@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -20,6 +21,10 @@ const tailRestartDelay = 5 * time.Millisecond
 
 // maxTailLookupCount limits the concurrent calls of confirmTenantIDs for one stream.
 const maxTailLookupCount = 64
+
+// ResumedTailHeader is the gRPC metadata key that, with the value "1", marks a Tail that replaces a suspended one.
+// A node then starts with pages of up to 1 MiB instead of 32 KiB. Earlier releases ignore it.
+const ResumedTailHeader = "fairlog-resumed-tail"
 
 var unlimitedRetry = &RetryPolicy{Attempts: math.MaxInt}
 
@@ -100,7 +105,8 @@ type tailStream struct {
 	cancel  context.CancelFunc
 	cursors []*tailCursor
 
-	startTime time.Duration
+	startTime   time.Duration
+	isSuspended bool
 }
 
 // tailEvent is a response of a stream, or the error that ended it.
@@ -200,8 +206,10 @@ func (t *tail) handleLocation(call *call) error {
 
 // restartStreams replaces the streams of each node that has new tenants.
 func (t *tail) restartStreams() {
+	resumedNodes := map[*node]bool{}
 	for stream := range t.streams {
 		if t.arrived[stream.node] {
+			resumedNodes[stream.node] = resumedNodes[stream.node] || stream.isSuspended
 			stream.cancel()
 			delete(t.streams, stream)
 		}
@@ -214,14 +222,17 @@ func (t *tail) restartStreams() {
 	}
 	for node, cursors := range cursorsByNode {
 		for part := range slices.Chunk(cursors, fairlogv1.MaxTailPositions) {
-			t.startStream(node, part)
+			t.startStream(node, part, resumedNodes[node])
 		}
 	}
 	clear(t.arrived)
 }
 
-func (t *tail) startStream(node *node, cursors []*tailCursor) {
+func (t *tail) startStream(node *node, cursors []*tailCursor, isResumed bool) {
 	ctx, cancel := context.WithCancel(withoutForwarding(t.ctx))
+	if isResumed {
+		ctx = metadata.AppendToOutgoingContext(ctx, ResumedTailHeader, "1")
+	}
 	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors, startTime: time.Since(t.client.startTime)}
 	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
 	for _, cursor := range cursors {
@@ -269,7 +280,7 @@ func (t *tail) confirmTenantIDs(ctx context.Context, stream *tailStream, request
 
 func (t *tail) resumeStream(stream *tailStream) {
 	if t.streams[stream] {
-		t.arrived[stream.node] = true
+		t.arrived[stream.node], stream.isSuspended = true, true
 		t.restartStreams()
 	}
 }

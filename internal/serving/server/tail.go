@@ -3,16 +3,19 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	grpcmetadata "google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
@@ -36,6 +39,7 @@ type tailStream struct {
 	ctx          context.Context // Ends when the handler returns.
 	caller       *caller
 	maxBytes     uint32
+	isResumed    bool // See clientcore.ResumedTailHeader.
 	wakeup       chan struct{}
 	activeCount  atomic.Int64
 	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
@@ -109,6 +113,7 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	stream := &tailStream{
 		server: s, call: &lockedStream{ServerStream: call}, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
 		wakeup: make(chan struct{}, 1), cancelByName: map[string]func(){},
+		isResumed: slices.Contains(grpcmetadata.ValueFromIncomingContext(ctx, clientcore.ResumedTailHeader), "1"),
 	}
 	context.AfterFunc(ctx, func() { c.account.Post(stream.cancelWatches) })
 	stream.addPositions(request.Positions)
@@ -211,6 +216,9 @@ func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID u
 	position := &tailPosition{
 		name: requested.Tenant, tenantID: tenantID, logEpoch: logEpoch, offset: requested.Offset,
 		failure: failure, readBytes: smallResponseBytes, mayForward: t.caller.mayForward,
+	}
+	if t.isResumed {
+		position.readBytes = defaultReadBytes
 	}
 	// checkBareOffset guards an offset against a reused name only if it has no epoch.
 	if requested.TenantId == 0 && (requested.Offset == 0 || requested.LogEpoch == 0) {
