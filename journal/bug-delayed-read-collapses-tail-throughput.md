@@ -4,14 +4,14 @@
 
 **Cause.** Any delayed read in the process restarted the stream at each batch, and a new stream starts with pages of 32 KiB.
 
-**Fix.** Only a read of the same `Client` counts, and only if it was issued after the stream's start.
+**First fix.** A read counts only if it was issued after the stream's start. Each slow read still restarted the stream once: with one a second, a third reviewer's tail got 10,000 records.
+
+**Second fix.** The SDK marks the stream that replaces a suspended one, and the node starts it with pages of 1 MiB while the tenant's response memory has headroom.
+In one run each with a slow read a second: 8,790 records from a node that ignores the mark, and 43,590 from one that does not. Without the reads, 43,290.
 
 **Failed attempt.** Counting only the reads of the handler's current call. A model that reviewed it showed a wait of 22 s for a handler that passes its batches to a worker that reads.
 
-**Tests.** `TestReadThatPrecedesATailStreamDoesNotSuspendIt`, `TestTailHandlerCanWaitForAReadOfItsPreviousCall`.
+**Tests.** `TestReadThatPrecedesATailStreamDoesNotSuspendIt`, `TestTailHandlerCanWaitForAReadOfItsPreviousCall`, `TestResumedTailStartsWithAFullPage`, `TestTailThatASlowReadSuspendsIsResumedWithFullPages`.
+The last replaces an expected failure that required no suspension for another tenant's read. Such a read can wait for the same pool, so it must suspend the tail.
 
-**Cost.** A handler's read through another `Client` waits again.
-
-**Open.** Each slow read of the same `Client` restarts the stream once. With one a second, a third reviewer's tail got 10,000 records instead of 43,290, which release 77f9a9b gets.
-The suspension stays, because its absence blocks a handler for 22 s without any fault. Ignoring other tenants' reads was not built: they can wait for the same pool.
-`TestSlowReadOfAnotherTenantDoesNotSuspendATail` is expected to fail.
+**Cost.** Each suspension sends the pages in flight again, and returns a `MaxBytes` above 1 MiB to that size. A node of an earlier release ignores the mark.

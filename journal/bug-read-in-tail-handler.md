@@ -9,9 +9,10 @@ Found by a model that tested the clients, with appends of 16 MiB and a memory li
 **Rejected.** Any bounded read-ahead in the client leaves one more page at the node. A separate allowance for tails would double a tenant's limit.
 
 **Failed attempt.** 2ab40b0 shared the delayed reads among the clients of a process, which took a read through another `Client` from 19.8 to 0.4 s. It was undone, because it let [unrelated reads slow a tail](bug-delayed-read-collapses-tail-throughput.md).
+It is back since a reopened stream starts with pages of 1 MiB.
 
-**Test.** `TestReadFromATailHandlerIsNotBlockedByTheNextPage`.
+**Tests.** `TestReadFromATailHandlerIsNotBlockedByTheNextPage`, `TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage`.
 
-**Cost.** One page is sent twice. A read through another `Client` still waits for the node to close the stalled connection.
+**Cost.** One page is sent twice.
 
-**Expected to fail.** `TestReadOfAnotherClientFromATailHandlerIsNotBlockedByTheNextPage`.
+**Limit.** To a read of another process, or with a token of another subject, the tail is a slow reader like any other.

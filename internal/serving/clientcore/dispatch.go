@@ -152,6 +152,9 @@ func (c *Client) startRun(call *call) {
 	node, tenantID, lane := call.node, call.tenantID, call.getLane()
 	go func() {
 		isSent, token := false, c.config.getCurrentToken()
+		if call.class == classRead {
+			node.readToken.Store(new(token))
+		}
 		connection, err := c.getConnection(node, lane)
 		if err == nil {
 			isSent, err = call.run(context.WithValue(ctx, headerFlagKey{}, &call.hasResponseBegun), connection, tenantID)

@@ -59,10 +59,10 @@ type node struct {
 	isWatched bool // watchIfSilent has checked it since its last response.
 
 	lanes [laneCount]laneState
-	// Times of the last progress of a response on the main connection, and of the last sweep that found a
-	// read without a response. They do not need Client.mutex.
-	progressTime, delayedReadTime atomic.Int64
-	delayedReadIssueTime          atomic.Int64 // The latest of such a read.
+	// The time of the last progress of a response on the main connection, and the token of the last read. They do not
+	// need Client.mutex.
+	progressTime atomic.Int64
+	readToken    atomic.Pointer[string]
 
 	connectionMutex sync.Mutex
 	connections     [laneCount]*grpc.ClientConn

@@ -46,6 +46,7 @@ func (c *Client) sweepCalls() {
 	nextTime := c.now + c.getSweepInterval()
 	suspicionTime, probeTime := c.now-c.getSuspicionDelay(), c.now-c.config.SilenceTimeout/2
 	var expiredCalls []*call
+	delayedIssueTimes := map[*node]time.Duration{}
 	for index := range c.activeCalls.entries {
 		entry := &c.activeCalls.entries[index]
 		if entry.call == nil {
@@ -64,9 +65,13 @@ func (c *Client) sweepCalls() {
 			c.probeIfSilent(entry.call.node, entry.call.getLane())
 			if entry.call.isPageRead() && !entry.call.hasResponseBegun.Load() {
 				node := entry.call.node
-				node.delayedReadIssueTime.Store(max(node.delayedReadIssueTime.Load(), int64(entry.call.issueTime)))
-				node.delayedReadTime.Store(int64(c.now))
+				delayedIssueTimes[node] = max(delayedIssueTimes[node], entry.call.issueTime)
 			}
+		}
+	}
+	for node, issueTime := range delayedIssueTimes {
+		if token := node.readToken.Load(); token != nil {
+			getDelayedReads(node.address, *token).recordRead(c.startTime.Add(issueTime))
 		}
 	}
 	c.sweepTime = never

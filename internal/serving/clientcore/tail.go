@@ -105,8 +105,9 @@ type tailStream struct {
 	cancel  context.CancelFunc
 	cursors []*tailCursor
 
-	startTime   time.Duration
-	isSuspended bool
+	startTime    time.Duration // Since processStartTime.
+	delayedReads *delayedReads
+	isSuspended  bool
 }
 
 // tailEvent is a response of a stream, or the error that ended it.
@@ -233,7 +234,8 @@ func (t *tail) startStream(node *node, cursors []*tailCursor, isResumed bool) {
 	if isResumed {
 		ctx = metadata.AppendToOutgoingContext(ctx, ResumedTailHeader, "1")
 	}
-	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors, startTime: time.Since(t.client.startTime)}
+	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors, startTime: time.Since(processStartTime)}
+	stream.delayedReads = getDelayedReads(node.address, stream.token)
 	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
 	for _, cursor := range cursors {
 		cursor.stream = stream
@@ -311,9 +313,9 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 // A read that preceded the stream is ahead of its pages, so each read suspends a tail at most once.
 func (t *tail) postUnlessReadWaits(ctx context.Context, event tailEvent) bool {
 	c := t.client
-	startTime := time.Since(c.startTime)
-	for node := event.stream.node; time.Duration(node.delayedReadTime.Load()) <= startTime+c.getSweepInterval() ||
-		time.Duration(node.delayedReadIssueTime.Load()) < event.stream.startTime; {
+	startTime := time.Since(processStartTime)
+	for reads := event.stream.delayedReads; time.Duration(reads.sweepTime.Load()) <= startTime+c.getSweepInterval() ||
+		time.Duration(reads.issueTime.Load()) < event.stream.startTime; {
 		select {
 		case t.events <- event:
 			return true
