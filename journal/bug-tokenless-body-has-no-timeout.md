@@ -6,6 +6,6 @@
 
 **Cause.** net/http discards an unread body before it responds, and only headers and authenticated bodies had a timeout.
 
-**Fix.** The 10 s for headers cover the whole request until its token is accepted, also on the routes that need none.
+**Fix.** The 10 s for headers cover the whole request until its token is accepted, also on the routes that need none. A reviewer found that the first version missed a request with an invalid `?timeout`.
 
 **Test.** `TestOnlyABodyWithAValidTokenOutlastsTheHandshakeTimeout`.

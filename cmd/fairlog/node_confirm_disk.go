@@ -15,7 +15,7 @@ func newNodeConfirmDiskCommand() *cobra.Command {
 		Use:   "confirm-disk NODE",
 		Short: "State that a running node's disk was not restored from a copy",
 		Long: `State that a running node's disk was not restored from a backup or snapshot, that 'fairlog node recover' has
-not given it up, and, if it was moved from another machine, that the original has been deleted.
+not given it up, and, if it was moved from another machine, that the runtime directory there has been emptied.
 
 After a reboot, a node votes only once every other voter of its groups has answered. After this
 command a majority suffices. It needs no quorum. If the statement is false, acknowledged writes can be lost.

@@ -256,7 +256,7 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 	}
 	if !acceptsDataLoss && slices.ContainsFunc(s.members, s.mayHaveOriginal) {
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the data directory of node %d may have moved from another machine, "+
-			"where its original could still vote: start the other nodes of its groups, or add --accept-data-loss", s.NodeID)
+			"where its original could still vote: start the other nodes of its groups, or see 'fairlog status'", s.NodeID)
 	}
 	if acceptsDataLoss { // The latest statement holds.
 		s.isDiskConfirmed = false

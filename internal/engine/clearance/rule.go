@@ -78,6 +78,9 @@ func (s *Set) weighTestimonies(m *member, others []uint64) {
 // coverIfCaughtUp gives a replica that has reached its floor the verdict Current. The floor is not persisted:
 // a node that restarts before that asks again.
 func (s *Set) coverIfCaughtUp(m *member) {
+	if s.getVerdict(m) == continuity.Disputed { // A second old disk must not lower the floor.
+		s.weighTestimonies(m, s.listOtherMembers(m))
+	}
 	if s.isVouchedFor(m) {
 		m.replica.SetFloor(replica.Position{})
 	} else if floor := m.findFloor(); floor.IsBefore(m.replica.GetFloor()) && s.hasAllAnswers(m) {

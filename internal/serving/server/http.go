@@ -114,7 +114,6 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			writeFailure(writer, failure)
 			return
 		}
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // startHTTPReceive has its own timeout.
 		awaitWork(ctx, estimateHeaderWork(request))
 		c := getCaller(ctx)
 		c.mayForward = c.mayForward && request.Header.Get(clientcore.NoForwardHeader) != "1"
@@ -128,6 +127,7 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // startHTTPReceive has its own timeout.
 		request = request.WithContext(ctx)
 		if failure := handler(writer, request); failure != nil {
 			// Many clients read no response before they have sent the whole body.

@@ -30,6 +30,7 @@ func TestOnlyABodyWithAValidTokenOutlastsTheHandshakeTimeout(t *testing.T) {
 		}
 	}
 	valid, invalid, anonymous := sendHeaders("POST /v1/tenants", f.adminToken), sendHeaders("POST /v1/tenants", "x"), sendHeaders("GET /healthz", "x")
+	expectStatus(sendHeaders("POST /v1/tenants?timeout=x", f.adminToken), http.StatusBadRequest)
 	expectStatus(invalid, http.StatusUnauthorized)
 	expectStatus(anonymous, http.StatusOK)
 	must(fmt.Fprint(valid, body))

@@ -273,25 +273,47 @@ func TestNodeThatMissedTheAdditionOfAGroupVotesBesideAMajority(t *testing.T) {
 	})
 }
 
-// Only c can refute the two old disks, and it reaches a first.
+// backUpBothBeforeCommits returns backups of a and b that only c can refute. c lacks the last 20 appends.
+func (s *script) backUpBothBeforeCommits() (restore func(*machine)) {
+	s.advance(time.Second)
+	backups := map[*machine]*backup{s.a: s.a.takeBackup(), s.b: s.b.takeBackup()}
+	s.appendRecords(10)
+	s.advance(time.Second)
+	s.c.setIsolated(true)
+	s.appendRecords(20)
+	s.c.setIsolated(false)
+	return func(m *machine) {
+		m.rollBackDisk(backups[m], true)
+		m.restartNode()
+	}
+}
+
+func (s *script) expectRecoveryOfTwoOldDisks() {
+	s.healNetwork()
+	s.expectNoLeader(3 * time.Second)
+	s.expectProblem(s.a, clearance.KindRolledBack, "has lost writes too")
+	s.recoverLostGroups()
+}
+
 func TestOldDiskWaitsUntilASecondOneHasMetItsWitnesses(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.advance(time.Second)
-		backups := map[*machine]*backup{s.a: s.a.takeBackup(), s.b: s.b.takeBackup()}
-		s.appendRecords(10)
-		s.advance(time.Second)
-		s.c.setIsolated(true)
-		s.appendRecords(20)
-		s.c.setIsolated(false)
+		restore := s.backUpBothBeforeCommits()
 		s.getLink(s.b.id, s.c.id).isCut, s.getLink(s.c.id, s.b.id).isCut = true, true
-		for _, m := range []*machine{s.a, s.b} {
-			m.rollBackDisk(backups[m], true)
-			m.restartNode()
-		}
+		restore(s.a)
+		restore(s.b)
 		s.expectNoLeader(3 * time.Second)
-		s.healNetwork()
+		s.expectRecoveryOfTwoOldDisks()
+	})
+}
+
+func TestSecondOldDiskDoesNotLowerTheFloorOfTheFirst(t *testing.T) {
+	runScript(t, func(s *script) {
+		restore := s.backUpBothBeforeCommits()
+		s.dropMessages(s.b, raftpb.MsgPreVote)
+		restore(s.a)
 		s.expectNoLeader(3 * time.Second)
-		s.expectProblem(s.a, clearance.KindRolledBack, "has lost writes too")
-		s.recoverLostGroups()
+		s.expectProblem(s.a, clearance.KindRolledBack, "a leader with the entries that it lacks")
+		restore(s.b)
+		s.expectRecoveryOfTwoOldDisks()
 	})
 }
