@@ -15,3 +15,4 @@ The group forked outside a recovery: with the same log epochs, no report, and wi
 **Cost.** A new cluster without a founder always starts through a recovery, which suspends the tokens that were created before it.
 
 **Test.** `TestAcceptedDataLossFoundsNoSecondHistory` and `TestClusterWithADestroyedFounderStartsThroughARecovery`. The simulated operator now runs that recovery, and its model allows no loss in it.
+A reviewer found that its first version disabled two checks for the rest of the run, and restored them. Seed 2542907 then showed that it did not ask a replaced machine that still ran, as the real command does.

@@ -30,6 +30,8 @@ type model struct {
 	deferredAppends []deferredAppend
 	// hasSoleVoters is set after a recovery, whose groups commit on one disk until they are refilled.
 	hasSoleVoters bool
+	// hasFoundingRecovery is set after recoverUnfoundedGroups.
+	hasFoundingRecovery bool
 }
 
 func newModel() model {
@@ -167,7 +169,7 @@ func (m *machine) findLog(groupID uint32, logID uint64) *groupstate.Log {
 func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
 	a, w := stored.attempt, stored.attempt.write
 	voterCount := min(placement.ReplicaCount, s.settings.nodeCount)
-	if s.model.hasSoleVoters {
+	if s.model.hasSoleVoters || s.model.hasFoundingRecovery && bits.OnesCount64(a.syncedNodes) == 1 && s.hasSoleVoter(s.model.applyingGroupID) {
 		voterCount = 1
 	}
 	switch name := w.key.name; {

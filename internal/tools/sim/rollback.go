@@ -339,7 +339,7 @@ func (s *simulation) recoverUnfoundedGroups() {
 	}
 	source := s.getMachine(lostGroups[0].GetSourceNodeID())
 	if command, p := s.planRecovery(source), source.process; command != nil {
-		s.model.hasSoleVoters = true
+		s.model.hasFoundingRecovery = true
 		s.recordEvent("recovery without a founder", source.id)
 		p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) {}) })
 	}
@@ -347,8 +347,9 @@ func (s *simulation) recoverUnfoundedGroups() {
 
 func (s *simulation) surveyCluster(unreachable ...*machine) *recovery.Survey {
 	reports := map[uint32]*fairlogv1.NodeReport{}
-	for _, m := range s.listMachines() {
-		if m.process.isServing() && !slices.Contains(unreachable, m) {
+	for _, m := range s.machines {
+		isRemoved := s.metadata.GetNode(m.id).GetLifecycle() == metadatapb.Node_REMOVED
+		if m.process.isServing() && !isRemoved && !slices.Contains(unreachable, m) {
 			reports[m.id] = m.process.engine.GetReport()
 		}
 	}
@@ -364,4 +365,14 @@ func (s *simulation) planRecovery(m *machine) *metadatapb.RecoverGroups {
 		return nil
 	}
 	return plan.Command
+}
+
+// hasSoleVoter reports whether a running replica of a group is its only voter.
+func (s *simulation) hasSoleVoter(groupID uint32) bool {
+	return slices.ContainsFunc(s.listMachines(), func(m *machine) bool {
+		return m.process.isServing() && slices.ContainsFunc(m.process.engine.GetReport().Replicas, func(r *fairlogv1.ReplicaReport) bool {
+			isOtherVoter := func(p *fairlogv1.ProgressReport) bool { return p.Voter && p.NodeId != m.id }
+			return r.GroupId == groupID && r.LeaderNodeId == m.id && !slices.ContainsFunc(r.Progress, isOtherVoter)
+		})
+	})
 }
