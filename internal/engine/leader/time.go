@@ -24,6 +24,8 @@ type termClock struct {
 	// origin is the elapsed clock minus the loop's clock. It is 0 while the group has no elapsed clock, which
 	// needs format version 2. The cluster's time then replaces it.
 	origin int64
+	// isDue is set from RequestClockEntry to the next reading.
+	isDue bool
 
 	// The reading that the commands of the next entry share.
 	isCurrent            bool
@@ -70,7 +72,7 @@ func (term *Term) isTimeReliable(backwardStep time.Duration) bool {
 // takeReading reads the clocks for the commands that follow, and adds the reading to the next entry.
 func (term *Term) takeReading() {
 	s, c := term.set, &term.clock
-	c.isCurrent, c.readingCount, c.clusterTime = true, c.readingCount+1, s.clock.UnixNano()
+	c.isCurrent, c.isDue, c.readingCount, c.clusterTime = true, false, c.readingCount+1, s.clock.UnixNano()
 	if c.origin == 0 && s.metadata.HasFormatVersion(metadata.FormatVersion2) {
 		c.origin = c.clusterTime - int64(s.loop.Now())
 	}
@@ -79,9 +81,12 @@ func (term *Term) takeReading() {
 	}
 }
 
+// RequestClockEntry commits the elapsed clock soon. A restarted replica has lost the time since the last such entry.
+func (term *Term) RequestClockEntry() { term.clock.isDue = true }
+
 // recordIdleTime commits the elapsed clock if no append has done so for idleClockInterval.
 func (term *Term) recordIdleTime() {
-	if len(term.state.Logs) > 0 && term.getElapsed()-term.clock.elapsed >= int64(idleClockInterval) {
+	if len(term.state.Logs) > 0 && (term.clock.isDue || term.getElapsed()-term.clock.elapsed >= int64(idleClockInterval)) {
 		term.takeReading()
 		term.clock.isCurrent = false
 	}

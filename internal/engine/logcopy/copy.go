@@ -156,6 +156,9 @@ func (c *logCopy) copyKeys(cursor []byte) {
 		return
 	}
 	request := &peerpb.Request{Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, AppliedIndex: c.AppliedIndex, Data: cursor}
+	if c.TenantID != 0 && c.SinceTime > 0 {
+		request.SinceTime++ // It is inclusive, and the run with the last copied key can be large.
+	}
 	c.fetch(request, func(_ *groupstate.Log, response *peerpb.Response) {
 		next := func() {
 			if c.OnKeyCursor != nil {

@@ -117,6 +117,9 @@ func (n *Node) handleWitnessChange(nodeID uint32, change witness.Change) {
 			for _, follower := range g.replica.GetFollowers() {
 				if metadata.GetNodeID(follower.ID) == nodeID {
 					g.replica.DiscardProgress(follower)
+					if g.leadership != nil {
+						g.leadership.RequestClockEntry()
+					}
 				}
 			}
 		}

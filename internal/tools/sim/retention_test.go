@@ -49,6 +49,19 @@ func TestLeaderWithStaleMetadataDoesNotApplyARemovedRetentionLimit(t *testing.T)
 	})
 }
 
+func TestRestartedFollowerKeepsTheAgesOfAnIdleGroup(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(40 * time.Second)})
+		s.appendRecords(1)
+		s.advance(30 * time.Second)
+		s.restartUntilReady(s.b)
+		s.moveLeader(s.b)
+		s.expectStartOffset(0)
+		s.advance(15 * time.Second)
+		s.expectStartOffset(1)
+	})
+}
+
 func TestMaxKeyAgeExpiresKeysAndKeepsRecords(t *testing.T) {
 	runScript(t, func(s *script) {
 		unlimited := s.newPayment()

@@ -94,6 +94,39 @@ func TestNewLeaderCopiesNoKeysAgainInTheLastRound(t *testing.T) {
 	}
 }
 
+func TestLastRoundScansNoCopiedKeysOfAnIdleTenant(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	sizes.storage.Keys.MemtableKeys, sizes.storage.CheckpointInterval = 1<<20, 30*time.Second
+	runScriptWith(t, sizes, func(s *script) {
+		s.storeKeys(50_000)
+		s.advance(time.Minute)
+		s.moveTenant(s.tenant, 2)
+		s.waitFor("the first round", func() bool {
+			target := s.findLeader(2).findLog(2, s.getRecord(s.tenant).TargetLogId)
+			return target != nil && target.EndOffset == s.tenant.endOffset
+		})
+		for _, m := range s.listMemberMachines(2) {
+			m.disk.syncDelay = targetSyncDelay
+		}
+		countMetadataEntries := func() (count int) {
+			for key := range s.model.raft.sentHashes {
+				if key.groupID == metadata.GroupID {
+					count++
+				}
+			}
+			return count
+		}
+		for count := countMetadataEntries(); countMetadataEntries() == count; { // Until the last round is proposed.
+			s.advance(100 * time.Microsecond)
+		}
+		s.submitTo(s.a, s.newPayment()).expectSuccess()
+		startedAt := s.now
+		s.waitFor("the end of the move", func() bool { return s.getRecord(s.tenant).GroupId == 2 })
+		s.assertTrue(s.now-startedAt < 9*targetSyncDelay, "the last round took %v, expected less than %v", s.now-startedAt, 9*targetSyncDelay)
+	})
+}
+
 func TestFollowerReplaysInsteadOfCopyingTheKeysOfARunningMove(t *testing.T) {
 	runTwoCellScript(t, func(s *script) {
 		moving := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
