@@ -60,6 +60,30 @@ A later count was 52, and is now 54. No payment is refused at any of the seeds. 
 | Repeat a full probe's samples from a queue of 10 ms, and cap the floods' delay while the in-share band is saturated | 2 instead of 5 failures after the disks slow down, but 59 in all |
 | Count a late commit only with a standing queue, or only once in two round trips | 20 and 16 instead of 19 goodput failures over 10 seeds |
 
+## A third attempt
+
+The count fell from 52 to 49 over seeds 1 to 24, and from 75 to 70 over seeds 101 to 124. Those were new until they showed the election's bug.
+
+| Cause, over those 48 seeds | Before | Now |
+|---|---|---|
+| Goodput under jitter and steal time: other nodes' pauses count as late commits | 67 | 65 |
+| Goodput with flushes of 9.5 ms. Without admission, random arrivals at the required rate give payments a p99 of 23.7 ms | 13 | 13 |
+| A changing or rising delay at a load above `point_capacity`. Seed 104 refuses payments | 18 | 18 |
+| A baseline or peak delay that a queue or a stall has raised, or a payer's decayed share | 8 | 8 |
+| Imports on a noisy host | 7 | 4 |
+| A share lost after an election | 3 | 0 |
+| Others | 11 | 11 |
+
+**The election.** A new leader measured the interruption from the last announcement, which can be a second after the last append. The retained share ended before the backlog had drained, and the payer stayed backlogged.
+It now adds that second. `TestShareOutlastsAnElectionThatEndsJustAfterAnAnnouncement` runs the three seeds.
+
+| Failed attempt | Result |
+|---|---|
+| Repeat a full probe from a queue of 8 ms, and let it lower the baseline at once | After the disks slow down, 0 instead of 4 failures at seeds 1 to 24. Limited to a loaded path, 7 instead of 6 at seeds 25 to 60, and refusals on a changing delay |
+| Forget the peak delay of a probe that met a queue | As many failures |
+| Keep an over-share window of a quarter of the in-share rate while commits are delayed | Cures the step in the flush time, but 22 to 29 ms at 5 of 16 seeds when tenants double their rates |
+| Count a late commit only if the leader's own disk was late | 4 instead of 15 goodput failures at 12 seeds. Not kept: floods would not give way to a follower's stalls |
+
 ## What remains
 
 - After a step in delay, the baseline takes three probes to follow, and that of imports five. The goodput checks measure the end of that recovery, and pass at seed 1 by a small margin. Variants of the fixes that failed there were not kept.

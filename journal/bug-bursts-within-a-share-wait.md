@@ -1,6 +1,34 @@
 # Bursts within a share can miss the latency target
 
-Found by a model that compared the manual with its history. The share once covered "bursts of up to 60 ms", and now covers appends "sent without bursts". **Open.**
+Found by a model that compared the manual with its history. The share once covered "bursts of up to 60 ms", and now covers appends "sent without bursts". **Partly fixed.**
+
+## The workload: imports did not give way
+
+`bursts.yaml` had a p99 of 70 to 250 ms on 32 cores, also without its faults. Without its imports it had 3.9, so the payments fit the machine. A trace of each scheduler showed four causes.
+
+| Cause | Fix |
+|---|---|
+| Imports kept the delay near the over-share window's limit. That window stayed at 100 to 300 KB beside a bulk window of up to 2.4 MB, and up to a quarter of a burst waited for over 10 ms | Point appends that are no flood may use the bulk window, ahead of the chunks |
+| A share decays to a twentieth between two bursts, so one pause of the leader backlogged the busiest payer | After an idle time, the retained share sizes the token bucket for up to a second |
+| The imports' allowance counted from 2.5 ms on a path of 0.7, and nothing controlled their tail. 1 to 3% of the payments' commits took over 15 ms | On such a path a commit of over 10 ms halves the bulk window, and the allowance counts from the baseline |
+| Imports made a replica lag, which held the backlogged payers too | Imports wait for a replica first, and a new backlog last |
+
+| Three alternating runs | p99, ms | Worst tenant | Imports, MB/s |
+|---|---|---|---|
+| a20f767 | 33, 87, 66 | 96, 136, 93 | 1,947, 1,858, 1,861 |
+| The fix, with the trace | 11.0, 11.0, 12.2 | 16.3, 15.9, **21.1** | 1,759, 1,712, 1,769 |
+
+The busiest payer sends 19 MB/s in a burst, above the largest share of 16. The first three runs on a new virtual machine were slower with every variant: those closest to the fix had a p99 of 19 to 70.
+In single runs, the first fix alone gave 33, and admitting every point append at once 20.4. Serving backlogs from unused in-share tokens left 13 to 71 in the model, against 7 to 10 with the first fix.
+
+**Cost.** `hollowmere-modelled` had a p99 of 13.9 before and 14.3 after; with 7 and 3.5% steal time, 44 and 17.3. In one pair of `failover`, the p99 was 16.8 and 16.6, and the recovery ratio 0.999 and **0.939**, against a limit of 0.95.
+[Earlier builds](cost-of-fixes.md) had 0.90 to 1.19. Real disks were not measured.
+
+**Tests.** `TestPeriodicBurstsStayFastBesideImports`, `TestBurstAfterAnIdleTimeIsWithinTheEarlierShare`, `TestLateCommitHalvesTheBulkWindowOnAFastPath` and `TestImportsWaitForALaggingReplicaBeforeANewBacklog`.
+
+## Bursts that arrive in one instant
+
+The fix took the large burst beside imports from 38 to 24 ms, and three of them from 47 to 30. The figures below precede it.
 
 `TestBurstOf60MillisecondsOfAShareStaysFast` measures the earlier contract on disks of 125 MB/s. The burst's worst p99 of a second, in ms:
 

@@ -26,6 +26,9 @@ The fix was not measured on a real device.
 
 On real processes with modelled disks of 30 MB/s, beside 60 floods of 60 KB, three alternating runs gave a median p99 per second of 31, 30 and 28 ms before, and 17.8, 18.0 and 17.5 after. The floods lost 8%.
 
+At 15 MB/s, a full probe took the floods' first queue for the path's delay. The least window then carried the unused in-share rate of 18 MB/s for each leader, which kept a queue of 300 to 900 ms at most seeds.
+It now carries no more than the in-share band commits. `TestLeastWindowsKeepNoLongQueueOnAVerySlowDisk` shows it.
+
 ## Failed attempts
 
 | Attempt | Result |
@@ -42,7 +45,7 @@ On real processes with modelled disks of 30 MB/s, beside 60 floods of 60 KB, thr
 | Case | p99, ms | Cause |
 |---|---|---|
 | The first 3 s of floods at 30 MB/s | 20 to 47, and 160 when 1,000 tenants start together | The least sizes need several probes. The in-share band keeps a third of `point_capacity`; with 15 MB/s as that, the worst is about 25 |
-| 15 MB/s | 15 to 1,000, with refusals | The floods' appends within their shares exceed the disk, and no probe holds those back |
+| 15 MB/s | Mostly 22 to 27, and over 50 at some seeds | Not traced |
 | 600 floods on those processes, whose guaranteed rates add up to 48 MB/s | About 4,000, with refusals, before and after | Not traced. The default `point_capacity` guarantees more than the disk has |
 | Flushes of 9 ms or more | 21 to 28 | The last failed attempt |
 | In the simulator at 30 MB/s, a leader that turns slow in the floods' first second, or a catch-up | 31 to 35 | Not traced |

@@ -20,4 +20,7 @@ The last variant would let one stall take the windows to their least size, and w
 
 **Cost.** None was measured. The overload stores 70 instead of 69 MB/s, and the model's [other checks](bug-admission-model-fails-at-other-seeds.md) fail 52 instead of 53 times over those seeds.
 
-**Test.** `TestQueueOfGrownSharesDrainsOnALongPath`. Its seed 23 is expected to fail, for a reason that was not traced.
+**Test.** `TestQueueOfGrownSharesDrainsOnALongPath`. Its seed 124 is expected to fail, with 13%, for a reason that was not traced.
+
+**A second fix.** The shrinking stopped at a least size from the last resize, and its limit grew with a probe that the queue had raised. The least size now shrinks too, and the limit is at most 30 ms above the probe.
+Seed 23 now passes, but seed 19 is just over 5%, so 2 of 48 seeds fail as before.

@@ -1,9 +1,11 @@
 package admission_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -46,5 +48,31 @@ func TestBurstOf60MillisecondsOfAShareStaysFast(t *testing.T) {
 			knownissue.AllowFailure(t, "bursts-within-a-share-wait", actual >= maxP99, "the bursts' worst p99 of a second = %v, expected under %v", actual, maxP99)
 		}
 		payer.expectLatency(t, maxP99)
+	})
+}
+
+// This is the load of workloads/bursts.yaml on one set of replicas. The shares decay between two bursts.
+func TestPeriodicBurstsStayFastBesideImports(t *testing.T) {
+	runCases(t, map[string]hardware{
+		"250 MBps": {flushLatency: time.Millisecond, bandwidth: 250e6, linkDelay: 100 * time.Microsecond},
+		"800 MBps": {flushLatency: 200 * time.Microsecond, bandwidth: 800e6, linkDelay: 100 * time.Microsecond},
+		"jitter":   {flushLatency: 200 * time.Microsecond, bandwidth: 800e6, jitter: time.Millisecond},
+	}, func(t *testing.T, machine hardware) {
+		c := newCluster(admission.Fair, machine)
+		payments := c.addPopulation(load{tenantCount: 200, weight: 4})
+		c.addPopulation(importLoad)
+		totalWeight := 0.0
+		for index := range payments.cumulativeWeights {
+			totalWeight += math.Pow(float64(index+1), -1.1)
+			payments.cumulativeWeights[index] = totalWeight
+		}
+		for burstIndex := range 6 {
+			payments.rate = 0
+			c.runFor(1500 * time.Millisecond)
+			payments.rate, payments.nextArrivalAt = 70_000, c.now.Seconds()
+			if c.runFor(500 * time.Millisecond); burstIndex > 1 {
+				payments.expectLatency(t, maxP99)
+			}
+		}
 	})
 }

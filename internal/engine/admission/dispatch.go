@@ -36,7 +36,7 @@ func (s *Scheduler) StartRound(now time.Duration) {
 
 func (s *Scheduler) refreshPaths(elapsed time.Duration) {
 	for _, p := range s.paths {
-		p.groupCount, p.commitLag, p.isCatchingUp, p.unappliedBytes = 0, 0, false, 0
+		p.groupCount, p.commitLag, p.isCatchingUp, p.unappliedBytes, p.hasQueuedChunks = 0, 0, false, 0, false
 		for _, replica := range p.replicas {
 			replica.laggingBytes = 0
 		}
@@ -80,7 +80,7 @@ func (s *Scheduler) DequeueItem() *Item {
 			if kind == inShareQueue && t.hasInShareRoom() {
 				return t.dequeueWaitingPoint(InShare)
 			}
-			return t.dequeueWaitingPoint(OverShare)
+			return t.dequeueWaitingPoint(t.group.chooseWindow(kind))
 		}
 	}
 	if item := s.dequeueInFairOrder(); item != nil {
@@ -101,7 +101,7 @@ func (s *Scheduler) dequeueInFairOrder() *Item {
 		}
 		s.servedGroup, s.servedQuantumBytes, s.pointTime = t.group, maxPointBytes/2, max(s.pointTime, t.pointEntry.tag)
 	}
-	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(OverShare)
+	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(s.servedGroup.chooseWindow(pointQueue))
 	s.servedQuantumBytes -= item.Cost
 	return item
 }

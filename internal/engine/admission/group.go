@@ -66,15 +66,16 @@ type Group struct {
 	members       []Member
 	path          *path
 	isBlocked     bool
-	hasLateMember bool // A replica that is neither slow nor stalled lags by more than maxLagTime.
 	needsSlowDisk bool // Every majority has a slow disk.
 	isStalled     bool // Its oldest uncommitted entry has reached stallTime.
+	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
+	memberLag, unusualMemberLag time.Duration
 }
 
 // RecordAdmission states that a dequeued item has joined the group's next entry.
 func (g *Group) RecordAdmission(item *Item) {
 	g.cumulative[item.band] += item.Cost
-	if item.band != Bulk && !item.isOverShare {
+	if item.isInShare {
 		g.inShareBytes += item.Cost
 	}
 	if item.band == InShare {
@@ -176,6 +177,7 @@ func (g *Group) readSource(elapsed time.Duration) {
 		g.path = s.getPath(g.members)
 	}
 	g.path.groupCount++
+	g.path.hasQueuedChunks = g.path.hasQueuedChunks || len(g.queues[chunkQueue]) > 0
 	flushed := g.flushedCount - 1
 	commitLag := g.getAgeAfter(s.now, flushed)
 	if g.isStalled = g.getAgeAfter(s.now, g.committedCount-1) > s.getTime(stallTime)+g.path.baseline; !g.isStalled {
@@ -193,7 +195,7 @@ func (g *Group) readSource(elapsed time.Duration) {
 
 func (g *Group) readMembers(commitLag time.Duration) {
 	s, slowMargin := g.scheduler, 0
-	g.hasLateMember = false
+	g.memberLag, g.unusualMemberLag = 0, 0
 	for index, member := range g.members {
 		if member.IsVoter && member.Window.Slow {
 			slowMargin++
@@ -207,9 +209,10 @@ func (g *Group) readMembers(commitLag time.Duration) {
 		case member.State == Current && member.DurableIndex < g.ledger[g.flushedCount-1].index:
 			// No probe drains this replica's queue, so its baseline may include it.
 			baseline := min(member.Window.baseline, g.path.baseline+s.getTime(maxLagTime)/2)
-			lag := g.GetLag(s.now, member.DurableIndex) - max(baseline, commitLag)
-			if lag < s.getTime(stallTime) {
-				g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime)
+			age := g.GetLag(s.now, member.DurableIndex)
+			if lag := age - max(baseline, commitLag); lag < s.getTime(stallTime) {
+				g.memberLag = max(g.memberLag, lag)
+				g.unusualMemberLag = max(g.unusualMemberLag, age-max(2*member.Window.baseline, commitLag))
 				member.Window.laggingBytes += g.countLaggingBytes(g.findInLedger(member.DurableIndex))
 			}
 		}
@@ -235,23 +238,38 @@ func (g *Group) canServe(kind queueKind) bool {
 	case g.scheduler.policy == None || kind >= firstUploadQueue:
 		return true
 	default:
-		return kind == inShareQueue && queue[0].tenant.hasInShareRoom() || g.hasWindowRoom(kind)
+		return kind == inShareQueue && queue[0].tenant.hasInShareRoom() || g.hasWindowRoom(kind, kind.getBand()) || g.canDisplaceChunks(kind)
 	}
 }
 
-// hasWindowRoom reports whether its window may take an item from the queue of kind.
-func (g *Group) hasWindowRoom(kind queueKind) bool {
-	w := &g.path.windows[kind.getBand()]
-	return !g.isStalled && g.scheduler.now >= w.pacedUntil && float64(w.outstandingBytes) < g.getWindowBytes(kind)
+// canDisplaceChunks reports whether the bulk window may take a point append that is no flood, ahead of the chunks.
+// Imports keep the delay near the limit of the over-share window, which therefore cannot grow when a burst starts.
+func (g *Group) canDisplaceChunks(kind queueKind) bool {
+	isEligible := kind == inShareQueue || kind != chunkQueue && !g.scheduler.hasLastingBacklog()
+	return isEligible && g.path.hasQueuedChunks && g.hasWindowRoom(kind, Bulk)
 }
 
-// getWindowBytes returns the part of its window that the queue of kind may use now.
-func (g *Group) getWindowBytes(kind queueKind) float64 {
+// chooseWindow returns the band whose window takes the next point append of the queue of kind, which canServe.
+func (g *Group) chooseWindow(kind queueKind) Band {
+	if !g.hasWindowRoom(kind, OverShare) && g.canDisplaceChunks(kind) {
+		return Bulk
+	}
+	return OverShare
+}
+
+// hasWindowRoom reports whether the window of band may take an item from the queue of kind.
+func (g *Group) hasWindowRoom(kind queueKind, band Band) bool {
+	w := &g.path.windows[band]
+	return !g.isStalled && g.scheduler.now >= w.pacedUntil && float64(w.outstandingBytes) < g.getWindowBytes(kind, band)
+}
+
+// getWindowBytes returns the part of the window of band that the queue of kind may use now.
+func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 	isFlood := kind == pointQueue && g.scheduler.hasLastingBacklog()
-	switch w := &g.path.windows[kind.getBand()]; {
+	switch w := &g.path.windows[band]; {
 	case g.scheduler.now < g.path.probeEnd:
 		return g.getProbeWindowBytes(kind)
-	case kind >= pointQueue && (g.hasLateMember || g.path.lacksDiskCredit): // The next commit may depend on that replica.
+	case kind >= pointQueue && (g.hasLateMember(kind) || g.path.lacksDiskCredit): // The next commit may depend on that replica.
 		return 0
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes
@@ -261,6 +279,19 @@ func (g *Group) getWindowBytes(kind queueKind) float64 {
 		return w.minBytes
 	default:
 		return w.sizeBytes
+	}
+}
+
+// hasLateMember reports whether the queue of kind waits for a replica. Without floods, imports wait first and a new
+// backlog last, so that the lag which imports cause does not hold a burst back.
+func (g *Group) hasLateMember(kind queueKind) bool {
+	switch s := g.scheduler; {
+	case s.hasLastingBacklog():
+		return g.memberLag > s.getTime(maxLagTime)
+	case kind == chunkQueue:
+		return g.memberLag > s.getTime(maxLagTime) || g.unusualMemberLag > s.getTime(maxBulkDelay)
+	default:
+		return g.memberLag > 2*s.getTime(maxLagTime)
 	}
 }
 

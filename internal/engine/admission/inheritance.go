@@ -60,7 +60,7 @@ func (t *Tenant) inheritShare() {
 	t.groupInterruptedTime = t.group.interruptedTime
 	share := s.announcedShares[t.id]
 	age := max(s.now-share.recordedAt, 0)
-	t.retainShare(share.rate, age)
+	t.retainShare(share.rate, age+announcementPeriod) // The tenant's last append can precede the announcement by a period.
 	if age < memoryTime && share.rate > t.guaranteedRate {
 		t.keptShareRate, t.isAnnounced = share.rate, true
 		cost := int(share.rate / establishedRateFactor * rateTimeConstant.Seconds())

@@ -35,7 +35,7 @@ func (t *Tenant) detectInterruption() {
 	if minTime := s.getTime(minInterruptionTime); t.shareEntry.queue == nil && s.now-startTime > minTime {
 		unusedTime := s.now - startTime - convertToDuration(t.shareBucket.spent/t.shareRate)
 		if unusedTime > minTime && unusedTime < maxInterruptionTime {
-			duration = max(duration, unusedTime)
+			duration, t.resumingUntil = max(duration, unusedTime), s.now+min(unusedTime, MaxQueueTime)
 		}
 	}
 	switch {

@@ -9,7 +9,11 @@ import (
 
 // startPayerBesideFloods returns a payer of group 0 whose rate is 3 times its guaranteed and its fair rate.
 func startPayerBesideFloods() (*cluster, *population) {
-	c := newCluster(admission.Fair, smallDisk)
+	return startSeededPayerBesideFloods(*seed)
+}
+
+func startSeededPayerBesideFloods(seed uint64) (*cluster, *population) {
+	c := newSeededCluster(seed, admission.Fair, smallDisk)
 	payer := c.addPopulation(load{tenantCount: 1, rate: 400, reservedRate: 170_000, windowCount: 50})
 	c.runFor(2 * time.Second)
 	c.addPopulation(load{tenantCount: 720, concurrency: 4, cost: 8000})
@@ -55,6 +59,34 @@ func TestSteadyPayerKeepsItsShareAfterAnInterruption(t *testing.T) {
 		c.runFor(time.Second)
 		payer.expectLatency(t, maxP99)
 	})
+}
+
+// At these seeds, the last announcement of the share is almost a second after the payer's last append.
+func TestShareOutlastsAnElectionThatEndsJustAfterAnAnnouncement(t *testing.T) {
+	runSeeds(t, []uint64{102, 112, 113}, func(t *testing.T, seed uint64) {
+		c, payer := startSeededPayerBesideFloods(seed)
+		payer.isPaused = true
+		c.runFor(time.Second)
+		c.transferLeader(0, c.nodes[1])
+		payer.isPaused = false
+		c.runFor(3 * time.Second)
+		c.runFor(time.Second)
+		payer.expectLatency(t, maxP99)
+	})
+}
+
+func TestBurstAfterAnIdleTimeIsWithinTheEarlierShare(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 100e3, PointCapacity: 64e6})
+	f.writeAtRate(tenant, 4e6, 0)
+	for range 40 {
+		f.now += tickPeriod
+		f.scheduler.Tick(f.now, 0)
+	}
+	f.enqueuePoints(tenant, f.manualGroup, 480, 1000)
+	if f.runRound(); tenant.IsBacklogged() {
+		t.Error("the tenant is backlogged by 60 ms of its earlier share, expected it to be within its share")
+	}
 }
 
 // No commit takes long enough to count as a stall.

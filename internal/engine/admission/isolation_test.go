@@ -266,6 +266,18 @@ func TestPaymentsThatMeetTheTargetAloneMeetItBesideFloods(t *testing.T) {
 	})
 }
 
+// The first full probe takes the floods' queue for the delay of the path.
+func TestLeastWindowsKeepNoLongQueueOnAVerySlowDisk(t *testing.T) {
+	runSeeds(t, []uint64{3, 4, 5, 7, 113}, func(t *testing.T, seed uint64) {
+		c, payments := startSeededPayments(seed, hardware{flushLatency: 3 * time.Millisecond, bandwidth: 15e6})
+		c.addPopulation(largeFloodLoad)
+		c.addPopulation(importLoad)
+		c.runFor(4 * time.Second)
+		c.runFor(4 * time.Second)
+		payments.expectLatency(t, 5*latencyTarget)
+	})
+}
+
 func TestPaymentsStayFastOnTokenBucketDisks(t *testing.T) {
 	runCases(t, map[string]load{"floods": floodLoad, "imports": importLoad}, func(t *testing.T, background load) {
 		machine := smallDisk

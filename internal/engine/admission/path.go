@@ -26,6 +26,7 @@ type path struct {
 	commitLag  time.Duration // The age of the oldest uncommitted entry of the groups that are not stalled.
 	// isCatchingUp covers all groups, since those that have caught up would take the capacity that the others leave.
 	isCatchingUp    bool
+	hasQueuedChunks bool
 	unappliedBytes  int  // Over-share and bulk cost that a majority has flushed, and the leader has not applied.
 	lacksDiskCredit bool // unappliedBytes or a replica's laggingBytes has reached diskCreditBytes.
 }
@@ -120,9 +121,9 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 // resizeWindows to see it. The windows then shrink by the period's mean delay.
 func (p *path) drainLongQueue(t timing) {
 	delay, delayLimit := p.periodDelays.getMean(), t.getDelayLimit(p.probeDelays[0], overShareDelay)
-	if p.resizeCount < standingRoundCount && delay > max(delayLimit, p.probeDelays[0]+t.getTime(longQueueTime)) {
+	if longDelay := p.probeDelays[0] + t.getTime(longQueueTime); p.resizeCount < standingRoundCount && delay > longDelay {
 		for band := OverShare; band < bandCount; band++ {
-			p.windows[band].reduceSize(delay, delayLimit)
+			p.windows[band].reduceSize(delay, min(delayLimit, longDelay))
 		}
 	}
 	p.periodDelays, p.resizeCount = delaySamples{}, 0
@@ -144,9 +145,14 @@ func (p *path) adjustBounds(s *Scheduler, delay, roundTime time.Duration) {
 	// commits on a path with the least baseline.
 	isLate := delay > p.getLateDelay(s.timing) && p.baseline > s.getTime(minBaseline)
 	for band := OverShare; band < bandCount; band++ {
-		if w := &p.windows[band]; s.hasLastingBacklog() {
-			w.adjustBound(isLate, roundTime)
-		} else {
+		switch w := &p.windows[band]; {
+		case s.hasLastingBacklog():
+			w.adjustBound(isLate, decreaseFactor, roundTime)
+		case band == Bulk && p.baseline <= s.getTime(minBaseline):
+			// No disk limits imports here, so they cause those pauses, this node's included, at a low mean delay.
+			w.adjustBound(p.rounds[0].highest > s.getTime(maxBulkDelay), 0.5, roundTime)
+			w.maxBytes = max(w.maxBytes, initialWindowBytes)
+		default:
 			w.maxBytes = maxWindowBytes
 		}
 	}
@@ -169,10 +175,15 @@ func (p *path) resizeWindows(s *Scheduler) {
 	lowestDelay := slices.Min(p.probeDelays[:])
 	allowance := bulkDelay * sizeFactor * max(s.bulkRate.factor, minBulkAllowanceFactor)
 	bulk.yieldedFraction = 1 - s.bulkRate.factor
-	bulk.resize(s.timing, &p.PathDelay, s.getDelayLimit(lowestDelay, allowance), minBulkBytes)
+	bulkLimit := s.getDelayLimit(lowestDelay, allowance)
+	if !hasFloods && bulk.maxBytes < maxWindowBytes { // After a late commit, the allowance does not count from minBaseline.
+		bulkLimit -= max(s.getTime(minBaseline)-p.baseline, 0)
+	}
+	bulk.resize(s.timing, &p.PathDelay, bulkLimit, minBulkBytes)
 	// The baseline takes three probes to follow a step. Until then the backlogs get what the in-share band leaves of its rate.
+	// They get no more than that band commits, since on a slow disk its rate is not capacity, and the delay may be a queue.
 	if delay := min(p.inShare.provenDelay, p.getStandingDelay()); delay > s.latencyTarget {
-		minBytes = max(minBytes, (p.inShare.rate-p.inShare.usualRate)*delay.Seconds())
+		minBytes = max(minBytes, min(p.inShare.rate-p.inShare.usualRate, p.inShare.usualRate)*delay.Seconds())
 	}
 	overShare.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, overShareDelay*s.getNeighborFactor()), minBytes)
 }

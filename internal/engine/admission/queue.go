@@ -17,6 +17,7 @@ type Item struct {
 	flow        *flow // Nil unless the item is queued.
 	link        fifo.Link[Item]
 	band        Band
+	isInShare   bool // It is a point append within its share, in any band.
 	isOverShare bool
 	isOverLimit bool
 }

@@ -8,8 +8,8 @@ import (
 )
 
 func TestQueueOfGrownSharesDrainsOnALongPath(t *testing.T) {
-	const expectedFailureSeed = 23
-	runSeeds(t, []uint64{9, 10, expectedFailureSeed}, func(t *testing.T, seed uint64) {
+	const expectedFailureSeed = 124
+	runSeeds(t, []uint64{9, 10, 23, expectedFailureSeed}, func(t *testing.T, seed uint64) {
 		const flushLatency = 2 * time.Millisecond
 		c, payments := startSeededPayments(seed, hardware{flushLatency: flushLatency, bandwidth: 80e6, linkDelay: 6 * time.Millisecond})
 		payments.rate = 300

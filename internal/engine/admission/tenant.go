@@ -35,6 +35,7 @@ type Tenant struct {
 	shareBucket     Bucket
 
 	retained             retainedShare
+	resumingUntil        time.Duration // At most MaxQueueTime after the end of its last idle time.
 	groupInterruptedTime time.Duration // Group.interruptedTime at the last refillBuckets.
 	wasBacklogged        bool          // At its last dequeued point append.
 	// promotionStart is the promotion time up to which the share has been used. It outlasts an empty queue within the
@@ -129,9 +130,14 @@ func (t *Tenant) refillBuckets() {
 	}
 }
 
-// getBurstBytes returns the size of shareBucket.
+// getBurstBytes returns the size of shareBucket. While the share grows again after an idle time, and no tenant floods, the
+// retained share sets it. The order of the in-share queue follows the current share, so such a burst passes no steady writer.
 func (t *Tenant) getBurstBytes() float64 {
-	return t.shareRate * t.group.scheduler.getSeconds(burstTime)
+	s, rate := t.group.scheduler, t.shareRate
+	if s.now < t.resumingUntil && !s.hasLastingBacklog() {
+		rate = max(rate, t.retained.getRate(s.now))
+	}
+	return rate * s.getSeconds(burstTime)
 }
 
 // getLeadBytes returns how far the tenant is ahead of its share, without its last queued append, which may go into debt.
@@ -169,7 +175,7 @@ func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond
 func (t *Tenant) dequeuePoint(band Band) *Item {
 	isOverShare := t.IsBacklogged()
 	s, item := t.group.scheduler, t.points.pop()
-	item.band, item.isOverShare, t.wasBacklogged = band, isOverShare, isOverShare
+	item.band, item.isInShare, item.isOverShare, t.wasBacklogged = band, !isOverShare, isOverShare, isOverShare
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes()) + float64(item.Cost)
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)

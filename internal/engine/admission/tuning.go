@@ -16,6 +16,8 @@ const (
 	minBaseline = 0.125
 	// lateCommitTime leaves the rest of the target to the client and its network.
 	lateCommitTime = 0.7
+	// maxBulkDelay is the lag of a replica, and the delay of one commit on a fast path, from which imports give way.
+	maxBulkDelay = 0.5
 	// minFloorDelay is the mean delay up to which the least sizes of the windows do not give way.
 	minFloorDelay = 0.4
 	// growthTime is the least time in which a window grows by a factor of e.
@@ -40,6 +42,8 @@ const (
 	rateTimeConstant = 500 * time.Millisecond
 	// memoryTime is the time in which a path forgets late commits, and a node the rates of another leader's tenants.
 	memoryTime = 5 * time.Second
+	// announcementPeriod is the time between two calls of TakeEstablishedShares.
+	announcementPeriod = time.Second
 	// maxInterruptionTime is the time without an append after which a tenant counts as idle, and its share is forgotten.
 	maxInterruptionTime = time.Minute
 	// backlogDrainFactor is the time for which a share is retained, as a multiple of the interruption. A backlog drains in

@@ -51,9 +51,9 @@ func (w *window) isAtMinimum() bool {
 }
 
 // adjustBound ends a round trip. The bound grows the faster, the longer no commit has been late.
-func (w *window) adjustBound(isLate bool, roundTime time.Duration) {
+func (w *window) adjustBound(isLate bool, lateDecrease float64, roundTime time.Duration) {
 	if isLate {
-		w.maxBytes, w.timeSinceLate = min(w.maxBytes, w.sizeBytes)*decreaseFactor, 0
+		w.maxBytes, w.timeSinceLate = min(w.maxBytes, w.sizeBytes)*lateDecrease, 0
 	} else {
 		w.timeSinceLate += roundTime
 		w.maxBytes *= 1 + divideDurations(roundTime, memoryTime)*divideDurations(w.timeSinceLate, rateTimeConstant)
@@ -85,8 +85,11 @@ func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, m
 	w.nanosecondsPerByte = float64(min(delay, delayLimit)) / (windowGain * w.sizeBytes)
 }
 
-// reduceSize scales the size by delayLimit / delay, which is below 1, but at most halves it.
+// reduceSize scales the size by delayLimit / delay, which is below 1, but at most halves it. It scales the least size too,
+// which dates from the last resize.
 func (w *window) reduceSize(delay, delayLimit time.Duration) {
-	w.sizeBytes = max(w.sizeBytes*max(divideDurations(delayLimit, delay), 0.5), w.minBytes)
+	factor := max(divideDurations(delayLimit, delay), 0.5)
+	w.minBytes = max(w.minBytes*factor, min(w.minBytes, minWindowBytes))
+	w.sizeBytes = max(w.sizeBytes*factor, w.minBytes)
 	w.nanosecondsPerByte = float64(delayLimit) / (windowGain * w.sizeBytes)
 }
