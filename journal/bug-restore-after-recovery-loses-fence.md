@@ -24,10 +24,15 @@ It then has an upload of the recovered log, whose fences precede its appends. Wi
 
 **Test.** `TestRestoreKeepsAnArchivedFenceThroughoutARecovery`.
 
-**Open.** On a full disk, or after a minute without a checkpoint, an upload has appends without the keys. A restore omits those fences until the keys follow, which counts as lag.
-`TestRestoreKeepsAnArchivedFenceAfterARecoveryOnAFullDisk` is expected to fail. By reading, a missed segment's fences are also omitted during an export that takes several segments.
+## Appends without their keys
 
-| Not built | Why |
-|---|---|
-| The upload waits for its keys | Their checkpoint can need the space that only this upload frees |
-| The restore reads the earlier epoch's history too, and omits only the fences whose hashes the later appends have | It needs a second history, whose segments can have expired, and another pass over the appends |
+On a full disk, or after a minute without a checkpoint, an upload has appends without the keys. A restore then omitted those fences until the keys followed.
+
+**Fix.** Until a later epoch has uploaded all of its keys, a restore also reads the earlier epochs' fences, including those in segments that the recovered chain omits.
+It drops only a fence whose hash an older append of a later epoch has (`IncludeEarlierFences`). No format or command changes.
+
+**Cost.** Such a restore lists the tenant's segments, and downloads the appends after the recovery twice. It can have a fence that the recovery had lost.
+
+**Tests.** `TestRestoreKeepsAnArchivedFenceAfterARecoveryOnAFullDisk`, and `TestRestoreAfterARecoveryOnAFullDiskKeepsTheKeyOfAFencedAppend` for the dropped fence.
+
+**Rejected on paper.** The upload waits for its keys: their checkpoint can need the space that only this upload frees.

@@ -25,6 +25,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -134,7 +135,9 @@ type Block struct {
 	*archivepb.Block
 	ObjectName string
 
-	lostFenceTime int64 // See metadata.GetLostFenceTime.
+	lostFenceTime  int64                   // See metadata.GetLostFenceTime.
+	keptFenceTimes map[keyindex.Hash]int64 // See History.IncludeEarlierFences.
+	isOmitted      bool                    // Only the fences in keptFenceTimes belong to the log.
 }
 
 // GetStoredBytes returns the size of a block's appends.

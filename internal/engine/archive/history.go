@@ -26,6 +26,10 @@ type History struct {
 	packed []Part  // What follows the chain, in order.
 	// extendsReplica is set if the blocks are added to a replica's log, which can have appends beyond Log.
 	extendsReplica bool
+
+	// Set by IncludeEarlierFences.
+	keptFenceTimes  map[keyindex.Hash]int64
+	omittedSegments []Part // Only their fences are used.
 }
 
 // FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
@@ -167,7 +171,7 @@ func (h *History) IterateBlocks(offset uint64) iter.Seq2[Block, error] {
 				return
 			}
 			for _, block := range slices.Concat(part.listBlocks(part.KeyBlocks), part.ListAppendBlocks()) {
-				block.lostFenceTime = h.getLostFenceTime(part.LogEpoch)
+				block.lostFenceTime, block.keptFenceTimes = h.getLostFenceTime(part.LogEpoch), h.keptFenceTimes
 				if block.Start.GetOffset() > max(offset, h.Log.Start.Offset) {
 					err = newCorruptError(part.ObjectName, "continues at offset %d, expected %d", block.Start.Offset, offset)
 				}
@@ -177,11 +181,18 @@ func (h *History) IterateBlocks(offset uint64) iter.Seq2[Block, error] {
 				offset = max(offset, block.End.GetOffset())
 			}
 		}
+		for _, part := range h.omittedSegments {
+			for _, block := range part.listBlocks(part.KeyBlocks) {
+				if block.keptFenceTimes, block.isOmitted = h.keptFenceTimes, true; !yield(block, nil) {
+					return
+				}
+			}
+		}
 	}
 }
 
 // getLostFenceTime returns 0 if all appends of h were committed in logEpoch, because its fences then hide none.
-// Otherwise h has a part of a later epoch, and an upload exports the recovered log's fences before its appends.
+// Otherwise the fences come from a later epoch's export, or from IncludeEarlierFences.
 func (h *History) getLostFenceTime(logEpoch uint64) int64 {
 	if !h.extendsReplica && h.Log.EndOffset <= metadata.GetEpochEndOffset(h.tenant, logEpoch) {
 		return 0
@@ -193,11 +204,12 @@ func (h *History) getLostFenceTime(logEpoch uint64) int64 {
 // Such a fence would hide the key of an older append that the recovery has kept. The page is nil if no key remains.
 func (a *Archive) ReadKeyPage(block Block) ([]byte, error) {
 	page, err := a.ReadBlock(block)
-	if err != nil || block.lostFenceTime == 0 {
+	if err != nil || block.lostFenceTime == 0 && !block.isOmitted {
 		return page, err
 	}
-	page, _, err = keyindex.FilterPage(page, func(_ keyindex.Hash, value keyindex.Value) bool {
-		return value.RecordCount > 0 || value.CommitTime < block.lostFenceTime
+	page, _, err = keyindex.FilterPage(page, func(hash keyindex.Hash, value keyindex.Value) bool {
+		isKept := value.IsFence() && value.CommitTime <= block.keptFenceTimes[hash]
+		return isKept || !block.isOmitted && (value.RecordCount > 0 || value.CommitTime < block.lostFenceTime)
 	})
 	return page, err
 }

@@ -31,7 +31,11 @@ func (s *Source) findHistory(entry *metadatapb.Tenant) (*archive.History, error)
 	if err != nil {
 		return nil, err
 	}
-	return s.archive.FindHistory(entry, parts)
+	history, err := s.archive.FindHistory(entry, parts)
+	if err != nil {
+		return nil, err
+	}
+	return history, history.IncludeEarlierFences(s.getCatalog().HashSecret)
 }
 
 // findState returns the selected state of tenant. The catalog is read after the history, so that the settings are at

@@ -76,6 +76,7 @@ func (s *simulation) listReplicaLogs(record *metadatapb.Tenant) (logs []*groupst
 func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash]keyindex.Value) {
 	history, err := v.archive.FindHistory(v.metadata.GetTenant(t.id), v.packed[t.id])
 	v.requireReadable(err)
+	v.requireReadable(history.IncludeEarlierFences(hashSecret[:]))
 	keys, endOffset := map[keyindex.Hash]keyindex.Value{}, history.Log.Start.Offset
 	addKey := func(hash keyindex.Hash, value keyindex.Value) bool {
 		if value.CommitTime > history.Log.LastTime || value.FirstOffset+uint64(value.RecordCount) > history.Log.EndOffset {

@@ -8,7 +8,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // The survivor is a replaced leader. The lost members have committed other records than its last entries hold.
@@ -38,23 +37,45 @@ func TestRecoveryRefusesAPositionAmongTheSurvivorsUncommittedRecords(t *testing.
 	}
 }
 
-// The lost members have fenced the key of the survivor's last entry, and have archived that fence.
+// startRecoveryWithFencedAppend returns the survivor's last append. The lost members have archived a fence of its key.
+func (s *script) startRecoveryWithFencedAppend() (uncommitted *write) {
+	s.moveLeader(s.c)
+	s.waitForArchive()
+	s.c.setIsolated(true)
+	uncommitted = s.newPayment()
+	s.submitTo(s.c, uncommitted)
+	s.sendKeyQuery(routeTo(s.waitForLeader(s.c)), s.tenant, uncommitted.key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+	s.waitFor("the fence", func() bool { return uncommitted.key.fenceToken != 0 })
+	s.advance(5 * time.Second)
+	s.a.stopForGood()
+	s.b.stopForGood()
+	s.c.setIsolated(false)
+	s.advance(2 * time.Second)
+	s.metadata = s.c.process.metadata
+	s.recoverLostGroups()
+	return uncommitted
+}
+
+func TestRestoreAfterARecoveryOnAFullDiskKeepsTheKeyOfAFencedAppend(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		uncommitted, checkCount := s.startRecoveryWithFencedAppend(), 0
+		for range 500 {
+			s.c.disk.setFreeBytes(500 << 10)
+			s.advance(10 * time.Millisecond)
+			log, keys := s.openBucketView().restoreTenant(s.tenant)
+			if stored := uncommitted.key.stored; stored != nil && log.EndOffset > stored.getKeyValue().FirstOffset {
+				actual, expected := keys[s.tenant.hashKey(uncommitted.key)], stored.getKeyValue()
+				s.assertTrue(actual == expected, "a restore gives %+v for the key, expected %+v", actual, expected)
+				checkCount++
+			}
+		}
+		s.assertTrue(checkCount > 0, "no restore has the append")
+	})
+}
+
 func TestRestoreAfterARecoveryKeepsTheKeyOfAnAppendThatTheLostMembersFenced(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		s.moveLeader(s.c)
-		s.waitForArchive()
-		s.c.setIsolated(true)
-		uncommitted := s.newPayment()
-		s.submitTo(s.c, uncommitted)
-		s.sendKeyQuery(routeTo(s.waitForLeader(s.c)), s.tenant, uncommitted.key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
-		s.waitFor("the fence", func() bool { return uncommitted.key.fenceToken != 0 })
-		s.advance(5 * time.Second)
-		s.a.stopForGood()
-		s.b.stopForGood()
-		s.c.setIsolated(false)
-		s.advance(2 * time.Second)
-		s.metadata = s.c.process.metadata
-		s.recoverLostGroups()
+		uncommitted := s.startRecoveryWithFencedAppend()
 		s.advance(5 * time.Second)
 		_, keys := s.openBucketView().restoreTenant(s.tenant)
 		actual, expected := keys[s.tenant.hashKey(uncommitted.key)], uncommitted.key.stored.getKeyValue()
@@ -180,13 +201,19 @@ func (s *script) crashAfterSalvage() {
 }
 
 func TestRestoreKeepsAnArchivedFenceAfterARecoveryOnAFullDisk(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		hasFence, isOmitted := s.startRecoveryWithArchivedFence(1, false), false
-		for range 300 {
-			s.c.disk.setFreeBytes(500 << 10)
-			s.advance(10 * time.Millisecond)
-			isOmitted = isOmitted || !hasFence()
-		}
-		knownissue.ExpectFailure(t, "restore-after-recovery-loses-fence", isOmitted, "isOmitted = %t, expected false", isOmitted)
-	})
+	for _, test := range []struct {
+		uncommittedCount int
+		isInSegment      bool
+	}{{0, false}, {0, true}, {1, false}, {1, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				hasFence := s.startRecoveryWithArchivedFence(test.uncommittedCount, test.isInSegment)
+				for step := range 3000 {
+					s.c.disk.setFreeBytes(500 << 10)
+					s.advance(10 * time.Millisecond)
+					s.assertTrue(hasFence(), "a restore at step %d lacks the fence", step)
+				}
+			})
+		})
+	}
 }
