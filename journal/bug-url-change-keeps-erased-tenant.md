@@ -1,11 +1,17 @@
-# A copy of the bucket keeps a tenant that was erased after it was made (open)
+# A copy of the bucket kept a tenant that was erased after it was made
 
 **Found by** a model that tested the operator's procedures on real processes.
 
 **Symptom.** A tenant was deleted between the first copy and the change of `--archive-url`. With `erase_time` set, its records stayed in the new bucket until the hourly sweep.
-A catalog in `lost/` keeps its name and settings, so a restore of it first blames a recovery.
+A catalog in `lost/` kept its name and settings, so a restore of it first blamed a recovery.
 
-**Cause.** `deleted/ID` arrives only with the second copy, after the new metadata leader has swept the bucket and replaced the copied catalog.
+**Cause.** `deleted/ID` arrived only with the second copy, after the new metadata leader had swept the bucket and replaced the copied catalog.
 
-**Inherent** until the second copy: the cluster does not know of the copy at the erasure, and [absence from the metadata does not permit a deletion](bug-recovery-destroys-backup-of-lost-tenant.md).
-An earlier sweep and the removal of that catalog were not attempted, and no Go test shows it.
+**Fix.** After a change of the location, each metadata leader stores the missing marks of the erasures that the metadata remembers, and sweeps at once. Those tenants do not count as lost.
+
+**Limits.** The metadata remembers the last 1,000 erasures. Earlier ones wait for the second copy and the hourly sweep, as do objects that the second copy brings back.
+Until the change, the cluster does not know of the copy.
+
+**Cost.** One listing of `deleted/` and one more sweep in each term of the metadata group, in a cluster whose URL has changed.
+
+**Test.** `TestTenantThatWasErasedAfterTheCopyLeavesTheNewBucket`.

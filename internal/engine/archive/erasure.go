@@ -15,12 +15,25 @@ import (
 // A tenant's segments and parts in packs are deleted only if an object marks it as deleted. Its absence from the metadata
 // does not suffice: a recovery of the metadata can lose a tenant, whose objects are then all that is left of it.
 
-func getDeletionName(tenantID uint64) string { return fmt.Sprintf("deleted/%d", tenantID) }
+const deletedDirectory = "deleted/"
+
+func getDeletionName(tenantID uint64) string { return fmt.Sprintf("%s%d", deletedDirectory, tenantID) }
 
 // MarkDeleted permits the deletion of a tenant's objects, also of those that arrive later. The newest catalog must
 // lack the tenant.
 func (a *Archive) MarkDeleted(tenantID uint64) error {
 	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: getDeletionName(tenantID)})
+	return err
+}
+
+// AddMissingMarks calls MarkDeleted for those of tenantIDs that lack its object.
+func (a *Archive) AddMissingMarks(tenantIDs []uint64) error {
+	names, err := a.listDirectory(deletedDirectory)
+	for _, tenantID := range tenantIDs {
+		if _, isMarked := slices.BinarySearch(names, getDeletionName(tenantID)); err == nil && !isMarked {
+			err = a.MarkDeleted(tenantID)
+		}
+	}
 	return err
 }
 

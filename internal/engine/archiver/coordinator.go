@@ -24,6 +24,7 @@ type coordinator struct {
 
 	isMarking     bool
 	markedVersion uint64 // The tenants that were deleted up to this metadata version are marked in the bucket.
+	markedNonce   uint64 // Of the location that has the marks of the earlier erasures.
 	isErasing     bool
 	erasure       *erasure
 	nextErasureAt time.Duration
@@ -50,6 +51,9 @@ func (c *coordinator) startDueWork(now time.Duration) {
 	}
 	if c.isAvailable && !c.isMarking {
 		c.markDeletions(current)
+	}
+	if c.isAvailable && !c.isMarking && c.catalogVersion != 0 && c.markedNonce != c.verifiedNonce {
+		c.markEarlierErasures(current)
 	}
 	if c.isAvailable && !c.isErasing && now >= c.nextErasureAt {
 		c.advanceErasure(now, current)
@@ -107,8 +111,9 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 func (c *coordinator) deleteCatalogs(a *archive.Archive, names []string) error {
 	state := c.config.Metadata
 	isKnown := func(tenantID uint64) bool {
-		return state.GetTenant(tenantID) != nil || slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID),
-			func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == tenantID })
+		hasID := func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == tenantID }
+		return state.GetTenant(tenantID) != nil || slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) ||
+			slices.ContainsFunc(state.ListErased(metadata.ArchiveNodeID), hasID)
 	}
 	for _, name := range names {
 		if name == c.catalogName {

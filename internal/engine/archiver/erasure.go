@@ -48,6 +48,26 @@ func (c *coordinator) markDeletions(a *archive.Archive) {
 	}, func(error) { c.isMarking, c.markedVersion = false, markedVersion })
 }
 
+// markEarlierErasures repeats the erasures that the metadata remembers, because the bucket can be a copy from before them.
+func (c *coordinator) markEarlierErasures(a *archive.Archive) {
+	state, nonce := c.config.Metadata, c.verifiedNonce
+	var tenantIDs []uint64
+	for _, deletion := range state.ListErased(metadata.ArchiveNodeID) {
+		if deletion.TenantId < state.GetArchiveLocation().GetNextId() && state.GetTenant(deletion.TenantId) == nil {
+			tenantIDs = append(tenantIDs, deletion.TenantId)
+		}
+	}
+	if c.isMarking = len(tenantIDs) > 0; !c.isMarking {
+		c.markedNonce = nonce
+		return
+	}
+	c.runJob(func() error { return a.AddMissingMarks(tenantIDs) }, func(err error) {
+		if c.isMarking = false; err == nil {
+			c.markedNonce, c.nextSweepAt = nonce, 0
+		}
+	})
+}
+
 // planErasure returns the erasure of the marked tenants, or nil.
 func (c *coordinator) planErasure() *erasure {
 	planned := &erasure{tenantIDs: map[uint64]bool{}, checkedPacks: map[string]bool{}}

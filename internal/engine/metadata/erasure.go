@@ -124,6 +124,15 @@ func (s *State) ListUnerased(nodeID uint32) []*metadatapb.Erasures_Deletion {
 	return pending[sort.Search(len(pending), func(index int) bool { return pending[index].Version > version }):]
 }
 
+// ListErased returns the remembered deletions that ListUnerased omits, oldest first.
+func (s *State) ListErased(nodeID uint32) []*metadatapb.Erasures_Deletion {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	pending, version := s.erasures.GetPending(), s.getErasedVersion(nodeID)
+	erasedCount := sort.Search(len(pending), func(index int) bool { return pending[index].Version > version })
+	return slices.Concat(s.erasures.GetCompleted(), pending[:erasedCount])
+}
+
 // ListDeletions returns at most limit of the deletions after the metadata version afterVersion, and the version of
 // the last of them if more follow. name, unless it is empty, selects the tenants.
 func (s *State) ListDeletions(name string, afterVersion uint64, limit int) (deletions []*fairlogv1.Deletion, lastVersion uint64) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -369,4 +370,53 @@ func TestNodesWithDifferentURLsOfOneBucketAnnounceEachOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// readAllObjects adds the objects below directory to objects.
+func (s *script) readAllObjects(directory string, objects map[string][]byte) {
+	names, err := s.bucket.Memory.List(directory, "", 1000)
+	mustSucceed(err)
+	for _, name := range names {
+		if strings.HasSuffix(name, "/") {
+			s.readAllObjects(directory+name, objects)
+			continue
+		}
+		objects[directory+name], err = s.bucket.Memory.GetSuffix(directory+name, 1<<30)
+		mustSucceed(err)
+	}
+}
+
+func TestTenantThatWasErasedAfterTheCopyLeavesTheNewBucket(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.appendRecords(1)
+		s.waitForArchive()
+		copied, replaced := map[string][]byte{}, map[string][]byte{}
+		s.readAllObjects("", copied)
+		s.deleteTenant(s.tenant, nil)
+		s.waitFor("the erasure", func() bool {
+			deletions, _ := s.a.process.metadata.ListDeletions("", 0, 1)
+			return len(deletions) == 1 && deletions[0].EraseTime != nil
+		})
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.readAllObjects("", replaced)
+		for name := range replaced {
+			mustSucceed(s.bucket.Memory.Delete(name))
+		}
+		for name, object := range copied {
+			mustSucceed(s.bucket.Memory.Put(name, object))
+		}
+		s.settings.archive.URL = "copy"
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.advance(10 * time.Second)
+		view := s.openBucketView()
+		lostCatalogs, err := view.archive.ReadLostCatalogs()
+		mustSucceed(err)
+		actual := [...]int{len(s.listSegments(s.tenant)), len(view.packed[s.tenant.id]), len(lostCatalogs)}
+		s.assertTrue(actual == [3]int{}, "counts of the tenant's segments, parts and lost catalogs = %v, expected zeros", actual)
+	})
 }
