@@ -26,8 +26,9 @@ type group struct {
 	state      *groupstate.State
 	leadership *leadership // Set while the replica leads and may serve.
 
-	leaderCommit uint64 // The commit index in the last append message, or else in the first heartbeat.
-	hasCaughtUp  bool   // With some leader, since the boot.
+	leaderCommit uint64        // The commit index in the last append message, or else in the first heartbeat.
+	hasCaughtUp  bool          // With some leader, since the boot.
+	leaderLostAt time.Duration // 0 while the replica knows a leader.
 
 	stallTimer stallTimer
 
@@ -98,6 +99,11 @@ func (g *group) stepMessage(message *replica.Message) {
 
 // observeRole starts or ends the leadership to match the replica's role.
 func (g *group) observeRole() {
+	if g.replica.GetLeaderID() != 0 {
+		g.leaderLostAt = 0
+	} else if g.leaderLostAt == 0 {
+		g.leaderLostAt = g.node.loop.Now()
+	}
 	if l := g.leadership; l != nil && (!g.replica.IsLeader() || g.replica.GetTerm() != l.term || g.node.hasDivergedMetadata()) {
 		l.end()
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -159,12 +160,25 @@ func (n *Node) findGroupPeers() {
 }
 
 // isReady reports whether each replica that belongs here is a voter that has caught up with a leader.
-func (n *Node) isReady() bool {
+func (n *Node) isReady() bool { return n.isReadyWithin(0) }
+
+// electionGracePeriod is how long a node reports itself as ready while one of its groups has no leader. A leader
+// transfer affects all replicas at once, so a load balancer would otherwise lose every node.
+const electionGracePeriod = time.Second
+
+// lacksLeader ignores the first gracePeriod of an election, if the replica has caught up with an earlier leader.
+func (g *group) lacksLeader(gracePeriod time.Duration) bool {
+	now := g.node.loop.Now()
+	return g.replica.GetLeaderID() == 0 && (!g.hasCaughtUp || !g.replica.IsStarted() || now-cmp.Or(g.leaderLostAt, now) >= gracePeriod)
+}
+
+// isReadyWithin is isReady with a gracePeriod for each election.
+func (n *Node) isReadyWithin(gracePeriod time.Duration) bool {
 	isMember := n.membership.hasOwnReplicas && !n.isRemoved()
 	return isMember && n.clearance.AreAllCleared() && !slices.ContainsFunc(n.groups, func(g *group) bool {
 		r := g.replica
 		isDesired := slices.Contains(n.metadata.GetGroup(g.id).GetDesiredReplicas(), r.GetID())
-		return isDesired && (r.GetLeaderID() == 0 || !r.GetConfiguration().IsVoter(r.GetID()) || g.copies.IsReceiving() ||
+		return isDesired && (g.lacksLeader(gracePeriod) || !r.GetConfiguration().IsVoter(r.GetID()) || g.copies.IsReceiving() ||
 			!r.IsLeader() && r.GetAppliedIndex() < g.leaderCommit)
 	})
 }

@@ -24,7 +24,7 @@ func convertToMilliseconds(duration time.Duration) float64 {
 func (n *Node) GetReport() *fairlogv1.NodeReport {
 	health, space, keys, logs := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats(), n.store.Logs.GetStats()
 	report := &fairlogv1.NodeReport{
-		NodeId: n.id, Ready: n.isReady() && !n.failed && !n.self.Status.Stopping, MetadataVersion: n.metadata.GetVersion(),
+		NodeId: n.id, Ready: n.isReadyWithin(electionGracePeriod) && !n.failed && !n.self.Status.Stopping, MetadataVersion: n.metadata.GetVersion(),
 		DiskId: n.store.GetDiskID(), MaxFormatVersion: metadata.MaxFormatVersion,
 		Disk: &fairlogv1.DiskReport{
 			Slow: health.Slow, FsyncP50Ms: convertToMilliseconds(health.FlushP50), FsyncP99Ms: convertToMilliseconds(health.FlushP99),

@@ -18,3 +18,32 @@ func TestNodesOfOtherZonesStayReadyWhenANodeIsAdded(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesStayReadyDuringALeaderTransfer(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.waitFor("ready nodes", func() bool { return s.findUnfinishedWork() == "" })
+		s.moveLeader(s.a)
+		s.advance(5 * time.Second)
+		s.transferLeader(s.a, scriptGroupID, s.b.id)
+		for range 2000 {
+			s.advance(100 * time.Microsecond)
+			for _, m := range s.machines {
+				s.assertTrue(m.process.engine.GetReport().Ready, "node %d is not ready", m.id)
+			}
+		}
+		s.assertTrue(s.findLeader(scriptGroupID) == s.b, "node %d does not lead", s.b.id)
+	})
+}
+
+func TestIsolatedNodeIsNotReady(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.waitFor("ready nodes", func() bool { return s.findUnfinishedWork() == "" })
+		s.advance(time.Second)
+		s.c.setIsolated(true)
+		s.advance(5 * time.Second)
+		for range 100 {
+			s.advance(50 * time.Millisecond)
+			s.assertTrue(!s.c.process.engine.GetReport().Ready, "node %d is ready", s.c.id)
+		}
+	})
+}
