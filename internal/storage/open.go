@@ -57,18 +57,23 @@ func Open(options Options) (*Store, error) {
 	return store, nil
 }
 
-func quarantineAndOpen(options Options, isMarked bool, cause error) (*Store, error) {
+func quarantineAndOpen(options Options, isMarked bool, cause error) (store *Store, err error) {
+	directory := dataDirectory{options.FS, options.Directory}
 	if !isMarked {
-		if err := Quarantine(options.FS, options.Directory, cause.Error()); err != nil {
+		if err := directory.retryWithoutReserves(func() error { return Quarantine(options.FS, options.Directory, cause.Error()) }); err != nil {
 			return nil, err
 		}
 	}
-	destination, err := dataDirectory{options.FS, options.Directory}.moveContentAside()
+	destination, err := directory.moveContentAside()
 	if err != nil {
 		return nil, fmt.Errorf("quarantine data directory %q: %w", options.Directory, err)
 	}
 	options.Logger.Error("data directory quarantined; the node refills from its peers", "cause", cause, "moved_to", destination)
-	return openContent(options, []string{quarantinedName})
+	err = directory.retryWithoutReserves(func() (err error) {
+		store, err = openContent(options, []string{quarantinedName})
+		return err
+	})
+	return store, err
 }
 
 // openContent opens a locked directory that holds names.

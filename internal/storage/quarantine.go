@@ -31,12 +31,12 @@ func Quarantine(filesystem vfs.FS, directory, reason string) error {
 // moveContentAside moves the content, and then the marker, to quarantined/N. N is the lowest
 // number without a marker, so a later call completes an interrupted one.
 func (d dataDirectory) moveContentAside() (destination string, err error) {
-	if err := d.fs.Remove(d.getPath(reserveNames[generalReserve])); err != nil {
+	if err := d.removeReserve(generalReserve); err != nil && !vfs.IsNoSpace(err) {
 		return "", err
 	}
 	for number := 1; ; number++ {
 		destination = filepath.Join(d.getPath(quarantinedName), strconv.Itoa(number))
-		if err := d.fs.MakeDirectory(destination); err != nil {
+		if err := d.retryWithoutReserves(func() error { return d.fs.MakeDirectory(destination) }); err != nil {
 			return "", err
 		}
 		names, err := d.fs.List(destination)
@@ -55,11 +55,18 @@ func (d dataDirectory) moveContentAside() (destination string, err error) {
 	for _, batch := range [][]string{content, {markerName}} {
 		for _, name := range batch {
 			target := filepath.Join(destination, name)
-			if err := errors.Join(d.fs.Remove(target), d.fs.Rename(d.getPath(name), target)); err != nil {
+			if err := d.retryWithoutReserves(func() error {
+				if err := d.fs.Remove(target); err != nil {
+					return err
+				}
+				return d.fs.Rename(d.getPath(name), target)
+			}); err != nil {
 				return "", err
 			}
 		}
-		if err := errors.Join(d.fs.SyncDirectory(destination), d.fs.SyncDirectory(d.path)); err != nil {
+		if err := d.retryWithoutReserves(func() error {
+			return errors.Join(d.fs.SyncDirectory(destination), d.fs.SyncDirectory(d.path))
+		}); err != nil {
 			return "", err
 		}
 	}

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -44,8 +46,20 @@ func (d dataDirectory) retryWithoutReserves(write func() error) error {
 	return err
 }
 
+// removeReserve frees a reserve's space. If the removal itself needs space, it truncates the file, which then counts as missing.
 func (d dataDirectory) removeReserve(reserve int) error {
-	return d.fs.Remove(d.getPath(reserveNames[reserve]))
+	path := d.getPath(reserveNames[reserve])
+	removalErr := d.fs.Remove(path)
+	if !vfs.IsNoSpace(removalErr) {
+		return removalErr
+	}
+	file, err := d.fs.Open(path, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return errors.Join(removalErr, err)
+	}
+	return errors.Join(file.Truncate(0), file.Close())
 }
 
 // loadReserves finds the reserve files. It takes back as much of a released restart reserve as fits,

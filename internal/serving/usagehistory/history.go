@@ -83,7 +83,9 @@ func Open(options Options) (*History, error) {
 		openTenants: map[uint64]*usage.Counts{},
 	}
 	h.unsaved.deliver = h.directory.saveBlock
-	if err := h.directory.loadNames(); err != nil {
+	if err := h.directory.loadNames(); vfs.IsNoSpace(err) { // A copy-on-write filesystem needs space to remove a file.
+		options.Logger.Warn("cannot remove obsolete files of the usage history; the next start retries", "error", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("open the usage history in %q: %w", options.Directory, err)
 	}
 	return h, nil

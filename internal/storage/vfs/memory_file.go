@@ -207,6 +207,16 @@ func (f *memoryFile) PunchHole(offset, sizeBytes int64) error {
 }
 
 func (f *memoryFile) Truncate(sizeBytes int64) error {
+	if sizeBytes == 0 {
+		return f.runOperation(OperationAllocate, nil, 0, func() error {
+			if !f.node.isRemoved {
+				f.memory.usedBytes -= f.node.getAllocatedBytes()
+			}
+			f.node.resizeFile(0)
+			f.node.durablePages, f.node.durableSizeBytes = nil, 0
+			return nil
+		})
+	}
 	return f.runOperation(OperationRemove, nil, 0, func() error {
 		if !f.node.isRemoved || sizeBytes > f.node.sizeBytes {
 			return syscall.EINVAL

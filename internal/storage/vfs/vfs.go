@@ -58,7 +58,7 @@ type File interface {
 	// PunchHole frees the blocks of a range, which then reads as zeros. offset and sizeBytes must be multiples
 	// of BlockBytes. The error wraps errors.ErrUnsupported if the filesystem has no holes.
 	PunchHole(offset, sizeBytes int64) error
-	// Truncate shrinks a removed file to sizeBytes, which frees its blocks.
+	// Truncate shrinks a removed file to sizeBytes, or any file to 0 bytes, which frees its blocks.
 	Truncate(sizeBytes int64) error
 	GetSize() (int64, error)
 }
