@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+
+	"github.com/hollowmere/fairlog/internal/platform/decimal"
 )
 
 // byteCountValue is a flag value such as 4096, 10MB or 1GiB. A rate may end in "/s".
@@ -36,6 +39,17 @@ func (v *decimalValue) Set(text string) error {
 	value, err := strconv.ParseUint(text, 10, 64)
 	*v = decimalValue(value)
 	return err
+}
+
+// unpaddedValue is an integer value of the flag library that reads a zero-padded number as decimal.
+type unpaddedValue struct{ pflag.Value }
+
+func (v unpaddedValue) Set(text string) error { return v.Value.Set(decimal.RemovePadding(text)) }
+
+func disableOctalPrefix(flag *pflag.Flag) {
+	if strings.HasPrefix(strings.TrimPrefix(flag.Value.Type(), "u"), "int") {
+		flag.Value = unpaddedValue{flag.Value}
+	}
 }
 
 // longDurationValue is a flag value in the syntax of time.ParseDuration, or in whole days such as 30d.

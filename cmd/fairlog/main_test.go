@@ -114,6 +114,8 @@ func TestInvalidCommandLinesExitWithUsageCode(t *testing.T) {
 		"append payments --header name":             "expected NAME=VALUE",
 		"append payments --key k --import-id i":     "none of the others",
 		"status --endpoints http://127.0.0.1":       "expected a gRPC address",
+		"status --endpoints=":                       "--endpoints is empty",
+		"status --cluster-file=":                    "--cluster-file is empty",
 		"status --token=":                           "--token is empty",
 	} {
 		runner.checkCommand(commandLine, "", exitUsage, expectedText)

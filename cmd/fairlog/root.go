@@ -95,9 +95,10 @@ func executeRootCommand(ctx context.Context, arguments []string) int {
 }
 
 // instrumentCommands makes each descendant of parent call onRun once cobra has accepted its
-// flags and arguments, and makes a command group reject an unknown subcommand.
+// flags and arguments, makes its integer flags decimal, and makes a command group reject an unknown subcommand.
 func instrumentCommands(parent *cobra.Command, onRun func()) {
 	for _, command := range parent.Commands() {
+		command.Flags().VisitAll(disableOctalPrefix)
 		if !command.Runnable() {
 			command.Args = cobra.NoArgs
 			command.RunE = func(group *cobra.Command, _ []string) error { return group.Help() }
@@ -105,9 +106,22 @@ func instrumentCommands(parent *cobra.Command, onRun func()) {
 		if run := command.RunE; run != nil {
 			command.RunE = func(selected *cobra.Command, arguments []string) error {
 				onRun()
+				if err := validateClusterSelection(selected); err != nil {
+					return err
+				}
 				return run(selected, arguments)
 			}
 		}
 		instrumentCommands(command, onRun)
 	}
+}
+
+// validateClusterSelection refuses an empty flag, as from an unset shell variable, which would select another cluster.
+func validateClusterSelection(command *cobra.Command) error {
+	for _, name := range []string{"endpoints", "cluster-file"} {
+		if command.Flags().Changed(name) && len(globalFlags.endpoints) == 0 && globalFlags.clusterFile == "" {
+			return newUsageError("--%s is empty", name)
+		}
+	}
+	return nil
 }

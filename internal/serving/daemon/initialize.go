@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/identity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/platform/decimal"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -26,7 +28,8 @@ func DecodeYAMLFile(path string, value any) error {
 	}
 	defer func() { _ = file.Close() }()
 	limited := &io.LimitedReader{R: file, N: maxYAMLBytes + 1}
-	decoder := yaml.NewDecoder(limited)
+	var content bytes.Buffer
+	decoder := yaml.NewDecoder(io.TeeReader(limited, &content))
 	decoder.KnownFields(true)
 	if err = decoder.Decode(value); err == nil {
 		err = cmp.Or(decoder.Decode(new(yaml.Node)), errors.New("the file has more than one YAML document"))
@@ -35,6 +38,13 @@ func DecodeYAMLFile(path string, value any) error {
 	case limited.N == 0:
 		return fmt.Errorf("%s is larger than %d bytes", path, maxYAMLBytes)
 	case err != nil && err != io.EOF: //nolint:errorlint // The decoder returns it unwrapped.
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(content.Bytes(), &document); err != nil || document.IsZero() {
+		return err
+	}
+	if err := decimal.DecodeYAML(&document, value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

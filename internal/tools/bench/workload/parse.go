@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/hollowmere/fairlog/internal/platform/decimal"
 )
 
 const maxFileBytes = 1 << 20
@@ -58,6 +60,9 @@ func Parse(source string, scale float64) (*Workload, error) {
 		return nil, err
 	}
 	if err := checkKeys(document.Content[0], reflect.TypeFor[Workload](), 0); err != nil {
+		return nil, err
+	}
+	if err := decimal.DecodeYAML(&document, w); err != nil {
 		return nil, err
 	}
 	if err := w.normalize(); err != nil {
