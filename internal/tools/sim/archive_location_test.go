@@ -374,14 +374,14 @@ func TestNodesWithDifferentURLsOfOneBucketAnnounceEachOnce(t *testing.T) {
 
 // readAllObjects adds the objects below directory to objects.
 func (s *script) readAllObjects(directory string, objects map[string][]byte) {
-	names, err := s.bucket.Memory.List(directory, "", 1000)
+	names, err := s.bucket.List(directory, "", 1000)
 	mustSucceed(err)
 	for _, name := range names {
 		if strings.HasSuffix(name, "/") {
 			s.readAllObjects(directory+name, objects)
 			continue
 		}
-		objects[directory+name], err = s.bucket.Memory.GetSuffix(directory+name, 1<<30)
+		objects[directory+name], err = s.bucket.GetSuffix(directory+name, 1<<30)
 		mustSucceed(err)
 	}
 }
@@ -403,7 +403,7 @@ func TestTenantThatWasErasedAfterTheCopyLeavesTheNewBucket(t *testing.T) {
 		}
 		s.readAllObjects("", replaced)
 		for name := range replaced {
-			mustSucceed(s.bucket.Memory.Delete(name))
+			mustSucceed(s.bucket.Delete(name))
 		}
 		for name, object := range copied {
 			mustSucceed(s.bucket.Memory.Put(name, object))
