@@ -19,4 +19,17 @@ more than that still cannot join: it has no room for the log.
 earlier ones, and has no room for them. Acknowledging without the records would let it win an election with a log that lacks acknowledged appends. Freeing the records before the trim commits
 would lose them at that follower if the trim is lost, and helps only if the trim frees more than the follower lacks. A fix needs a voter that stores no records and never leads, which was not built.
 
+**A catch-up into the reserve** was built too: both limits were raised to three segments, so that the follower could use its general reserve. In the simulator, with segments of 1 MiB and no free space:
+
+| Lag, MB | Trim without it | Trim with it |
+|---|---|---|
+| 0.6 | Succeeds | Succeeds |
+| 1.2, 1.8 | `TIMEOUT` | Succeeds |
+| 2.4, 3.0 | `TIMEOUT` | `TIMEOUT`, and the follower's WAL cannot flush 0.6 and 1.3 MB |
+| 3.6, 7.2 | `TIMEOUT` | `TIMEOUT` |
+
+It was dropped. It only doubles the bound, and a blocked WAL stops the follower in all of its groups. A limit of two segments would block it too once two groups lag, because each leader decides alone.
+
+**Not built.** A snapshot that already has the uncommitted trim, whose installation would commit it. The leader can capture only its applied state.
+
 **Expected to fail.** `TestFullFollowerThatLacksMuchOfTheLogRejoinsTheQuorum`.
