@@ -192,3 +192,6 @@ Each verdict is by a model that had not written the change.
 | `TestStateOfAnEarlierReleaseMayHaveDroppedAnyLog` | Its input had asserted a bug. The assertions are unchanged, and still fail under a mutation |
 | The recovery model for seeds 367 and 377, and for archived fences | Stricter: three injected losses fail it, and pass the earlier one |
 | The setup of four recovery scripts (f213cb2) | As strict, by reading |
+| `TestProblemNamesTheConfirmationThatReplacesAFounder` | It had asserted [a second founding](bug-accepted-loss-during-founding-changes-entry.md). As strict, by reading |
+| The expected failure at seed 2539694 | The seed no longer reaches the case. `TestAcceptedDataLossFoundsNoSecondHistory` does |
+| The simulated operator's recovery without a founder | Looser at first. The reviewer's patch restored both checks |

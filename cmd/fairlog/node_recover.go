@@ -77,7 +77,7 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 	for _, group := range response.Groups {
 		if group.Id == metadata.GroupID {
 			fmt.Fprintln(table, "Group 0 is the metadata group: the last changes of tenants, nodes and tokens may be lost.")
-			fmt.Fprintln(table, "Its recovery suspends every earlier token but this one: repeat the last revocations, then run 'fairlog token accept-earlier'.")
+			fmt.Fprintln(table, "Its recovery suspends every earlier token but this one: repeat the last revocations, holds and retention changes, then run 'fairlog token accept-earlier'.")
 		} else if group.SourceNodeId == 0 {
 			fmt.Fprintf(table, "Group %d has no replica left: all its records are lost.\n", group.Id)
 		}

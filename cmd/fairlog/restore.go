@@ -68,7 +68,7 @@ func runRestore(command *cobra.Command, run *restore.Restore) ([]restore.Result,
 	printNotice := func(notice string) {
 		if notice != printedNotice {
 			stopProgress()
-			fmt.Fprintf(command.ErrOrStderr(), "%s: repeat the last revocations, then run 'fairlog token accept-earlier'.\n", notice)
+			fmt.Fprintf(command.ErrOrStderr(), "%s: repeat the last revocations, holds and retention changes, then run 'fairlog token accept-earlier'.\n", notice)
 			printedNotice, stopProgress = notice, startProgress(getProgressText)
 		}
 	}

@@ -96,7 +96,9 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 		if t := term.getTenant(record, logID); t.closed == nil {
 			t.isLargest = log.GetLocalBytes() >= largeLogBytes
 			t.cutFutureTimes(log)
-			if logID == record.LogId { // Until a move is complete, a change of the settings waits only for the source's group.
+			// Until a move is complete, a change of the settings waits only for the source's group. While tokens are
+			// suspended, the operator may not have repeated a hold or a higher limit that the metadata has lost.
+			if logID == record.LogId && !term.set.metadata.HasTokenSuspension() {
 				t.expireKeys(log)
 				t.applyRetention(log)
 			}

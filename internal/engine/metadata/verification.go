@@ -32,13 +32,21 @@ func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 			continue
 		}
 		updated, ended := proto.CloneOf(tenant), endedLogs[tenant.LogId]
+		// A replica that has missed the drop of a log has the discarded records under its ID.
+		needsNewIDs := ended != nil && s.HasFormatVersion(FormatVersion3)
+		if needsNewIDs && !ended.Sealed {
+			updated.LogId = s.allocateID()
+		}
 		if updated.SurvivingVersion = 0; ended != nil {
-			epoch := &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: ended.EndOffset, LogId: tenant.LogId}
+			epoch := &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: ended.EndOffset, LogId: updated.LogId}
 			updated.Epochs = append(updated.Epochs, epoch)
 		}
 		s.replaceTenant(tenant, updated)
+		if needsNewIDs && updated.TargetLogId != 0 {
+			s.restartMove(updated)
+		}
 		if ended.GetSealed() {
-			s.moveSealedTenant(updated)
+			s.moveSealedTenant(s.tenantsByID[tenant.Id])
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 	revocationSaveTimeout      = 2 * time.Second
 	revocationSavePollInterval = 5 * time.Millisecond
 
-	suspensionAdvice = "an operator must repeat the last revocations, and then run 'fairlog token accept-earlier'"
+	suspensionAdvice = "an operator must repeat the last revocations, holds and retention changes, and then run 'fairlog token accept-earlier'"
 )
 
 func describeRevocation(tokenID string) string { return fmt.Sprintf("token %s is revoked", tokenID) }
@@ -54,6 +54,9 @@ func (s *Server) checkSuspension(claims *auth.Claims) *fairlogv1.Failure {
 func (s *Server) listSuspensionProblems() (problems problemList) {
 	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
 		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than a recovery of group 0 or a restore: %s.", suspensionAdvice)
+	}
+	if s.metadata.HasSuspendedRetention() {
+		problems.add("retention_suspended", severityWarning, "Retention deletes nothing since a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	}
 	return problems
 }

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // dropSelectedMessages drops the frames between m and the other nodes that have a raft message of groupID for
@@ -69,6 +71,29 @@ func TestRecoveryKeepsAnUnappliedTrimThatFollowsASetting(t *testing.T) {
 		s.metadata = s.c.process.metadata
 		s.recoverLostGroups()
 		s.advance(time.Second)
+		s.expectStartOffset(3)
+	})
+}
+
+// The operator can repeat a lost hold only after the recovery.
+func TestRetentionWaitsForTheOperatorAfterAMetadataRecovery(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(20 * time.Second)})
+		s.appendRecords(3)
+		s.advance(time.Second)
+		s.a.eraseDisk()
+		s.b.eraseDisk()
+		s.advance(2 * time.Second)
+		command, p := s.planRecovery(s.c), s.c.process
+		command.TokenSuspension = &metadatapb.TokenSuspension{IssuedBefore: 1}
+		s.discardLostHistory(s.c, command)
+		p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) {}) })
+		s.a.restartNode()
+		s.advance(time.Minute)
+		s.expectStartOffset(0)
+		s.assertTrue(s.metadata.HasSuspendedRetention(), "the suspended retention is not reported")
+		s.updateCluster(&fairlogv1.UpdateClusterRequest{AcceptEarlierTokens: true})
+		s.advance(5 * time.Second)
 		s.expectStartOffset(3)
 	})
 }

@@ -149,3 +149,30 @@ func TestRecoveryBeginsAnEpochIfTheEndOfAMoveIsLostWithTheMetadata(t *testing.T)
 		})
 	}
 }
+
+// The stale replica misses the drop of the source, whose move the metadata then loses.
+func TestReplicaThatMissedADropServesNoDiscardedRecords(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		members := s.listMemberMachines(sourceGroupID)
+		stale, others := members[0], members[1:]
+		stale.stopNode(false)
+		s.startMoveToScriptGroup()
+		s.advance(10 * time.Second)
+		s.a.stopForGood()
+		s.b.stopForGood()
+		for _, m := range others {
+			m.stopNode(false)
+			s.after(6*time.Second, m.restartNode)
+		}
+		s.advance(time.Second)
+		s.healNetwork()
+		s.advance(3 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.discardAppendsFrom(s.tenant, 0)
+		s.recoverLostGroups()
+		s.appendRecords(5)
+		stale.restartNode()
+		s.waitFor("the catch-up", stale.isReadyInAllGroups)
+		s.assertTrue(s.counts["log: copied a snapshot"] > 0, "no snapshot was copied")
+	})
+}
