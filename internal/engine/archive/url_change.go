@@ -6,9 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
@@ -18,12 +21,14 @@ const (
 	completionsDirectory = "completions/"
 )
 
+// ErrCopyUnconfirmed reports a bucket that is not known to have all objects of the others that the cluster has used.
+var ErrCopyUnconfirmed = errors.New("the bucket of another --archive-url can have more")
+
 func getURLChangeName(location *metadatapb.ArchiveLocation) string {
 	return fmt.Sprintf(urlChangeFormat, location.NextId, location.Nonce)
 }
 
 // getCompletionName names the object which states that the bucket of a location has all that the earlier one has.
-// It is never stored in the earlier bucket, because a copy can bring objects in any order.
 func getCompletionName(nonce uint64) string {
 	return fmt.Sprintf("%s%016x", completionsDirectory, nonce)
 }
@@ -53,55 +58,31 @@ func (a *Archive) PutGroupCompletion(nonce uint64, groupID uint32, tenantIDs []u
 	return err
 }
 
-// IsCompleteAt reports whether location is the archive's first, or the bucket has its object of PutCompletion.
-// It returns false if the request fails.
-func (a *Archive) IsCompleteAt(location *metadatapb.ArchiveLocation) bool {
-	if location.NextId == 0 {
-		return true
-	}
-	_, err := a.bucket.GetSuffix(a.root+getCompletionName(location.Nonce), 1)
-	return err == nil
-}
-
-// FindLocation returns the first of nonces whose location the bucket has, or 0. It also returns 0 if the bucket records
-// a change, not before known, to a location that it lacks.
-func (a *Archive) FindLocation(known *metadatapb.ArchiveLocation, nonces []uint64) (uint64, error) {
-	if err := a.checkLaterLocations(known); errors.Is(err, ErrLocationMissing) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	for _, nonce := range nonces {
-		if err := a.CheckLocation(nonce); !errors.Is(err, ErrLocationMissing) {
-			return nonce, err
-		}
-	}
-	return 0, nil
-}
-
-// checkLaterLocations returns ErrLocationMissing if the bucket lacks known, or the location of a change that is not earlier.
-func (a *Archive) checkLaterLocations(known *metadatapb.ArchiveLocation) error {
+// checkLaterLocations returns the nonces of the recorded changes that do not precede known, except for its own.
+// It returns ErrLocationMissing if the bucket lacks known or one of their locations.
+func (a *Archive) checkLaterLocations(known *metadatapb.ArchiveLocation) (laterNonces []uint64, err error) {
 	if known.GetNonce() != 0 {
 		if err := a.CheckLocation(known.Nonce); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	names, err := a.listDirectory(urlChangesDirectory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, name := range names {
 		var nextID, nonce uint64
-		if _, err := fmt.Sscanf(name, urlChangeFormat, &nextID, &nonce); err != nil || nextID < known.GetNextId() {
+		if _, err := fmt.Sscanf(name, urlChangeFormat, &nextID, &nonce); err != nil || nextID < known.GetNextId() || nonce == known.GetNonce() {
 			continue
 		}
 		if err := a.CheckLocation(nonce); errors.Is(err, ErrLocationMissing) {
-			return fmt.Errorf("%w, or delete %s%s if that copy is lost", err, a.root, name)
+			return nil, fmt.Errorf("%w, or delete %s%s if that copy is lost", err, a.root, name)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
+		laterNonces = append(laterNonces, nonce)
 	}
-	return nil
+	return laterNonces, nil
 }
 
 // omitCompletedTenants returns those of tenants that precede location, and that none of its completions covers.
@@ -131,13 +112,33 @@ func (a *Archive) omitCompletedTenants(location *metadatapb.ArchiveLocation, ten
 	}), nil
 }
 
+func (a *Archive) newUnconfirmedCopyError(subject string, nonce uint64) error {
+	return fmt.Errorf("%w of %s: copy the objects that this one lacks, and once that has ended, create %s%s with any content",
+		ErrCopyUnconfirmed, subject, a.root, getCompletionName(nonce))
+}
+
 // CheckURLChanges fails if another bucket can have later objects of tenants. known is the location in the node's metadata,
-// or nil. isVerified reports whether a segment follows a verification of its chain at known.
-func (a *Archive) CheckURLChanges(known *metadatapb.ArchiveLocation, tenants []*metadatapb.Tenant, isVerified func(groupstate.SegmentID) bool) error {
-	if err := a.checkLaterLocations(known); err != nil {
+// or nil, and urlHash is of the node's URL. isVerified reports whether a segment follows a verification of its chain at known.
+//
+// A copy can bring any object, in any order and either direction. So the evidence of a location counts only at that
+// location's URL, and only if no later location is recorded. Otherwise the operator must confirm the copy, with an object
+// whose name depends on the URL and on all of these locations.
+func (a *Archive) CheckURLChanges(known *metadatapb.ArchiveLocation, urlHash uint64, tenants []*metadatapb.Tenant,
+	isVerified func(groupstate.SegmentID) bool,
+) error {
+	laterNonces, err := a.checkLaterLocations(known)
+	if err != nil {
 		return err
 	}
-	tenants, err := a.omitCompletedTenants(known, tenants)
+	if len(laterNonces) > 0 || known.GetNonce() != 0 && known.UrlHash != urlHash {
+		nonce := xxhash.Sum64(codec.AppendUvarints(nil, append(laterNonces, known.GetNonce(), urlHash)...))
+		names, err := a.listDirectory(completionsDirectory)
+		if err == nil && !slices.Contains(names, getCompletionName(nonce)) {
+			return a.newUnconfirmedCopyError("any tenant", nonce)
+		}
+		return err
+	}
+	tenants, err = a.omitCompletedTenants(known, tenants)
 	if err != nil {
 		return err
 	}
@@ -147,8 +148,7 @@ func (a *Archive) CheckURLChanges(known *metadatapb.ArchiveLocation, tenants []*
 			return err
 		}
 		if !slices.ContainsFunc(heads, func(head segment) bool { return isVerified(getSegmentID(head.getLink())) }) {
-			return fmt.Errorf("the bucket of the earlier --archive-url can have more of tenant %q: copy the objects that this one lacks, "+
-				"and once that has ended, create %s%s with any content", tenant.Name, a.root, getCompletionName(known.Nonce))
+			return a.newUnconfirmedCopyError(fmt.Sprintf("tenant %q", tenant.Name), known.Nonce)
 		}
 	}
 	return nil

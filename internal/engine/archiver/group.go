@@ -225,7 +225,7 @@ func (g *Group) needsNewHead(t *tracker) bool {
 
 func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 	s := g.service
-	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.needsNewHead(t) {
+	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.needsNewHead(t) || s.needsFirstSegment(t) {
 		return true
 	}
 	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +29,13 @@ func (s *Service) lacksLocation(log *groupstate.Log) bool {
 	location, state := s.config.Metadata.GetArchiveLocation(), log.GetArchive()
 	return log.TenantID < location.GetNextId() && state.Uploaded != groupstate.Progress{} &&
 		(state.Head.Nonce^location.Nonce)&locationNonceMask != 0
+}
+
+// needsFirstSegment reports whether t's log precedes the location, and has changes but no upload. Its segment is due
+// before its pack, after which lacksLocation would hold.
+func (s *Service) needsFirstSegment(t *tracker) bool {
+	return t.log.TenantID < s.config.Metadata.GetArchiveLocation().GetNextId() &&
+		t.log.GetArchive().Uploaded == groupstate.Progress{} && t.hasPending(kindSegment)
 }
 
 // HasLogAtEarlierLocation reports whether a replica's applied state has a tenant that may need an earlier bucket.
@@ -91,24 +97,22 @@ func (u *upload) markLocation(id *groupstate.SegmentID, p *part) {
 func (s *Service) probeArchive(probed *archive.Archive) {
 	s.isProbing = true
 	location, recordedNonce := s.config.Metadata.GetArchiveLocation(), s.recordedNonce
-	nonce, announced := location.GetNonce(), s.announcedLocation
-	hasEarlierURL := announced != nil && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) // Both can name one bucket.
+	nonce := location.GetNonce()
 	s.runJob(func() error {
 		if err := probed.CheckCreated(); err != nil || nonce == 0 {
 			return err
 		}
 		err := probed.CheckLocation(nonce)
-		if recordedNonce == nonce {
-			return err
-		}
-		isCompleted := err == nil && hasEarlierURL && probed.IsCompleteAt(announced) && probed.PutCompletion(nonce) == nil
-		if (isCompleted || errors.Is(err, archive.ErrLocationMissing)) && probed.PutURLChange(location) == nil {
+		if recordedNonce != nonce && errors.Is(err, archive.ErrLocationMissing) && probed.PutURLChange(location) == nil {
 			recordedNonce = nonce
 		}
 		return err
 	}, func(err error) {
 		if s.recordedNonce = recordedNonce; isBucketFailure(err) {
 			s.nextProbeAt = s.failedAt + s.config.Interval/scansPerInterval
+		}
+		if errors.Is(err, archive.ErrLocationMissing) {
+			s.announcedLocation = nil // If a copy brings the object, the use of this bucket is another change.
 		}
 		isCurrent := probed == s.getArchive()
 		s.isProbing, s.isAvailable, s.verifiedNonce, s.missingArchiveID = false, err == nil && isCurrent, nonce, ""
@@ -135,24 +139,16 @@ func (s *Service) announceLocation(a *archive.Archive) {
 	request := &metadatapb.StartArchive{ArchiveId: a.GetID(), ReplacedLocationNonce: s.verifiedNonce}
 	urlHash := xxhash.Sum64String(s.config.URL)
 	// A repeated attempt stores the same object, and another node with this URL stores another.
-	makeNonce := func(nodeID uint32) uint64 {
-		return xxhash.Sum64(codec.AppendUvarints(nil, s.verifiedNonce, urlHash, uint64(nodeID))) | 1
-	}
-	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: makeNonce(s.config.NodeID)}
-	replaced := s.config.Metadata.GetArchiveLocation()
-	isUpgrade := s.verifiedNonce == 0 && replaced != nil
-	var nonces []uint64
-	for _, node := range s.config.Metadata.GetNodes() {
-		nonces = append(nonces, makeNonce(node.Id))
-	}
-	s.runJob(func() error {
-		if replaced.GetNonce() != 0 { // A recovery of the metadata can have lost the same change, whose verified chains still count.
-			nonce, err := a.FindLocation(replaced, nonces)
-			if err != nil {
-				return err
-			}
-			request.Location.Nonce = cmp.Or(nonce, request.Location.Nonce)
+	nonceInput := codec.AppendUvarints(nil, s.verifiedNonce, urlHash, uint64(s.config.NodeID))
+	if s.verifiedNonce != 0 { // A recovery of the metadata can have lost the same change, whose evidence is outdated.
+		if s.locationSalt == 0 {
+			s.locationSalt = s.config.Random.Uint64()
 		}
+		nonceInput = codec.AppendUvarints(nonceInput, s.locationSalt, s.config.Metadata.GetTerm())
+	}
+	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: xxhash.Sum64(nonceInput) | 1}
+	isUpgrade := s.verifiedNonce == 0 && s.config.Metadata.GetArchiveLocation() != nil
+	s.runJob(func() error {
 		if err := a.PutLocation(request.Location.Nonce); err != nil || !isUpgrade {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -49,7 +51,8 @@ func (l *packListing) listPacks() {
 	hasUnannouncedURL := l.service.needsLocation() && location.GetNonce() != 0
 	var urlErr error // It must not pause the node's uploads and announcements.
 	l.service.runJob(func() (err error) {
-		if urlErr = a.CheckURLChanges(location, l.tenants, isVerified); urlErr == nil && hasUnannouncedURL {
+		urlErr = a.CheckURLChanges(location, xxhash.Sum64String(l.service.config.URL), l.tenants, isVerified)
+		if hasUnannouncedURL && (urlErr == nil || errors.Is(urlErr, archive.ErrCopyUnconfirmed)) {
 			urlErr = errors.New("the metadata does not name this node's --archive-url yet")
 		}
 		if urlErr == nil {

@@ -116,7 +116,8 @@ func (s *State) startArchive(request *metadatapb.StartArchive) {
 	if request.Location != nil && isSuccessor && s.HasFormatVersion(FormatVersion3) {
 		location := &metadatapb.ArchiveLocation{UrlHash: request.Location.UrlHash, Nonce: request.Location.Nonce}
 		if s.archiveLocation != nil {
-			location.NextId, location.FollowsUpgrade = s.nextID, s.archiveLocation.Nonce == 0
+			// NextId also orders the locations.
+			location.NextId, location.FollowsUpgrade = max(s.nextID, s.archiveLocation.NextId+1), s.archiveLocation.Nonce == 0
 		}
 		s.archiveLocation = location
 	}

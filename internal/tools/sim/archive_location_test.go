@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -187,7 +188,85 @@ func TestRecoveryWaitsAfterARollingChangeOfTheURLThatTheSurvivorHasMissed(t *tes
 		s.advance(3 * time.Second)
 		s.assertTrue(s.metadata.GetGroup(scriptGroupID).Recovery != nil, "the recovery has used the old bucket")
 		restoreLocation()
+		s.confirmCopy()
 		s.appendRecords(1)
+	})
+}
+
+// confirmCopy requires that the recovery of c waits for the operator, and creates the object that its status names.
+func (s *script) confirmCopy() {
+	s.advance(10 * time.Second)
+	problems := fmt.Sprint(s.c.process.engine.GetReport().Problems)
+	name := regexp.MustCompile(`\S+/completions/\w+`).FindString(problems)
+	s.assertTrue(name != "", "problems = %s, expected a recovery that waits for an object in completions/", problems)
+	s.expectProblem(s.c, "recovery_waiting", name)
+	mustSucceed(s.bucket.Memory.Put(name, nil))
+}
+
+// restartWithURL restarts machines with url, and requires that one of them announces it.
+func (s *script) restartWithURL(url string, machines ...*machine) {
+	oldNonce := s.metadata.GetArchiveLocation().GetNonce()
+	s.settings.archive.URL = url
+	for _, m := range machines {
+		m.stopNode(false)
+	}
+	for _, m := range machines {
+		m.restartNode()
+	}
+	s.advance(5 * time.Second)
+	s.assertTrue(s.metadata.GetArchiveLocation().GetNonce() != oldNonce, "no node has announced the URL %q", url)
+}
+
+func TestRecoveryIgnoresAVerificationAtAnotherURL(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.restartWithURL("copy", s.a, s.b)
+		s.waitForArchive()
+		s.settings.archive.URL = ""
+		s.loseAllButC()
+		s.confirmCopy()
+		s.appendRecords(1)
+	})
+}
+
+func TestRecoveryIgnoresTheRecordOfAnEarlierChangeOfTheURL(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		for _, url := range []string{"first copy", "second copy"} {
+			s.restartWithURL(url, s.listMachines()...)
+			mustSucceed(s.openBucketView().archive.PutURLChange(s.metadata.GetArchiveLocation()))
+		}
+		s.waitForArchive()
+		s.loseAllButC()
+		s.appendRecords(1)
+	})
+}
+
+func TestNodeAnnouncesItsURLAgainAfterACopyOfAMissingLocation(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		expected := s.metadata.GetArchiveLocation().UrlHash
+		s.changeURLWithoutC(s.a)()
+		s.c.setIsolated(false)
+		s.waitFor("a location with the URL of b", func() bool { return s.b.process.metadata.GetArchiveLocation().UrlHash == expected })
+	})
+}
+
+func TestFirstUploadAfterAChangeOfTheURLNeedsNoVerification(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		unwritten := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.archiveSegments(1)
+		s.restartWithURL("copy", s.listMachines()...)
+		s.waitForArchive()
+		leader := s.getTenantLeader()
+		s.submitTo(leader, s.newWrite(unwritten, 1, 10)).expectSuccess()
+		for range 3000 {
+			s.advance(time.Millisecond)
+			for _, problem := range leader.process.engine.GetReport().Problems {
+				s.assertTrue(problem.Kind != "archive_lagging", "problem = {%v}, expected none of its kind", problem)
+			}
+		}
+		s.assertTrue(len(s.listSegments(unwritten)) == 1, "segments = %q, expected 1", s.listSegments(unwritten))
 	})
 }
 
@@ -210,6 +289,7 @@ func TestWaitingRecoveryDoesNotPostponeTheAnnouncementOfItsURL(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.restartRecoveryWithNewURL()
 		s.settings.archive.Interval = archiveInterval
+		s.confirmCopy()
 		s.appendRecords(1)
 	})
 }
@@ -233,7 +313,8 @@ func TestRecoveryAfterASimultaneousChangeOfTheURLAcceptsTheCompleteCopy(t *testi
 	})
 }
 
-func TestRecoveryAcceptsACopyThatWasVerifiedAfterAMissedChangeOfTheURL(t *testing.T) {
+// The survivor cannot tell this from a repetition of a lost change, before which the old bucket has grown.
+func TestRecoveryIgnoresTheVerificationOfAMissedChangeOfTheURL(t *testing.T) {
 	for _, isAbandoned := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isAbandoned=%t", isAbandoned), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -250,10 +331,8 @@ func TestRecoveryAcceptsACopyThatWasVerifiedAfterAMissedChangeOfTheURL(t *testin
 				s.c.stopNode(false)
 				s.c.restartNode()
 				s.loseAllButC()
-				s.advance(10 * time.Second)
-				isWaiting := s.c.process.metadata.GetGroup(scriptGroupID).Recovery != nil
-				s.assertTrue(isWaiting == isAbandoned, "isWaiting = %t, expected %t", isWaiting, isAbandoned)
-				mustSucceed(s.openBucketView().archive.PutCompletion(s.metadata.GetArchiveLocation().Nonce))
+				s.confirmCopy()
+				s.appendRecords(1)
 			})
 		})
 	}
@@ -317,30 +396,18 @@ func TestRecoveryWaitsForASecondCopyInAnyOrder(t *testing.T) {
 	})
 }
 
-// All URLs name the shared bucket. Only at its first location is it known to be complete without a copy.
+// All URLs name the shared bucket. No node can tell that from the return to a bucket that the cluster has left.
 func TestSecondSpellingOfANewURLIsNoEvidenceOfACopy(t *testing.T) {
 	for _, isNewURL := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isNewURL=%t", isNewURL), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
-				restartWithURL := func(url string, machines ...*machine) {
-					oldNonce := s.metadata.GetArchiveLocation().GetNonce()
-					s.settings.archive.URL = url
-					for _, m := range machines {
-						m.stopNode(false)
-					}
-					for _, m := range machines {
-						m.restartNode()
-					}
-					s.advance(5 * time.Second)
-					s.assertTrue(s.metadata.GetArchiveLocation().GetNonce() != oldNonce, "no node has announced the URL %q", url)
-				}
 				s.archiveSegments(1)
 				if isNewURL {
-					restartWithURL("copy", s.listMachines()...)
+					s.restartWithURL("copy", s.listMachines()...)
 				}
-				restartWithURL(s.settings.archive.URL+"/", s.a)
+				s.restartWithURL(s.settings.archive.URL+"/", s.a)
 				names := s.listObjects("completions/")
-				s.assertTrue((len(names) == 0) == isNewURL, "objects in completions/ = %q, expected none: %t", names, isNewURL)
+				s.assertTrue(len(names) == 0, "objects in completions/ = %q, expected none", names)
 			})
 		})
 	}
