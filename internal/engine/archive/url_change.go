@@ -85,6 +85,25 @@ func (a *Archive) checkLaterLocations(known *metadatapb.ArchiveLocation) (laterN
 	return laterNonces, nil
 }
 
+// FindAbandonment returns the name of the latest change that the bucket records, if it lacks that location, or "".
+func (a *Archive) FindAbandonment() (string, error) {
+	names, err := a.listDirectory(urlChangesDirectory)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range slices.Backward(names) {
+		var nextID, nonce uint64
+		if _, err := fmt.Sscanf(name, urlChangeFormat, &nextID, &nonce); err != nil {
+			continue
+		}
+		if err := a.CheckLocation(nonce); !errors.Is(err, ErrLocationMissing) {
+			return "", err
+		}
+		return a.root + name, nil
+	}
+	return "", nil
+}
+
 // omitCompletedTenants returns those of tenants that precede location, and that none of its completions covers.
 func (a *Archive) omitCompletedTenants(location *metadatapb.ArchiveLocation, tenants []*metadatapb.Tenant) ([]*metadatapb.Tenant, error) {
 	if location.GetNextId() == 0 {

@@ -99,6 +99,12 @@ func OpenSource(bucket objectstore.Bucket, selection Selection) (*Source, error)
 	}
 	switch {
 	case len(sources) == 1:
+		if name, err := retryRequest(sources[0].archive.FindAbandonment); err != nil {
+			return nil, err
+		} else if name != "" {
+			return nil, fmt.Errorf("the cluster has continued in another copy of the bucket: "+
+				"restore from its new --archive-url, or delete %s if that copy is lost", name)
+		}
 		return sources[0], sources[0].checkNames(selection.Names)
 	case len(sources) == 0 && len(selection.Names) > 0:
 		return nil, fmt.Errorf("the archive has no tenant %q", selection.Names[0])

@@ -222,7 +222,6 @@ func TestRecoveryIgnoresAVerificationAtAnotherURL(t *testing.T) {
 		s.archiveSegments(1)
 		s.restartWithURL("copy", s.a, s.b)
 		s.waitForArchive()
-		s.settings.archive.URL = ""
 		s.loseAllButC()
 		s.confirmCopy()
 		s.appendRecords(1)
