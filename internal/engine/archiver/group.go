@@ -291,7 +291,7 @@ func (s *Service) isCurrentLog(logID uint64, log *groupstate.Log) bool {
 func (s *Service) measureLogs(state *groupstate.State, trackers map[uint64]*tracker, elapsed int64) (lag time.Duration, sizeBytes uint64) {
 	for logID, log := range state.Logs {
 		isCurrent := s.isCurrentLog(logID, log)
-		if isCurrent && s.lacksLocation(log) { // The bucket can lack any of its objects.
+		if s.needsEarlierBucket(logID, log) { // The bucket can lack any of its objects.
 			lag = max(lag, time.Duration(elapsed-log.Timeline.FindElapsed(log.FirstTime)), s.measureAge(log, log.FirstTime), 1)
 		}
 		if !isCurrent || kindPack.getProgress(log).Covers(log) {

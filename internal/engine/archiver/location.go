@@ -38,13 +38,18 @@ func (s *Service) needsFirstSegment(t *tracker) bool {
 		t.log.GetArchive().Uploaded == groupstate.Progress{} && t.hasPending(kindSegment)
 }
 
+// needsEarlierBucket is lacksLocation for a tenant's current log, and for that of an unfinished restore, which is evicted too.
+func (s *Service) needsEarlierBucket(logID uint64, log *groupstate.Log) bool {
+	return s.lacksLocation(log) && (s.isCurrentLog(logID, log) || metadata.IsRestoring(s.config.Metadata.GetTenantByLog(logID)))
+}
+
 // HasLogAtEarlierLocation reports whether a replica's applied state has a tenant that may need an earlier bucket.
 func (s *Service) HasLogAtEarlierLocation(state *groupstate.State) bool {
 	if s.config.Metadata.GetArchiveLocation().GetNextId() == 0 {
 		return false
 	}
 	for logID, log := range state.Logs {
-		if s.lacksLocation(log) && s.isCurrentLog(logID, log) {
+		if s.needsEarlierBucket(logID, log) {
 			return true
 		}
 	}
