@@ -6,9 +6,10 @@
 
 **Fix.** After a change, each leader lists its tenants without any upload in `completions/NONCE-GROUP`.
 A node that announces a URL reuses a location of its bucket that another node derived from the same predecessor and URL, unless the bucket records a later change. The chains that were verified there then count.
+That reuse [lost records](bug-repeated-url-change-reuses-evidence.md) and was undone, so a survivor that has missed the change waits again.
 
 **Cost.** One object for each group and change, and one request in each leader term of a group with such tenants.
 
-**Tests.** `TestRecoveryAfterASimultaneousChangeOfTheURLAcceptsTheCompleteCopy`, `TestRecoveryAcceptsACopyThatWasVerifiedAfterAMissedChangeOfTheURL`.
+**Test.** `TestRecoveryAfterASimultaneousChangeOfTheURLAcceptsTheCompleteCopy`.
 
 **Inherent** if the group is lost before its tenants are verified or listed. A complete copy then equals an unfinished copy of a bucket with one more segment, which only the lost members knew of.

@@ -8,7 +8,7 @@
 
 **Fix.** In a bucket that has the new location, a node stores the evidence, now `completions/NONCE`, only if the location of its own URL is the archive's first, or has its object there too.
 
-**Rejected on paper.** Never storing it in such a bucket: a recovery after a mere change of the spelling would wait for a copy that nobody makes.
+**Rejected on paper.** Never storing it in such a bucket: a recovery after a mere change of the spelling would wait for a copy that nobody makes. [A later bug](bug-reverted-url-counts-as-complete.md) made this the fix.
 
 **Cost.** Until the chains are verified, a recovery can [wait for the operator](bug-recovery-ignores-complete-copy.md).
 

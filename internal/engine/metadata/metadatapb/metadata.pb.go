@@ -2614,6 +2614,7 @@ type ArchiveLocation struct {
 	UrlHash uint64 `protobuf:"fixed64,1,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
 	Nonce   uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The ID counter when this location replaced another, or 0. The bucket can lack objects of the tenants with lower IDs.
+	// It is raised above that of the replaced location.
 	NextId uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
 	// Set if it replaced the unrecorded location of an earlier format version, which should be the same bucket.
 	FollowsUpgrade bool `protobuf:"varint,4,opt,name=follows_upgrade,json=followsUpgrade,proto3" json:"follows_upgrade,omitempty"`
