@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
@@ -101,26 +102,28 @@ func TestOutcomeOfAttempts(t *testing.T) {
 		for _, isBulk := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/bulk=%v", test.name, isBulk), func(t *testing.T) {
 				t.Parallel()
-				cluster := startCluster(t)
-				cluster.injectFaults(test.faults...)
-				request := newRequest("a", "key")
-				request.Bulk, request.Retry = isBulk, &client.RetryPolicy{Attempts: test.attempts, Timeout: waitTimeout}
-				if test.faults[0].dropResult {
-					request.Retry.Timeout = time.Second
-				}
-				result, err := cluster.newClient(client.Config{}).Append(newContext(t), request)
-				if test.outcome == nil {
-					requireNoError(t, err)
-					requireEqual(t, "stored keys", cluster.getStoredKeys("a"), []string{"key"})
-				} else {
-					requireFailure(t, err, test.outcome, test.reason)
-				}
-				_, isThrottled := errors.AsType[*client.ThrottledError](err)
-				requireEqual(t, "is a ThrottledError", isThrottled, test.name == "refusals only")
-				requireEqual(t, "attempt count", result.AttemptCount, test.attemptCount)
-				for _, sent := range cluster.getRequests() {
-					requireEqual(t, "first_sent_time", sent.FirstSentTime.AsTime().UnixNano(), result.FirstSentTime.UnixNano())
-				}
+				synctest.Test(t, func(t *testing.T) {
+					cluster, config := startMemoryCluster(t)
+					cluster.injectFaults(test.faults...)
+					request := newRequest("a", "key")
+					request.Bulk, request.Retry = isBulk, &client.RetryPolicy{Attempts: test.attempts, Timeout: waitTimeout}
+					if test.faults[0].dropResult {
+						request.Retry.Timeout = time.Second
+					}
+					result, err := cluster.newClient(config).Append(newContext(t), request)
+					if test.outcome == nil {
+						requireNoError(t, err)
+						requireEqual(t, "stored keys", cluster.getStoredKeys("a"), []string{"key"})
+					} else {
+						requireFailure(t, err, test.outcome, test.reason)
+					}
+					_, isThrottled := errors.AsType[*client.ThrottledError](err)
+					requireEqual(t, "is a ThrottledError", isThrottled, test.name == "refusals only")
+					requireEqual(t, "attempt count", result.AttemptCount, test.attemptCount)
+					for _, sent := range cluster.getRequests() {
+						requireEqual(t, "first_sent_time", sent.FirstSentTime.AsTime().UnixNano(), result.FirstSentTime.UnixNano())
+					}
+				})
 			})
 		}
 	}

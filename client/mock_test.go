@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
@@ -87,6 +88,28 @@ type mockNode struct {
 
 // startCluster starts a cluster with the tenant "a" in group 1 and "b" in group 2.
 func startCluster(t testing.TB) *mockCluster {
+	return startClusterOn(t, func() (net.Listener, string) {
+		listener := listenLocally(t, "127.0.0.1:0")
+		reservePort(t, listener)
+		return listener, listener.Addr().String()
+	})
+}
+
+// startMemoryCluster uses no sockets, so it can run under synctest. Its clients need the returned Config.
+func startMemoryCluster(t testing.TB) (*mockCluster, client.Config) {
+	listeners := map[string]*bufconn.Listener{}
+	m := startClusterOn(t, func() (net.Listener, string) {
+		address := fmt.Sprintf("node%d.invalid:1", len(listeners))
+		listeners[address] = bufconn.Listen(1 << 20)
+		return listeners[address], address
+	})
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return listeners[address].DialContext(ctx)
+	}
+	return m, client.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}}
+}
+
+func startClusterOn(t testing.TB, openListener func() (_ net.Listener, address string)) *mockCluster {
 	m := &mockCluster{
 		t: t, leaders: map[uint32]uint32{1: 1, 2: 2}, tenants: map[string]*mockTenant{},
 		changed: make(chan struct{}), eventCounts: map[string]int{},
@@ -94,9 +117,8 @@ func startCluster(t testing.TB) *mockCluster {
 	m.createTenant("a", 1)
 	m.createTenant("b", 2)
 	for id := uint32(1); id <= mockNodeCount; id++ {
-		listener := listenLocally(t, "127.0.0.1:0")
-		reservePort(t, listener)
-		m.nodes[id] = &mockNode{cluster: m, id: id, address: listener.Addr().String()}
+		listener, address := openListener()
+		m.nodes[id] = &mockNode{cluster: m, id: id, address: address}
 		m.nodes[id].startServer(listener)
 	}
 	return m
