@@ -75,6 +75,7 @@ func TestRecoverRevivesNoTokenWhoseRevocationItLoses(t *testing.T) {
 	c.waitForOutput("status", "run 'fairlog node recover 3'")
 	c.checkCommand("node recover 3 --accept-data-loss", "", 0, "fairlog token accept-earlier")
 
+	c.waitForOutput("status", "No record or key has expired since")
 	checkRead(revoked, exitFailure, "is suspended")
 	c.waitForOutput("status", "Clients are refused whose tokens are older")
 	checkRead(createToken(), 0, "")

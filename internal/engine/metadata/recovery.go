@@ -32,21 +32,6 @@ func (s *State) IsTokenSuspended(tokenID string, issueTime time.Time) bool {
 // HasTokenSuspension reports whether IsTokenSuspended can be true.
 func (s *State) HasTokenSuspension() bool { return s.tokenSuspension.Load() != nil }
 
-// HasSuspendedRetention reports whether HasTokenSuspension keeps a tenant's retention from deleting records.
-func (s *State) HasSuspendedRetention() (isSuspended bool) {
-	if !s.HasTokenSuspension() {
-		return false
-	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	s.tenantsByGroup.Ascend(func(tenant *metadatapb.Tenant) bool {
-		ageNs, sizeBytes := GetRetention(tenant)
-		isSuspended = ageNs != 0 || sizeBytes != 0
-		return !isSuspended
-	})
-	return isSuspended
-}
-
 func validateRecoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
 	return cmp.Or(validateNodeID(request.GetNodeId()), validateRange("group count", len(request.GetGroups()), 1, MaxGroupCount+1))
 }

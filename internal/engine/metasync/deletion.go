@@ -35,7 +35,10 @@ func (c *Cache) ConfirmDeletions(groupID uint32, l GroupLeader) {
 			request.EndOffsets = append(request.EndOffsets, l.FindEndOffset(tenantID))
 		}
 		completion := &metadatapb.Command_CompleteDeletions{CompleteDeletions: request}
-		c.loop.Post(func() { c.ProposeMetadata(&metadatapb.Command{Operation: completion}, finish) })
+		// The deletion waits for metadataChangeTimeout, so a call to a stopped leader must end in time for a retry.
+		c.loop.Post(func() {
+			c.proposeUntil(&metadatapb.Command{Operation: completion}, c.loop.Now()+metadataSyncTimeout, finish)
+		})
 	})
 }
 

@@ -55,8 +55,8 @@ func (s *Server) listSuspensionProblems() (problems problemList) {
 	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
 		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	}
-	if s.metadata.HasSuspendedRetention() {
-		problems.add("retention_suspended", severityWarning, "Retention deletes nothing since a recovery of group 0 or a restore: %s.", suspensionAdvice)
+	if s.metadata.HasTokenSuspension() {
+		problems.add("retention_suspended", severityWarning, "No record or key has expired since a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	}
 	return problems
 }

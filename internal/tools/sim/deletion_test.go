@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
@@ -34,5 +35,24 @@ func TestReplacedLeaderServesNoTailOfADeletedTenant(t *testing.T) {
 		s.a.process.resumeLoop()
 		tail := s.readFrom(s.a, nodeapi.ReadRequest{MaxBytes: 1, Tailing: true})
 		tail.expectReason(fairlogv1.Reason_NOT_LEADER, fairlogv1.Reason_LEADERSHIP_LOST)
+	})
+}
+
+// The leader of group 2 has no replica of the metadata group, and last heard of the stopped leader.
+func TestDeletionIsConfirmedJustAfterTheMetadataLeaderHasStopped(t *testing.T) {
+	runTwoCellScript(t, func(s *script) {
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+		s.advance(2 * time.Second)
+		synced, p := &answer{script: s}, s.findLeader(2).process
+		p.Post(func() { p.engine.SyncMetadata(synced.setResult) })
+		synced.expectSuccess()
+		stopped := s.findLeader(metadata.GroupID)
+		s.deleteTenant(deleted, nil)
+		for p.metadata.GetTenant(deleted.id) != nil {
+			s.advance(10 * time.Microsecond)
+		}
+		stopped.stopNode(false)
+		s.advance(3 * time.Second)
+		s.assertTrue(len(s.metadata.ListUnconfirmedDeletions(2)) == 0, "the deletion is not confirmed after 3s")
 	})
 }

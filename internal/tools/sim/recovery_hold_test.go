@@ -91,7 +91,6 @@ func TestRetentionWaitsForTheOperatorAfterAMetadataRecovery(t *testing.T) {
 		s.a.restartNode()
 		s.advance(time.Minute)
 		s.expectStartOffset(0)
-		s.assertTrue(s.metadata.HasSuspendedRetention(), "the suspended retention is not reported")
 		s.updateCluster(&fairlogv1.UpdateClusterRequest{AcceptEarlierTokens: true})
 		s.advance(5 * time.Second)
 		s.expectStartOffset(3)
