@@ -16,4 +16,5 @@ On six nodes, a new stream's first record of the healthy tenant took under 0.1 s
 
 **Cost.** A forwarded Tail of several tenants holds up to 16 more calls and concurrent reads.
 
-**Limit.** Eight groups without a leader can occupy all 16 workers, and none starts while half of the node's `calls` are in use. The other reads then share the stream's workers, as after the first fix.
+**Limit.** The first attempts in eight groups without a leader can occupy all 16 workers. None starts while half of the node's `calls` are in use: the reads then share the stream's workers, as after the first fix.
+`TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` and `TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse` are expected to fail.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -208,7 +209,11 @@ func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, cal
 // watchRemoteTenant is Engine.Watch at the tenant's leader. It returns when a read at position
 // would return records or fail for good, when ctx ends, or when the leader has no room for the watch.
 // No records travel, so a client that does not read holds no memory in the connection between the nodes.
-func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.TailPosition) (isRefused bool) {
+// With awaitsLeader, it instead returns once a leader answers, and outlasts silent nodes.
+func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.TailPosition, awaitsLeader bool) (isRefused bool) {
+	if awaitsLeader {
+		position.Offset = math.MaxUint64 // No log ends there, so a leader answers at once.
+	}
 	ctx = grpcmetadata.AppendToOutgoingContext(ctx, watchOnlyHeader, "1")
 	watchNode := func(connection grpc.ClientConnInterface) error {
 		watchContext, cancel := context.WithTimeout(ctx, remoteWatchTimeout)
@@ -219,6 +224,9 @@ func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.Tail
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
+		}
+		if awaitsLeader && clientcore.GetFailure(err).GetReason() == fairlogv1.Reason_TIMEOUT {
+			return clientcore.NewError(newUnavailable("the node has not answered within %v", remoteWatchTimeout))
 		}
 		return err
 	}

@@ -386,7 +386,11 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 	isStillLeader := failure.Reason == fairlogv1.Reason_UNAVAILABLE && failure.LeaderNodeId == t.server.options.NodeID
 	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT || isStillLeader
 	if isBusy || isMisrouted(failure) && t.caller.mayForward {
-		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay), func() { t.markReady(position) })
+		retryPosition := t.markReady
+		if position.isRetried && position.mayForward && !isStillLeader { // A read would hold one of gate.ForwardedReads while no leader answers.
+			position.isRemote, retryPosition = true, t.watchPosition
+		}
+		time.AfterFunc(max(failure.RetryAfter.AsDuration(), unavailableRetryDelay), func() { retryPosition(position) })
 		return nil
 	}
 	return t.endPosition(position, failure)
@@ -419,7 +423,8 @@ func (t *tailStream) watchPosition(position *tailPosition) {
 		})
 	case time.Now().After(position.nextWatchTime) && account.GetHolder(gate.RemoteWatches).TryAcquire(1):
 		go func() {
-			isRefused := s.watchRemoteTenant(t.ctx, &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset})
+			watched := &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset}
+			isRefused := s.watchRemoteTenant(t.ctx, watched, position.isRetried)
 			if account.Release(gate.RemoteWatches, 1); isRefused {
 				position.nextWatchTime = time.Now().Add(remoteWatchTimeout)
 				t.watchPosition(position)

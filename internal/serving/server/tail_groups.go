@@ -23,7 +23,8 @@ type groupQueues struct {
 	servePosition     func(*tailPosition) error
 
 	mutex       sync.Mutex
-	queues      map[groupQueueKey]*groupQueue // Invariant: each has a worker.
+	queues      map[groupQueueKey]*groupQueue // Invariant: each has a worker, or is in waitingKeys.
+	waitingKeys []groupQueueKey               // Empty unless a worker runs.
 	workerCount int
 }
 
@@ -37,7 +38,7 @@ type groupQueue struct {
 	workerCount int
 }
 
-// tryAddPosition returns false, and does not retain position, if the queue of key can get no worker.
+// tryAddPosition returns false, and does not retain position, if gate.Calls has no worker for the queue of key.
 func (g *groupQueues) tryAddPosition(key groupQueueKey, position *tailPosition) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -51,6 +52,9 @@ func (g *groupQueues) tryAddPosition(key groupQueueKey, position *tailPosition) 
 		queue.workerCount++
 		g.workerCount++
 		g.startWorker(func() error { return g.servePositions(key) })
+	} else if queue == nil && g.workerCount == maxGroupWorkerCount {
+		queue = new(groupQueue)
+		g.queues[key], g.waitingKeys = queue, append(g.waitingKeys, key)
 	}
 	if queue != nil {
 		queue.positions = append(queue.positions, position)
@@ -58,10 +62,10 @@ func (g *groupQueues) tryAddPosition(key groupQueueKey, position *tailPosition) 
 	return queue != nil
 }
 
-// servePositions returns nil once the queue of key is empty. An error ends the Tail.
+// servePositions returns nil once its queue is empty and none waits for a worker. An error ends the Tail.
 func (g *groupQueues) servePositions(key groupQueueKey) error {
 	defer g.calls.Release(1)
-	for position := g.takePosition(key); position != nil; position = g.takePosition(key) {
+	for position := g.takePosition(&key); position != nil; position = g.takePosition(&key) {
 		if err := g.servePosition(position); err != nil {
 			return err
 		}
@@ -70,16 +74,24 @@ func (g *groupQueues) servePositions(key groupQueueKey) error {
 }
 
 // takePosition returns the next position of key, or nil after it has counted the calling worker as ended.
-func (g *groupQueues) takePosition(key groupQueueKey) *tailPosition {
+// If a queue waits for a worker, it changes key to that one.
+func (g *groupQueues) takePosition(key *groupQueueKey) *tailPosition {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	queue := g.queues[key]
-	if len(queue.positions) == 0 {
-		g.workerCount--
-		if queue.workerCount--; queue.workerCount == 0 {
-			delete(g.queues, key)
+	queue := g.queues[*key]
+	if len(queue.positions) == 0 || len(g.waitingKeys) > 0 {
+		if queue.workerCount--; queue.workerCount == 0 && len(queue.positions) == 0 {
+			delete(g.queues, *key)
+		} else if queue.workerCount == 0 {
+			g.waitingKeys = append(g.waitingKeys, *key)
 		}
-		return nil
+		if len(g.waitingKeys) == 0 {
+			g.workerCount--
+			return nil
+		}
+		*key, g.waitingKeys = g.waitingKeys[0], g.waitingKeys[1:]
+		queue = g.queues[*key]
+		queue.workerCount++
 	}
 	position := queue.positions[0]
 	queue.positions = queue.positions[1:]

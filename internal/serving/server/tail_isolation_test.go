@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
@@ -134,13 +135,119 @@ func TestRetriesOfOneGroupDelayNoOtherGroup(t *testing.T) {
 			t.Errorf("servedCount = %d and reserved calls = %d, expected 1 and 1", servedCount, queues.calls.GetUsed())
 		}
 		for groupID := uint32(2); groupID <= maxGroupWorkerCount+1; groupID++ {
-			if actual, expected := queues.tryAddPosition(groupQueueKey{groupID, true}, new(tailPosition)), groupID <= maxGroupWorkerCount; actual != expected {
-				t.Errorf("tryAddPosition of group %d = %t, expected %t", groupID, actual, expected)
+			if !queues.tryAddPosition(groupQueueKey{groupID, true}, new(tailPosition)) {
+				t.Errorf("tryAddPosition of group %d = false, expected true", groupID)
 			}
+		}
+		if synctest.Wait(); queues.calls.GetUsed() != maxGroupWorkerCount {
+			t.Errorf("reserved calls = %d, expected %d", queues.calls.GetUsed(), maxGroupWorkerCount)
 		}
 		close(outageEnd)
 		if synctest.Wait(); queues.calls.GetUsed() != 0 || len(queues.queues) != 0 {
 			t.Errorf("reserved calls = %d and queues = %v after the outage, expected none", queues.calls.GetUsed(), queues.queues)
 		}
 	})
+}
+
+// newGroupQueues returns queues whose read of a position ends when the channel of its name is closed.
+func newGroupQueues(readEnds map[string]chan struct{}) (queues *groupQueues, servedCount *atomic.Int32) {
+	servedCount = new(atomic.Int32)
+	return &groupQueues{
+		calls: &fairpool.Holder{Pool: fairpool.New(1000)}, queues: map[groupQueueKey]*groupQueue{},
+		startWorker: func(serve func() error) { go func() { _ = serve() }() },
+		servePosition: func(position *tailPosition) error {
+			<-readEnds[position.name]
+			servedCount.Add(1)
+			return nil
+		},
+	}, servedCount
+}
+
+func TestOneGroupWithoutALeaderDelaysNoneOfMoreGroupsThanWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readEnds := map[string]chan struct{}{"available": make(chan struct{}), "unavailable": make(chan struct{})}
+		queues, servedCount := newGroupQueues(readEnds)
+		const groupCount, positionsPerGroup = 2 * maxGroupWorkerCount, 3
+		for index := range uint32(groupCount * positionsPerGroup) {
+			groupID, position := index%groupCount, &tailPosition{name: "available"}
+			if groupID == maxGroupWorkerCount {
+				position.name = "unavailable"
+			}
+			if !queues.tryAddPosition(groupQueueKey{groupID: groupID}, position) {
+				t.Errorf("tryAddPosition of group %d = false, expected true", groupID)
+			}
+		}
+		close(readEnds["available"])
+		synctest.Wait()
+		if actual, expected := servedCount.Load(), int32((groupCount-1)*positionsPerGroup); actual != expected {
+			t.Errorf("servedCount during the outage = %d, expected %d", actual, expected)
+		}
+		close(readEnds["unavailable"])
+		if synctest.Wait(); servedCount.Load() != groupCount*positionsPerGroup || queues.calls.GetUsed() != 0 {
+			t.Errorf("servedCount = %d and reserved calls = %d, expected %d and 0", servedCount.Load(), queues.calls.GetUsed(), groupCount*positionsPerGroup)
+		}
+	})
+}
+
+func TestFirstAttemptsOfEightGroupsDelayNoOtherGroup(t *testing.T) {
+	isServed := false
+	synctest.Test(t, func(*testing.T) {
+		readEnds := map[string]chan struct{}{"available": make(chan struct{}), "unavailable": make(chan struct{})}
+		close(readEnds["available"])
+		defer close(readEnds["unavailable"])
+		queues, servedCount := newGroupQueues(readEnds)
+		for index := range uint32(8 * minWorkersPerGroup) {
+			queues.tryAddPosition(groupQueueKey{groupID: index % 8}, &tailPosition{name: "unavailable"})
+		}
+		synctest.Wait()
+		queues.tryAddPosition(groupQueueKey{groupID: 8}, &tailPosition{name: "available"})
+		synctest.Wait()
+		isServed = servedCount.Load() == 1
+	})
+	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isServed, "the available group is served = %t, expected true", isServed)
+}
+
+func TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse(t *testing.T) {
+	readEnd := make(chan struct{})
+	close(readEnd)
+	queues, _ := newGroupQueues(map[string]chan struct{}{"": readEnd})
+	for queues.calls.Pool.GetUsed() <= queues.calls.Pool.GetCapacity()/2 {
+		if other := (&fairpool.Holder{Pool: queues.calls.Pool}); !other.TryAcquire(1) {
+			t.Fatal("TryAcquire of another holder = false, expected true")
+		}
+	}
+	isQueued := queues.tryAddPosition(groupQueueKey{groupID: 1}, new(tailPosition))
+	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isQueued, "the read avoids the stream's own worker = %t, expected true", isQueued)
+}
+
+func TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", "x")))
+	f.runOnLoop(func() { f.cluster.leaderNodeID = 0 })
+	tail := openTail(f.admin, f.follower.log, "alpha")
+	f.waitUntil("the retry holds a remote watch and no forwarded read", func() bool {
+		return f.follower.getUsed(gate.RemoteWatches) == 1 && f.follower.getUsed(gate.ForwardedReads) == 0
+	})
+	f.runOnLoop(func() { f.cluster.leaderNodeID = 1 })
+	if response, err := tail.Recv(); len(response.GetRecords()) != 1 {
+		t.Errorf("response after the election = %v, error = %v, expected 1 record", response, err)
+	}
+}
+
+// A forwarded read is reserved just after the local read that the test counts.
+func TestFirstAttemptsOfManyTailsLeaveAForwardedReadToAnother(t *testing.T) {
+	var readCount atomic.Int32
+	f := startFixtureWithReadHook(t, func(*fixture, nodeapi.ReadRequest, func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		readCount.Add(1)
+		return false
+	})
+	f.runOnLoop(func() { f.cluster.leaderNodeID = 0 })
+	streamCount := f.follower.getCapacity(gate.ForwardedReads)
+	for range streamCount {
+		openTail(f.admin, f.follower.log, "alpha", "beta")
+	}
+	f.waitUntil("each position has been read", func() bool { return int(readCount.Load()) >= 2*streamCount })
+	isReserved := f.follower.gate.GetAccount(0).GetHolder(gate.ForwardedReads).TryAcquire(1)
+	knownissue.AllowFailure(t, "tail-retries-exhaust-forwarded-reads", !isReserved, "another stream's read is reserved at once = %t, expected true", isReserved)
 }
