@@ -12,9 +12,8 @@ Found by a model that tested the clients. An import was interrupted after 600 li
 **Rejected.** One marker after the first append expires together with the first key. Refusing every unknown ID in a tenant that has forgotten keys would refuse all daily imports.
 
 **Second fix.** The page check was skipped for a token that cannot read, and covered 1 MiB, although the last marker could be as old as a pause of the input.
-- A token that cannot read is refused a named import whose first key is missing, in a tenant that has forgotten keys. This had been tried and dropped, because it refuses unused IDs too.
-  But without a read, the two cases differ only in a key whose index is unknown. `TestNewImportIDIsAcceptedWithATokenThatCannotRead` required the acceptance,
-  and is replaced by `TestProvablyNewImportIsAcceptedWithATokenThatCannotRead`.
+- A token that cannot read was refused a named import whose first key is missing, in a tenant that has forgotten keys. Without a read, an unused ID differs only in a key whose index is unknown.
+  That [refused unused IDs too](bug-printed-import-id-is-refused.md) and [missed rewritten files](bug-rewritten-file-is-stored-again.md), so the node now searches the pages for such a token.
 - The marker is also renewed before the append that follows a pause or starts a later run, and each second while an append is pending. The check reads the log's first 10 s.
 
 **Not built.** An append that renews a fence atomically, or a lookup by key prefix. Either is a new request. Reading the whole log would take hours for each daily import.
@@ -24,4 +23,4 @@ Found by a model that tested the clients. An import was interrupted after 600 li
 **Tests.** `import_progress_test.go` in the importer. `TestKilledImportIsFoundLongAfterItsLastMarker` is expected to fail.
 
 **Cost.** Up to 10 fences a second for each import, and a lookup and a fence before the first line after a pause of 2 s. In a tenant that has forgotten keys, the first run of a named import or a file reads
-the log's first 10 s, and fails if that needs an unavailable archive. There, a new `--import-id` needs the scope `read`.
+the log's first 10 s, and fails if that needs an unavailable archive.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/importer"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
@@ -26,4 +28,12 @@ func TestImportWhoseFirstKeyHasExpiredDoesNotStartAgain(t *testing.T) {
 	runner.checkCommand("append payments --file recent", "", 0, "appended 1 record")
 	runner.checkCommand("append payments --file old --new-import", "", 0, "appended 1 record")
 	runner.checkCommand("append payments --import-id unused", "d\n", 0, "appended 1 record")
+}
+
+func TestGeneratedImportIDResumesWithATokenThatCannotRead(t *testing.T) {
+	node, runner := startMockCluster(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "the token lacks the scope read")
+	}})
+	node.ExpireKey("unrelated", time.Now().Add(-24*time.Hour))
+	runner.checkCommand("append payments --import-id "+importer.NewID(), "a\nb\n", 0, "appended 2 records")
 }

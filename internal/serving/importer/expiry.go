@@ -5,11 +5,13 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 // An import's first key expires before its later records do, and a run that does not find that key would append
@@ -34,8 +36,8 @@ var beforeAllKeys = time.Unix(1, 0)
 // ErrProgressExpired means that the tenant may have forgotten an earlier run of the import. Nothing was appended.
 var ErrProgressExpired = errors.New("the tenant's oldest keys have expired, so an earlier import of this input cannot be ruled out")
 
-// ErrProgressUnreadable means that only the log's records can rule out an earlier run of the import. Nothing was appended.
-var ErrProgressUnreadable = errors.New("the tenant's oldest keys have expired, so an earlier run cannot be ruled out with a token that lacks the scope read")
+// ErrProgressUnreadable means that the node has refused to search the log for an earlier run of the import. Nothing was appended.
+var ErrProgressUnreadable = errors.New("the tenant's oldest keys have expired, and a node of an earlier release needs the scope read to rule out an earlier run")
 
 // errNoKeyState is the result of probeKey for a key that is neither stored nor fenced.
 var errNoKeyState = errors.New("the key is neither stored nor fenced")
@@ -64,8 +66,7 @@ func isPositionDiscarded(err error) bool {
 // checkUnstarted returns nil if the import, whose first key is not stored, has never stored one.
 func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyRequest) error {
 	hasStarted, err := m.hasUnexpiredState(ctx)
-	// With EarliestStartTime, the lookup below rules out an expired first key without a read.
-	if err != nil && (!errors.Is(err, ErrProgressUnreadable) || m.options.EarliestStartTime.IsZero()) {
+	if err != nil {
 		return err
 	}
 	firstKey.FirstSentTime = m.options.EarliestStartTime
@@ -145,17 +146,17 @@ func (m *Importer) hasUnexpiredState(ctx context.Context) (bool, error) {
 // That finds the appends after the last marker of a killed process: once the marker has expired, the log starts after it.
 func (m *Importer) hasRetainedKey(ctx context.Context) (bool, error) {
 	request := client.ReadRequest{Tenant: m.options.Tenant, Position: client.Position{TenantID: m.tenantID}}
+	scanContext := metadata.AppendToOutgoingContext(ctx, clientcore.ImportIDHeader, m.options.ID)
 	var endTime time.Time
 	for {
-		page, err := ReadFirstPage(ctx, m.client, request)
+		page, err := ReadFirstPage(scanContext, m.client, request)
 		if client.GetFailure(err).GetReason() == fairlogv1.Reason_PERMISSION_DENIED {
 			return false, ErrProgressUnreadable
 		} else if err != nil || len(page.Records) == 0 {
 			return false, err
 		}
 		for _, record := range slices.Backward(page.Records) {
-			// Another ID can start with this ID and a slash.
-			if suffix, ok := strings.CutPrefix(record.Key, m.formatKeyPrefix()); ok && strings.Count(suffix, "/") == 1 {
+			if clientcore.IsImportKey(record.Key, m.options.ID) {
 				if key, err := m.client.LookupKey(ctx, m.newKeyRequest(record.Key)); err != nil || key.State == client.KeyStored {
 					return err == nil, err
 				}

@@ -130,10 +130,41 @@ func TestInputThatEndsAtARunBoundaryDiffersFromALongerImport(t *testing.T) {
 	checkRecords(t, node, "a", "b")
 }
 
+func TestNewImportIDIsAcceptedWithATokenThatCannotRead(t *testing.T) {
+	node := startNodeThatRefusesReads(t)
+	node.ExpireKey("unrelated", time.Now())
+	requireImportError(t, node, "a\n", nil)
+	checkRecords(t, node, "a")
+}
+
+func refuseRead(*fairlogv1.ReadRequest) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "the token lacks the scope read")
+}
+
 func startNodeThatRefusesReads(t *testing.T) *mocknode.Node {
-	return mocknode.Start(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "the token lacks the scope read")
-	}})
+	return mocknode.Start(t, mocknode.Options{CheckRead: refuseRead})
+}
+
+func TestKilledImportOfARewrittenFileIsNotStoredAgainWithATokenThatCannotRead(t *testing.T) {
+	for isEarlierRelease, expected := range map[bool]error{false: ErrProgressExpired, true: ErrProgressUnreadable} {
+		node := mocknode.Start(t, mocknode.Options{CheckRead: refuseRead, IgnoresImportID: isEarlierRelease})
+		connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = connection.Close() })
+		for _, key := range []string{"import/test/0/0", "import/test/0/1"} {
+			if _, err := connection.Append(t.Context(), client.AppendRequest{Tenant: mocknode.TenantName, Key: key, Records: [][]byte{[]byte("x")}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expireFirstAppend(t, node)
+		options := Options{Tenant: mocknode.TenantName, ID: "test", EarliestStartTime: time.Now().Add(time.Hour)}
+		if err := New(connection, options).ImportLines(t.Context(), strings.NewReader("x\nx\n")); !errors.Is(err, expected) {
+			t.Errorf("error with isEarlierRelease %t = %v, expected %v", isEarlierRelease, err, expected)
+		}
+		checkRecords(t, node, "x", "x")
+	}
 }
 
 // expireFirstAppend also expires the marker, because that of a killed process precedes its last append.

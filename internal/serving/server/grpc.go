@@ -117,7 +117,7 @@ func (s *Server) describeLogService() *grpc.ServiceDesc {
 			describe("Append", false, false, s.serveAppend),
 			describe("AppendStream", true, true, s.serveAppendStream),
 			describe("Upload", true, true, s.serveUpload),
-			describe("Read", false, false, s.serveRead),
+			describe("Read", false, false, s.serveReadOrImportScan),
 			describe("Tail", false, true, s.serveTail),
 			describe("Trim", false, false, adaptUnary(s.trimRecords)),
 			describe("ResolveKey", false, false, adaptUnary(s.resolveKey)),

@@ -30,6 +30,8 @@ type Options struct {
 	HandleAppend func(request *fairlogv1.AppendRequest, store func() *fairlogv1.AppendResult) *fairlogv1.AppendResult
 	// CheckRead, if set, can refuse a Read.
 	CheckRead func(request *fairlogv1.ReadRequest) *fairlogv1.Failure
+	// IgnoresImportID applies a PERMISSION_DENIED of CheckRead also to a Read with clientcore.ImportIDHeader, as earlier releases do.
+	IgnoresImportID bool
 	// CheckLookup, if set, can refuse a LookupKey.
 	CheckLookup func(request *fairlogv1.KeyRequest) *fairlogv1.Failure
 	// CheckResolve, if set, can refuse a ResolveKey.

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+	grpcmetadata "google.golang.org/grpc/metadata"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
+	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+)
+
+// serveReadOrImportScan serves the method Read. See clientcore.ImportIDHeader.
+func (s *Server) serveReadOrImportScan(call grpc.ServerStream) error {
+	importIDs := grpcmetadata.ValueFromIncomingContext(call.Context(), clientcore.ImportIDHeader)
+	if len(importIDs) == 0 {
+		return s.serveRead(call)
+	}
+	request := new(fairlogv1.ReadRequest)
+	if err := call.RecvMsg(request); err != nil {
+		return err
+	}
+	response, failure := s.scanForImport(call.Context(), request, importIDs[0])
+	if failure != nil {
+		return newStatusError(failure)
+	}
+	return call.SendMsg(response)
+}
+
+// scanForImport reads one page. It returns the offset and commit time of the page's first and last record,
+// and of the last record of importID. It ignores since and max_bytes, which would reveal the sizes of single appends.
+func (s *Server) scanForImport(ctx context.Context, request *fairlogv1.ReadRequest, importID string) (*fairlogv1.ReadResponse, *fairlogv1.Failure) {
+	ctx, cancel := withDefaultTimeout(ctx, defaultTimeout)
+	defer cancel()
+	tenant, failure := s.authorizeTenant(ctx, auth.ScopeAppend|auth.ScopeRead, request.Tenant, request.TenantId)
+	if failure != nil {
+		return nil, failure
+	}
+	result, failure := s.readPage(ctx, &fairlogv1.ReadRequest{
+		Tenant: request.Tenant, TenantId: tenant.Id, Offset: request.Offset, MaxBytes: defaultReadBytes,
+		LogEpoch: omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant)),
+	}, readMode{})
+	if failure != nil {
+		return nil, s.convertLocalFailure(ctx, request.Tenant, failure)
+	}
+	defer result.release()
+	response := &fairlogv1.ReadResponse{
+		TenantId: result.TenantId, LogEpoch: result.LogEpoch,
+		NextOffset: result.NextOffset, StartOffset: result.StartOffset, EndOffset: result.EndOffset,
+	}
+	hasMatch := false
+	for index, record := range slices.Backward(result.Records) {
+		key := ""
+		if !hasMatch && clientcore.IsImportKey(record.IdempotencyKey, importID) {
+			key, hasMatch = record.IdempotencyKey, true
+		}
+		if key != "" || index == 0 || index == len(result.Records)-1 {
+			response.Records = append(response.Records, &fairlogv1.Record{Offset: record.Offset, CommitTime: record.CommitTime, IdempotencyKey: key})
+		}
+	}
+	slices.Reverse(response.Records)
+	return response.CloneVT(), nil // It must not retain the memory of the released page.
+}
