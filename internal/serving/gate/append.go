@@ -16,6 +16,8 @@ const (
 	appendOverheadBytes = 512
 	// shareBurstTime is what a tenant may hold of a scarce pool, in time at its share.
 	shareBurstTime = 250 * time.Millisecond
+	// firstAppendWindowBytes is the amount of appends over which Gate.firstAppendBytes is averaged.
+	firstAppendWindowBytes = 1 << 20
 	// overShareTime is how long a tenant counts as over its share after a result that says so.
 	overShareTime   = time.Second
 	maxKeyCheckWait = time.Second
@@ -118,7 +120,8 @@ func (a *Account) reserveAppend(sizeBytes int, now time.Duration) *fairlogv1.Fai
 // mayUseScarcePool divides the last quarter of AppendBytes. The pool's own reserve is 3/(n+3), which hundreds of
 // floods reduce to a few appends.
 //
-// A tenant may hold one append, half as much as the mean holder, or a burst of its share.
+// A tenant may hold one append, half as much as the mean holder, or a burst of its share. It may also hold in several
+// appends what other tenants get in one. That bound does not rise with its use, and is small beside floods of small appends.
 // The last eighth is not for tenants over their shares.
 // New floods are not yet known as such, so in the last sixteenth both bounds shrink with what is free. Any number of
 // floods then leaves room for an append that is smaller than theirs.
@@ -129,7 +132,13 @@ func (a *Account) mayUseScarcePool(sizeBytes int, now time.Duration) bool {
 		return false
 	}
 	scale := min(freeSixteenths, 1)
-	if heldBytes == 0 && float64(min(sizeBytes, fairlogv1.MaxPointCost)) <= scale*fairlogv1.MaxPointCost {
+	maxFirstBytes, meanFirstBytes := scale*fairlogv1.MaxPointCost, a.gate.firstAppendBytes.Load()
+	if heldBytes == 0 && float64(min(sizeBytes, fairlogv1.MaxPointCost)) <= maxFirstBytes {
+		// A concurrent update only drops one sample.
+		a.gate.firstAppendBytes.Store(meanFirstBytes + (int64(sizeBytes)-meanFirstBytes)*int64(sizeBytes)/firstAppendWindowBytes)
+		return true
+	}
+	if float64(heldBytes+sizeBytes) <= min(maxFirstBytes, float64(meanFirstBytes)) {
 		return true
 	}
 	meanBytes := float64(min(pool.GetMeanUsed(), fairlogv1.MaxPointCost))

@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestNewFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
@@ -57,8 +55,13 @@ func TestFloodsOfLargeAppendsLeaveMemoryForOverlappingSmallOnes(t *testing.T) {
 }
 
 func TestFloodsOfLargeAppendsLeaveMemoryForABurstOfSmallOnes(t *testing.T) {
-	refusal := submitAppends(startFloodedGate(30_000), 1, 20, 0).Refusal
-	knownissue.ExpectFailure(t, "second-small-append-refused-in-scarce-pool", refusal != nil, "refusal of the 20th append of 1000 bytes = %v, expected none", refusal)
+	g := startFloodedGate(30_000)
+	if refusal := submitAppends(g, 1, 20, 0).Refusal; refusal != nil {
+		t.Errorf("refusal of the 20th append of 1000 bytes = %v, expected none", refusal)
+	}
+	if submitAppends(g, 1, 2, 0).Refusal == nil {
+		t.Error("a burst above the share and above one append of a flood was admitted, expected a refusal")
+	}
 }
 
 func TestWindowFitsTheQueueOfALimitedTenant(t *testing.T) {

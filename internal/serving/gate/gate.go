@@ -62,8 +62,11 @@ type Gate struct {
 	anonymous     *Account
 	handshakes    *Account
 	frames        *Account
+	unattributed  *Account
 	delayedCount  atomic.Int32 // Accounts that wait for processor time.
 	delayedWeight atomic.Int64 // The sum of their weights.
+	// firstAppendBytes is the moving average, weighted by size, of what the scarce AppendBytes has granted to tenants that held nothing.
+	firstAppendBytes atomic.Int64
 
 	countBusyGoroutines func() int
 
@@ -101,7 +104,7 @@ func New(options Options) *Gate {
 	g.createPools()
 	g.inbox.initialize(options.Loop, options.Engine)
 	g.shared, g.anonymous, g.handshakes = g.newAccount(0), g.newAccount(math.MaxUint64), g.newAccount(math.MaxUint64)
-	g.frames = g.newAccount(math.MaxUint64)
+	g.frames, g.unattributed = g.newAccount(math.MaxUint64), g.newAccount(math.MaxUint64)
 	g.countBusyGoroutines = countBusyGoroutines
 	return g
 }
@@ -145,6 +148,10 @@ func (g *Gate) GetAnonymousAccount() *Account { return g.anonymous }
 // GetFrameAccount returns the account that pays for HTTP/2 frames before a valid token. A connection can send
 // thousands at a time, so calls without a token, such as health checks, must not wait in the same queue.
 func (g *Gate) GetFrameAccount() *Account { return g.frames }
+
+// GetUnattributedAccount returns the account that pays for a connection of the shared account whose frames and requests
+// mostly have no valid tenant.
+func (g *Gate) GetUnattributedAccount() *Account { return g.unattributed }
 
 // GetHandshakeAccount returns the account that pays for new connections.
 func (g *Gate) GetHandshakeAccount() *Account { return g.handshakes }

@@ -37,8 +37,16 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 		}
 		if !header.isMultiplexed || header.source.payer.Load() != s.gate.GetAccount(0) {
 			s.gate.GetAnonymousAccount().AwaitWork(s.selectWaitEnd(header.source), gate.CallWork)
+		} else {
+			header.source.unattributed.addWork(gate.CallWork)
 		}
 		return nil, failure
+	}
+	if c.NodeID == 0 {
+		c.connection.unattributed.payer.Store(s.gate.GetUnattributedAccount())
+	}
+	if !c.account.IsShared() { // The shared account has paid for the headers of an HTTP request.
+		c.addAllowance(callAllowance, 0)
 	}
 	s.payForCall(c, header.isMultiplexed)
 	if c.NodeID != 0 {
@@ -116,6 +124,7 @@ func (s *Server) selectWaitEnd(source *connection) <-chan struct{} {
 func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.Failure {
 	c := getCaller(ctx)
 	if previous := c.account; previous.IsShared() {
+		c.addAllowance(callAllowance, 0)
 		account := s.gate.GetAccount(tenantID)
 		if failure := account.TryAcquire(gate.Calls, 1); failure != nil {
 			return failure

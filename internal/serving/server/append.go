@@ -75,7 +75,7 @@ func (s *Server) receiveAppend(ctx context.Context) (data []byte, memory *reques
 		name, _ := protowire.ConsumeString(data[tagBytes:])
 		account = s.gate.GetAccount(s.metadata.GetTenantByName(name).GetId())
 	}
-	if memory, failure = reserveGRPCAppendMemory(ctx, account, sizeBytes); failure != nil {
+	if memory, failure = receiver.reserveGRPCAppendMemory(ctx, account, sizeBytes); failure != nil {
 		return nil, nil, failure
 	}
 	if data, failure = receiver.receiveBytes(io.MultiReader(bytes.NewReader(data), messages), sizeBytes, memory); failure == nil {

@@ -69,6 +69,7 @@ type submission struct {
 	isSynced        bool               // A metadata update started after the current append arrived.
 	syncFailure     *fairlogv1.Failure // Of that update.
 	tokenFailure    *fairlogv1.Failure // Refuses every append.
+	attributedBytes int                // Of the appends that name a valid tenant.
 }
 
 func newAppendSubmitter(ctx context.Context, stream *appendStream) *appendSubmitter {
@@ -98,6 +99,10 @@ func (s *appendSubmitter) startSubmission(message *pinnedMessage) submission {
 
 func (s *appendSubmitter) finishSubmission(batch *submission) {
 	s.request.Reset()
+	if batch.attributedBytes > 0 {
+		s.stream.caller.addAllowance(messageAllowance, batch.attributedBytes)
+		batch.attributedBytes = 0
+	}
 	if batch.message != nil {
 		batch.message.referenceCount.Add(batch.referenceCount)
 	}
@@ -114,6 +119,11 @@ func (s *appendSubmitter) finishSubmission(batch *submission) {
 // addAppend admits, parks or refuses an append.
 func (s *appendSubmitter) addAppend(batch *submission, encoded *encodedAppend) {
 	tenant, failure := s.findTenant(encoded, batch.metadataVersion)
+	if c := s.stream.caller; failure == nil {
+		batch.attributedBytes += len(encoded.data)
+	} else if c.account.IsShared() {
+		c.connection.unattributed.addWork(gate.AppendWork + gate.RefusalWork + encoded.estimateWork())
+	}
 	// An append also waits behind its tenant's parked appends, to keep their order.
 	followsParked := len(s.parked) > 0 && s.parkedNames[string(encoded.tenantName)]
 	switch isMissing := isTenantMissing(failure); {

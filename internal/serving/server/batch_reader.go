@@ -74,7 +74,7 @@ func (r *batchReader) readMessages(messages messageSource) error {
 		} else if err != nil {
 			return err
 		}
-		r.account.ChargeWork(gate.MessageWork)
+		r.stream.caller.connection.chargeWork(r.account, gate.MessageWork)
 		receiver := r.stream.caller.startReceive(func(failure *fairlogv1.Failure) { r.stream.endReading(newStatusError(failure)) })
 		if message := r.pinMessage(sizeBytes); message != nil {
 			err = r.readPinned(messages, message, sizeBytes)

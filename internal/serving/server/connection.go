@@ -94,6 +94,7 @@ type connection struct {
 	// payer is charged for each read, and delays it while it is in debt. It is the account of the last valid token.
 	payer            atomic.Pointer[gate.Account]
 	hasSeveralPayers atomic.Bool // It has multiplexed the calls of several accounts.
+	unattributed     unattributedMeter
 
 	streams atomic.Pointer[streamTable] // Nil unless it is a gRPC connection.
 	// freeFrameCount is what it may still send without a payer and without a wait. Only its reader uses it.
@@ -136,9 +137,13 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 // awaitWork stops the connection while account is in debt, and then charges work.
 func (c *connection) awaitWork(account *gate.Account, canceled <-chan struct{}, work time.Duration) {
-	if c.hasSeveralPayers.Load() {
+	switch {
+	case account.IsShared():
+		c.unattributed.addWork(work)
+		c.unattributed.awaitExcess(canceled)
+	case c.hasSeveralPayers.Load():
 		account.AwaitMultiplexed(canceled, work)
-	} else {
+	default:
 		account.AwaitWork(canceled, work)
 	}
 }

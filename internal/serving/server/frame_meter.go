@@ -73,7 +73,7 @@ func (m *frameMeter) Read(buffer []byte) (int, error) {
 	frameCount := m.scanner.countFrames(buffer[:byteCount])
 	work := time.Duration(frameCount) * gate.FrameWork
 	if payer := m.source.payer.Load(); payer != nil {
-		payer.ChargeWork(work)
+		m.source.chargeWork(payer, work)
 	} else if m.source.freeFrameCount > 0 { // The read can have a token, however many frames follow it.
 		m.source.freeFrameCount -= frameCount
 	} else {

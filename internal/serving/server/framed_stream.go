@@ -88,7 +88,7 @@ func (s *Server) runFramedStream(ctx context.Context, socket *framed.Connection,
 		err = socket.WriteFrame(framed.Open, nil)
 	}
 	if err == nil {
-		err = s.runAppendStream(ctx, frameReader{socket, getCaller(ctx).account}, socket)
+		err = s.runAppendStream(ctx, frameReader{socket, source, getCaller(ctx).account}, socket)
 	}
 	return clientcore.GetFailure(err)
 }
@@ -96,6 +96,7 @@ func (s *Server) runFramedStream(ctx context.Context, socket *framed.Connection,
 // frameReader is the messageSource of a framed stream.
 type frameReader struct {
 	socket  *framed.Connection
+	source  *connection
 	account *gate.Account
 }
 
@@ -112,7 +113,7 @@ func (r frameReader) readSize(maxBytes int) (int, error) {
 		case kind != framed.Ping || sizeBytes > 0:
 			return 0, newStatusError(newInvalidArgument("unexpected frame of kind %d with %d bytes", kind, sizeBytes))
 		}
-		r.account.ChargeWork(gate.SocketReadWork)
+		r.source.chargeWork(r.account, gate.SocketReadWork)
 		if err := r.socket.WriteFrame(framed.Ping, nil); err != nil {
 			return 0, err
 		}

@@ -55,7 +55,7 @@ func receiveAppendBody(writer http.ResponseWriter, request *http.Request) (body 
 	}
 	receiver := startHTTPReceive(writer, request)
 	receive := func(source io.Reader, maxBytes int) {
-		if memory, failure = reserveAppendMemory(request.Context(), getCaller(request.Context()).account, maxBytes); failure == nil {
+		if memory, failure = receiver.reserveAppendMemory(request.Context(), getCaller(request.Context()).account, maxBytes); failure == nil {
 			body, failure = receiver.receiveBytes(source, maxBytes, memory)
 		}
 	}

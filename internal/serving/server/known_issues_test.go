@@ -5,9 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
-	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -47,19 +45,6 @@ func TestHandshakeOutlastsAFloodFromItsAddress(t *testing.T) {
 		_ = started.Close()
 	}
 	knownissue.ExpectFailure(t, "handshakes-behind-one-address", !isStarted, "the first socket is among 1,000 handshakes = %t, expected true", isStarted)
-}
-
-func TestInvalidAppendsOfATokenForAllTenantsAreCharged(t *testing.T) {
-	f := startFixture(t)
-	stream := must(f.leader.log.AppendStream(f.admin))
-	sendBatch(stream, newAppend("alpha", "key", "x"))
-	sumWork := func() time.Duration {
-		return f.leader.gate.GetAccount(0).GetTotalWork() + f.getLeaderAccount("alpha").GetTotalWork() + f.getLeaderAccount("beta").GetTotalWork()
-	}
-	initialWork := sumWork()
-	f.expectFailure("an invalid name", sendBatch(stream, newAppend("", "key", "x"))[0].Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_INVALID_ARGUMENT)
-	actual := sumWork() - initialWork
-	knownissue.ExpectFailure(t, "all-tenant-streams-not-paced", actual == 0, "charged work = %v, expected more than 0", actual)
 }
 
 // The size of the buffer depends on the kernel's settings.

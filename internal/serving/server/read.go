@@ -116,6 +116,9 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 	if failure == nodeapi.ArchiveSkipped {
 		return &page{ReadResponse: &fairlogv1.ReadResponse{ArchiveSkipped: new(true)}}, nil
 	}
+	if failure == nil {
+		getCaller(ctx).addPageAllowance(estimatePageWork(result.Records))
+	}
 	return result, s.convertLocalFailure(ctx, request.Tenant, failure)
 }
 

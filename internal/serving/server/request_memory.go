@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
@@ -43,11 +44,23 @@ func newMessageMemory(account *gate.Account, requestBytes int) *requestMemory {
 	return newRequestMemory(account, gate.MessageBytes, requestBytes)
 }
 
-// reserveAppendMemory waits for the memory of a request that has not been read.
-func reserveAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*requestMemory, *fairlogv1.Failure) {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+// reserveAppendMemory waits for the memory of a request that has not been read. It leaves a tenth of the time until
+// the deadline of ctx, so that a refusal reaches the client.
+func (r *requestReceiver) reserveAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*requestMemory, *fairlogv1.Failure) {
+	memory, timeout := newAppendMemory(account, requestBytes), defaultTimeout
+	if account.GetHolder(memory.resource).TryAcquire(memory.sizeBytes) {
+		memory.reservedBytes = memory.sizeBytes
+		return memory, nil
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = time.Until(deadline) / 10 * 9
+	} else if memory.resource == gate.BulkBytes {
+		timeout = defaultBulkTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	memory := newAppendMemory(account, requestBytes)
+	defer context.AfterFunc(r.caller.server.stopping, cancel)()
+	defer r.startWait(cancel)()
 	if failure := account.Acquire(ctx, memory.resource, memory.sizeBytes); failure != nil {
 		return nil, failure
 	}
@@ -68,7 +81,7 @@ func reserveUnknownAppendMemory(ctx context.Context, account *gate.Account, maxB
 }
 
 // reserveGRPCAppendMemory waits only with a reservation for what gRPC buffers meanwhile.
-func reserveGRPCAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*requestMemory, *fairlogv1.Failure) {
+func (r *requestReceiver) reserveGRPCAppendMemory(ctx context.Context, account *gate.Account, requestBytes int) (*requestMemory, *fairlogv1.Failure) {
 	if memory := newAppendMemory(account, requestBytes); account.GetHolder(memory.resource).TryAcquire(memory.sizeBytes) {
 		memory.reservedBytes = memory.sizeBytes
 		return memory, nil
@@ -78,7 +91,7 @@ func reserveGRPCAppendMemory(ctx context.Context, account *gate.Account, request
 		return nil, failure
 	}
 	defer release()
-	return reserveAppendMemory(ctx, account, requestBytes)
+	return r.reserveAppendMemory(ctx, account, requestBytes)
 }
 
 func (m *requestMemory) growTo(reservedBytes int) *fairlogv1.Failure {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -28,9 +29,10 @@ const maxReceiveTime = 10 * time.Minute
 type requestReceiver struct {
 	caller    *caller
 	interrupt func(*fairlogv1.Failure) // Ends a blocked read.
-	startTime time.Time
 
 	mutex        sync.Mutex
+	startTime    time.Time          // Excludes the waits for memory.
+	cancelWait   context.CancelFunc // Nil unless it waits for memory.
 	isFinished   bool
 	progressTime time.Time          // When the last piece was complete.
 	failure      *fairlogv1.Failure // Why it must end.
@@ -78,7 +80,10 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 		return
 	case r.failure != nil:
 	case tokenFailure != nil:
-		r.failure = tokenFailure
+		if r.failure = tokenFailure; r.cancelWait != nil {
+			r.cancelWait()
+		}
+	case r.cancelWait != nil: // The node delays it, not its client.
 	case now.Sub(r.progressTime) >= receiveTimeout || now.Sub(r.startTime) >= maxReceiveTime:
 		r.failure = fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the request has not arrived after %v: expected %d bytes in each %v, and all in %v",
 			now.Sub(r.startTime).Round(time.Second), pieceBytes, receiveTimeout, maxReceiveTime)
@@ -91,6 +96,19 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 	}
 	if r.isInterrupted = r.failure != nil; r.isInterrupted {
 		r.interrupt(r.failure)
+	}
+}
+
+// startWait suspends the timeouts of the request's arrival until endWait is called. The end of the token calls cancel.
+func (r *requestReceiver) startWait(cancel context.CancelFunc) (endWait func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cancelWait = cancel
+	waitStartTime := time.Now()
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.cancelWait, r.startTime, r.progressTime = nil, r.startTime.Add(time.Since(waitStartTime)), time.Now()
 	}
 }
 
@@ -174,6 +192,9 @@ func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *r
 			return nil, convertReceiveError(err)
 		}
 		*piece, receivedBytes = (*piece)[:byteCount], receivedBytes+byteCount
+		if memory != nil && !memory.account.IsShared() {
+			r.caller.addAllowance(0, byteCount)
+		}
 	}
 	if r.stopYielding(); memory != nil {
 		if failure := memory.completeReservation(maxBytes - receivedBytes); failure != nil {

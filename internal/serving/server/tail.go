@@ -335,6 +335,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
 	position.isArchived, position.mayForward, position.byName = result.isArchived, result.isForwarded, nil
 	pageWork := estimatePageWork(result.Records)
+	t.caller.addPageAllowance(pageWork)
 	if payer != t.caller.account {
 		payer.ChargeWork(pageWork)
 	}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
+)
+
+func TestBulkAppendWaitsForMemoryUntilItsDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		timeout, releaseDelay, expectedWait time.Duration
+		expected                            fairlogv1.Reason
+	}{
+		"no deadline":       {0, 90 * time.Second, 90 * time.Second, 0},
+		"above the default": {0, time.Hour, defaultBulkTimeout, fairlogv1.Reason_THROTTLED},
+		"long deadline":     {5 * time.Minute, 4 * time.Minute, 4 * time.Minute, 0},
+		"short deadline":    {10 * time.Second, time.Hour, 9 * time.Second, fairlogv1.Reason_THROTTLED},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const sizeBytes = 16 << 20
+			g := gate.New(gate.Options{Metadata: metadata.NewState(), CoreCount: 1, RequestBytes: sizeBytes})
+			slow := g.GetAccount(1).GetHolder(gate.BulkBytes)
+			slow.TryAcquire(sizeBytes)
+			receiver := (&caller{server: &Server{stopping: t.Context()}}).startReceive(func(*fairlogv1.Failure) {})
+			defer time.AfterFunc(test.releaseDelay, func() {
+				receiver.checkProgress(time.Now(), nil)
+				slow.Release(sizeBytes)
+			}).Stop()
+			ctx, startTime := t.Context(), time.Now()
+			if test.timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, test.timeout)
+				defer cancel()
+			}
+			_, failure := receiver.reserveAppendMemory(ctx, g.GetAccount(2), sizeBytes)
+			receiver.checkProgress(time.Now(), nil)
+			if failure = receiver.finish(failure); failure.GetReason() != test.expected || time.Since(startTime) != test.expectedWait {
+				t.Errorf("%s: failure = %v after %v, expected the reason %v after %v", name, failure, time.Since(startTime), test.expected, test.expectedWait)
+			}
+		})
+	}
+}

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"golang.org/x/net/http2"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/serving/gate"
+)
+
+func TestInvalidAppendsOfATokenForAllTenantsAreCharged(t *testing.T) {
+	f := startFixture(t)
+	stream, account := must(f.leader.log.AppendStream(f.admin)), f.leader.gate.GetUnattributedAccount()
+	for range 2000 {
+		f.expectFailure("an invalid name", sendBatch(stream, newAppend("", "key", "x"))[0].Failure, fairlogv1.Outcome_NOT_STORED, fairlogv1.Reason_INVALID_ARGUMENT)
+	}
+	if actual := account.GetTotalWork(); actual == 0 {
+		t.Errorf("charged work = %v, expected more than 0", actual)
+	}
+}
+
+func TestFramesOfATokenForAllTenantsAreCharged(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialWithoutWindow()
+	c.token = f.adminToken
+	c.startCall(fairlogv1.LogService_AppendStream_FullMethodName, false)
+	f.waitUntil("the call is admitted", func() bool { return f.leader.gate.GetAccount(0).GetHolder(gate.Calls).GetUsed() == 1 })
+	var frame bytes.Buffer
+	must(0, http2.NewFramer(&frame, nil).WriteWindowUpdate(0, 1))
+	must(c.socket.Write(bytes.Repeat(frame.Bytes(), int(4*maxFreeWork/gate.FrameWork))))
+	f.waitUntil("the frames are charged", func() bool { return f.leader.gate.GetUnattributedAccount().GetTotalWork() > 0 })
+}
+
+func TestValidRequestsOfATokenForAllTenantsAreNotPaced(t *testing.T) {
+	f := startFixture(t)
+	stream := must(f.leader.log.AppendStream(f.admin))
+	for index := range 2000 {
+		sendBatch(stream, newAppend([]string{"alpha", "beta"}[index%2], fmt.Sprint("streamed-", index), "x"))
+	}
+	for index := range 1500 {
+		must(f.leader.log.Append(f.admin, newAppend("alpha", fmt.Sprint("unary-", index), "x")))
+	}
+	if actual := f.leader.gate.GetUnattributedAccount().GetTotalWork(); actual != 0 {
+		t.Errorf("work for which the connection could wait = %v, expected 0", actual)
+	}
+}
