@@ -128,7 +128,7 @@ func (a *Account) reserveAppend(sizeBytes int, now time.Duration) *fairlogv1.Fai
 func (a *Account) mayUseScarcePool(sizeBytes int, now time.Duration) bool {
 	pool, heldBytes := &a.gate.pools[AppendBytes], a.holders[AppendBytes].GetUsed()
 	freeSixteenths := 16 * (1 - float64(pool.GetUsed())/float64(pool.GetCapacity()))
-	if freeSixteenths < 2 && int64(now) < a.overShareDeadline.Load() {
+	if freeSixteenths < 2 && a.isOverShare(heldBytes+sizeBytes, now) {
 		return false
 	}
 	scale := min(freeSixteenths, 1)
@@ -143,6 +143,13 @@ func (a *Account) mayUseScarcePool(sizeBytes int, now time.Duration) bool {
 	}
 	meanBytes := float64(min(pool.GetMeanUsed(), fairlogv1.MaxPointCost))
 	return float64(heldBytes+sizeBytes) <= scale*max(meanBytes/2, a.getShareBytes(shareBurstTime))
+}
+
+// isOverShare reports whether a tenant that would hold totalBytes counts as over its share. The engine also reports
+// that of one short burst, so a tenant that uses under half of its share keeps a burst of it.
+func (a *Account) isOverShare(totalBytes int, now time.Duration) bool {
+	return int64(now) < a.overShareDeadline.Load() &&
+		(a.halfSharePaidTime.Load() > int64(now+shareBurstTime) || float64(totalBytes) > a.getShareBytes(shareBurstTime))
 }
 
 // getShareBytes returns the cost that the tenant's share covers in duration. A new leader has had no result of
@@ -172,6 +179,13 @@ func (r *Append) Finish(failure *fairlogv1.Failure, now time.Duration) {
 	r.account.Release(AppendBytes, r.chargedBytes)
 	if r.ShareRate > 0 {
 		r.account.shareRate.Store(r.ShareRate)
+		paymentTime := 2 * int64(r.chargedBytes-appendOverheadBytes) * int64(time.Second) / int64(min(r.ShareRate, math.MaxInt64))
+		paidTime := &r.account.halfSharePaidTime
+		for previous, maxTime := paidTime.Load(), int64(now+shareBurstTime+overShareTime); ; previous = paidTime.Load() {
+			if paidTime.CompareAndSwap(previous, min(max(previous, int64(now))+paymentTime, maxTime)) {
+				break
+			}
+		}
 	}
 	if r.IsOverShare {
 		r.account.overShareDeadline.Store(int64(now + overShareTime))

@@ -64,6 +64,23 @@ func TestFloodsOfLargeAppendsLeaveMemoryForABurstOfSmallOnes(t *testing.T) {
 	}
 }
 
+func TestOneShortBurstDoesNotExcludeATenantFromTheLastEighth(t *testing.T) {
+	for appendCount, expected := range map[int]bool{5: false, 50: true} {
+		g := startFloodedGate(30_000)
+		for range appendCount {
+			request := submitAppends(g, 1, 1, 0)
+			request.ShareRate, request.IsOverShare = 20_000, false
+			request.Finish(nil, 0)
+		}
+		last := submitAppends(g, 1, 1, 0)
+		last.ShareRate, last.IsOverShare = 20_000, true
+		last.Finish(nil, 0)
+		if actual := submitAppends(g, 1, 1, 900*time.Millisecond).Refusal != nil; actual != expected {
+			t.Errorf("refused 900 ms after %d appends = %t, expected %t", appendCount+1, actual, expected)
+		}
+	}
+}
+
 func TestWindowFitsTheQueueOfALimitedTenant(t *testing.T) {
 	for limitRate, expected := range map[uint64]uint32{0: 0, 100_000: 50_000, 10_000_000: 0} {
 		g, _, _ := newTestGate()

@@ -90,6 +90,7 @@ type Account struct {
 	limitRate         atomic.Uint64
 	shareRate         atomic.Uint64 // From the engine's last result.
 	overShareDeadline atomic.Int64  // Until when the tenant counts as over its share, by such a result.
+	halfSharePaidTime atomic.Int64  // When half of its share covers its finished appends.
 	backlogDeadline   atomic.Int64  // Until when a low limit_rate bounds its windows, by a result that had queued.
 	uncountedRefusals atomic.Uint64
 	largePageDeadline atomic.Int64 // Until when HasReadLargePage is true.
