@@ -12,7 +12,27 @@
 
 **Cost.** One tenant gets the same rate through such a token as through its own: about 170,000 appends/s on 8 cores.
 
-**Inherent** for frames and requests without a valid tenant. They have no tenant to charge, and a stream is read in order, so pacing them delays the valid appends of every tenant behind them.
-Nor would it protect a tenant from the token's holder, who may send valid requests in that tenant's name and so use up its share and its processor time.
+## Frames and requests without a valid tenant
 
-**Expected to fail.** `TestInvalidAppendsOfATokenForAllTenantsAreCharged`.
+These were first called inherent, because they have no tenant to charge. A model that reviewed the known issues showed that only the offending connection need wait.
+
+**Fix.** Each connection sums the work that it causes the shared account. Every valid request subtracts an allowance that exceeds its own reads and frames.
+Above 20 ms, the connection pays from one account for all such connections, and is not read while that is in debt. Connections of nodes are exempt.
+
+**Rejected by reasoning.** A limit on the shared account would slow a gateway's valid appends. A rate for each connection would multiply with their number. Closing the connection would make the outcomes of its valid appends unknown.
+
+**Result.** Three alternating runs on a busy machine, with 4 cores for each node. The gateway appended for 200 tenants in a closed loop.
+
+| | Before | After |
+|---|---|---|
+| Cores that 4 connections took with `WINDOW_UPDATE` frames | 4.01, 4.02, 3.99 | 0.24, 0.23, 0.22 |
+| The gateway's appends alone, in millions | 2.57, 2.30, 2.43 | 2.73, 2.89, 1.88 |
+| The same beside those frames | 1.97, 2.07, 1.81 | 2.16, 2.22, 1.76 |
+
+**Tests.** `TestInvalidAppendsOfATokenForAllTenantsAreCharged`, `TestFramesOfATokenForAllTenantsAreCharged`, `TestValidRequestsOfATokenForAllTenantsAreNotPaced`.
+As an expected failure, the first sent one invalid append. It now sends 2,000, because a connection's first 20 ms are free.
+
+**Cost.** A few atomic operations for each socket read and message. Valid appends on an offending connection wait with it.
+
+**Open.** A valid request's allowance is more than its tenant pays: 400 µs for a call, 100 µs for a message and 20 ns for a byte. So a flood that is mixed with enough valid requests is not paced.
+A smaller allowance would pace a gateway that sends one append in each packet. Each new connection also gets the 20 ms again. Neither was measured, and neither has a test.

@@ -23,4 +23,4 @@ The route names that epoch in `ambiguous_log_epoch`, so the SDK and `fairlog tri
 
 **Test.** `TestTenantThatIsRestoredUnderItsIDRefusesTheEpochOfADeletedNamesake`.
 
-**Inherent** with the SDK or the CLI of 77f9a9b. They send the same bytes for the namesake's offset and for an archived position, so no node can refuse only the first.
+**Inherent** only for released clients: the SDK or the CLI of 77f9a9b. They send the same bytes for the namesake's offset and for an archived position, so no node can refuse only the first.

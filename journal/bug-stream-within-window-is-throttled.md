@@ -12,5 +12,6 @@
 
 **Cost.** A client with a round trip of over 500 ms does not reach the limit.
 
-**Inherent** for the initial window. The protocol lets a client send 256 KiB before the node's first message, and released clients do. At 100 KB/s those take 2.6 s.
+**Open** for the initial window, and inherent only for released clients. The protocol lets a client send 256 KiB before the node's first message, and released clients do. At 100 KB/s those take 2.6 s.
 So the node must exceed the `limit_rate`, queue an append for longer than the guaranteed second, or refuse it. `TestInitialWindowOfALimitedTenantIsNotRefused` is expected to fail.
+A new client could learn a smaller window before it sends. That change of the protocol was not attempted.
