@@ -5,8 +5,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 const (
@@ -14,7 +16,16 @@ const (
 	horizonStep = 10 * time.Minute
 	// clockSkewMargin is how far a client's clock may be ahead without a forgotten key being taken for an unsent one.
 	clockSkewMargin = time.Hour
+	// horizonSearchRetryDelay follows a failure of startHorizonSearch.
+	horizonSearchRetryDelay = time.Minute
 )
+
+// trimmedKeyState has the result of the last startHorizonSearch.
+type trimmedKeyState struct {
+	startOffset  uint64
+	horizon      int64 // No append from startOffset on has a lower commit time.
+	nextSearchAt int64 // On the elapsed clock.
+}
 
 // GetKeyExpiryAge returns the age in nanoseconds below which no key of record is forgotten.
 func GetKeyExpiryAge(record *metadatapb.Tenant) int64 {
@@ -26,16 +37,43 @@ func (t *tenant) computeKeyHorizon(log *groupstate.Log) int64 {
 	// Without max_key_age, a key outlives both its records and key_retention.
 	horizon := t.findCommitTimeOfAge(GetKeyExpiryAge(t.record))
 	if t.record.MaxKeyAgeNs == 0 && log.Start.Offset < log.EndOffset {
-		horizon = min(horizon, log.Start.PreviousCommitTime)
+		horizon = min(horizon, max(log.Start.PreviousCommitTime, t.trimmedKeys.horizon))
 	}
 	return min(horizon, log.LastTime+1) // An unapplied append can have this commit time.
 }
 
+// startHorizonSearch checks whether the first retained append shares the commit time of the last trimmed one, once
+// that one's key is old enough to expire. It can download a block, so it runs at most once in horizonStep.
+func (t *tenant) startHorizonSearch(log *groupstate.Log) (hasStarted bool) {
+	state, startOffset, trimmedTime := &t.trimmedKeys, log.Start.Offset, log.Start.PreviousCommitTime
+	if t.record.MaxKeyAgeNs != 0 || startOffset == state.startOffset || startOffset == log.EndOffset || log.KeyHorizon > trimmedTime ||
+		t.term.getElapsed() < state.nextSearchAt || t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)) <= trimmedTime {
+		return false
+	}
+	state.nextSearchAt = t.term.getElapsed() + int64(horizonStep)
+	limit := logstore.BoundaryLimit{Offset: startOffset, CommitTime: trimmedTime + 1}
+	t.findBoundary(limit, func(found logstore.Boundary, _ archive.NextBoundaries, failure *fairlogv1.Failure) {
+		switch {
+		case failure != nil:
+			state.nextSearchAt = t.term.getElapsed() + int64(horizonSearchRetryDelay)
+		case found.Offset == startOffset:
+			state.startOffset, state.horizon = startOffset, trimmedTime+1
+		default:
+			state.startOffset, state.horizon = startOffset, trimmedTime
+		}
+	})
+	return true
+}
+
 // expireKeys advances the key horizon of log, and corrects its date if that came from wrong clocks.
 func (t *tenant) expireKeys(log *groupstate.Log) {
+	if t.startHorizonSearch(log) {
+		return // Its result would need a second entry and a second upload.
+	}
 	horizon := t.computeKeyHorizon(log)
 	expiresAllKeys := horizon > log.LastTime && horizon > log.KeyHorizon
-	isWorthAnEntry := expiresAllKeys || horizon >= log.KeyHorizon+int64(horizonStep)
+	expiresTrimmedKeys := horizon >= t.trimmedKeys.horizon && t.trimmedKeys.horizon > log.KeyHorizon // No later trim need follow.
+	isWorthAnEntry := expiresAllKeys || expiresTrimmedKeys || horizon >= log.KeyHorizon+int64(horizonStep)
 	expiresAnyKey := log.FirstTime != 0 && horizon > log.FirstTime
 	if isWorthAnEntry && expiresAnyKey {
 		t.proposeKeyHorizon(horizon)

@@ -48,6 +48,7 @@ type tenant struct {
 
 	isRestoring bool // A step of a restore is in progress.
 	retention   retentionState
+	trimmedKeys trimmedKeyState
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.

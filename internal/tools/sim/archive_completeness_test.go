@@ -201,7 +201,7 @@ func (s *script) archiveAppendsOfTwoAges() (startOffset uint64) {
 	s.appendRecords(7)
 	startOffset = s.tenant.endOffset
 	s.skipIdleTime(2 * time.Hour)
-	s.appendRecords(1) // Without max_key_age, the key horizon stops at the last trimmed append.
+	s.appendRecords(1)
 	s.sendKeyQuery(routeTo(s.getTenantLeader()), s.tenant, s.newPayment().key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
 	s.appendRecords(2)
 	s.bucket.isDown = false
@@ -232,9 +232,9 @@ func TestExpiredAppendsLeaveASegmentThatRetainedOnesKeep(t *testing.T) {
 				s.trimAt(s.getTenantLeader(), startOffset).expectSuccess()
 				s.bucket.faultChance = faultChance
 				s.skipIdleTime(26 * time.Hour)
-				for passCount := 0; s.findFirstArchivedOffset() != startOffset-1; passCount++ {
+				for passCount := 0; s.findFirstArchivedOffset() != startOffset; passCount++ {
 					s.assertTrue(passCount < 2 || faultChance > 0 && passCount < 30, "the bucket has the appends from offset %d, expected %d",
-						s.findFirstArchivedOffset(), startOffset-1)
+						s.findFirstArchivedOffset(), startOffset)
 					s.advance(250 * archiveInterval)
 				}
 				s.bucket.faultChance = 0

@@ -40,8 +40,7 @@ func TestExpiredAppendsLeaveThePacksFromBeforeARecovery(t *testing.T) {
 		offsets := s.listPackedOffsets(logEpoch)
 		s.assertTrue(len(offsets) > 3 && offsets[len(offsets)-3] == olderEndOffset, "the packs have the offsets %v, expected all", offsets)
 
-		// Without max_key_age, the key horizon stops at the last trimmed append.
-		for index, expected := range [][]uint64{offsets[len(offsets)-3:], nil} {
+		for index, expected := range [][]uint64{offsets[len(offsets)-2:], nil} {
 			s.trimAt(s.getTenantLeader(), []uint64{olderEndOffset + 1, s.tenant.endOffset}[index]).expectSuccess()
 			s.skipIdleTime(30 * dayDuration)
 			s.advance(750 * archiveInterval)

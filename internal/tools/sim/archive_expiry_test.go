@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+// trimAndExpireKeys trims the log, and then passes the key retention and the delay of deletions in the bucket.
+func (s *script) trimAndExpireKeys(startOffset uint64) *groupstate.Log {
+	s.trimAt(s.getTenantLeader(), startOffset).expectSuccess()
+	s.skipIdleTime(26 * time.Hour)
+	s.advance(520 * archiveInterval)
+	return s.getAppliedLog()
+}
+
+func TestNewestTrimmedAppendsLeaveTheBucket(t *testing.T) {
+	for _, localAge := range []time.Duration{0, 30 * dayDuration} {
+		t.Run(fmt.Sprint("localAge=", localAge), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.settings.archive.LocalAge = localAge
+				s.restartAllNodes()
+				firstOffset := s.tenant.endOffset
+				for range 6 {
+					s.submitTo(s.getTenantLeader(), s.newWrite(s.tenant, 1, objectBytes/4)).expectSuccess()
+				}
+				s.advance(260 * archiveInterval)
+				for _, expected := range []uint64{firstOffset + 1, firstOffset + 4} { // The second advance is below horizonStep.
+					s.trimAndExpireKeys(expected)
+					actual := s.findFirstArchivedOffset()
+					s.assertTrue(actual == expected, "the bucket has the appends from offset %d, expected %d", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+// trimWithinOneCommitTime returns the log after a trim between its last two appends, which share a commit time.
+func (s *script) trimWithinOneCommitTime() *groupstate.Log {
+	var answers []*answer
+	leader := s.getTenantLeader()
+	for range 8 {
+		answers = append(answers, s.submitTo(leader, s.newWrite(s.tenant, 1, 10)))
+	}
+	for _, result := range answers {
+		result.expectSuccess()
+	}
+	s.advance(260 * archiveInterval)
+	log := s.trimAndExpireKeys(s.tenant.endOffset - 1)
+	s.assertTrue(log.Start.PreviousCommitTime == log.LastTime, "commit times %d and %d, expected equal ones", log.Start.PreviousCommitTime, log.LastTime)
+	return log
+}
+
+func TestRetainedAppendWithTheCommitTimeOfATrimmedOneKeepsItsKey(t *testing.T) {
+	for _, localAge := range []time.Duration{0, 30 * dayDuration} {
+		t.Run(fmt.Sprint("localAge=", localAge), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.settings.archive.LocalAge = localAge
+				s.restartAllNodes()
+				log := s.trimWithinOneCommitTime()
+				s.assertTrue(log.KeyHorizon == log.LastTime, "KeyHorizon = %d, expected %d", log.KeyHorizon, log.LastTime)
+			})
+		})
+	}
+}
+
+func TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		expected := s.trimWithinOneCommitTime().Start.Offset
+		actual := s.findFirstArchivedOffset()
+		knownissue.ExpectFailure(t, "newest-trimmed-keys-never-expire", actual < expected,
+			"the bucket has the appends from offset %d, expected %d", actual, expected)
+	})
+}
