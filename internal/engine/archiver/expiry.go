@@ -10,11 +10,33 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
+// fullExpiryPeriod is the number of full passes at a changed location, and then the number of passes for each full one.
+const fullExpiryPeriod = 24
+
 // deleteExpiredSegments removes, once in maxSegmentDelayIntervals, what the logs' heads no longer need.
 func (g *Group) deleteExpiredSegments(now time.Duration) {
 	if now >= g.nextExpiryAt {
 		g.nextExpiryAt = math.MaxInt64
+		g.resetExpiryAfterURLChange()
 		g.expireLogs(g.state.ListLogIDs())
+	}
+}
+
+// resetExpiryAfterURLChange makes the next pass a full one for the logs that precede the location. The operator's copy
+// of the earlier bucket can restore their expired appends, and no node learns when that copy has ended.
+func (g *Group) resetExpiryAfterURLChange() {
+	location := g.service.config.Metadata.GetArchiveLocation()
+	if g.expiryNonce != location.GetNonce() {
+		g.expiryNonce, g.expiryPassCount = location.GetNonce(), 0
+	}
+	g.expiryPassCount++
+	if location.GetFollowsUpgrade() || g.expiryPassCount > fullExpiryPeriod && g.expiryPassCount%fullExpiryPeriod != 0 {
+		return
+	}
+	for _, t := range g.trackers {
+		if t.log.TenantID < location.GetNextId() {
+			t.expired = groupstate.Progress{}
+		}
 	}
 }
 

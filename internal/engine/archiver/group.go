@@ -43,6 +43,9 @@ type Group struct {
 	nextRoundAt  time.Duration
 	nextExpiryAt time.Duration
 	listedNonce  uint64 // Of the location of the last recordUnarchivedTenants that has not failed.
+	// expiryPassCount counts the passes of deleteExpiredSegments at the location with expiryNonce.
+	expiryPassCount int
+	expiryNonce     uint64
 
 	packs       packCollector
 	coordinator *coordinator // Set in the metadata group.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -21,6 +22,8 @@ type bucket struct {
 	bucketFaults
 	simulation *simulation
 	stepCount  int // Each request has a step before its effect and one after it.
+	// copiesByURL has the separate buckets of a script. Any other URL names this one.
+	copiesByURL map[string]*bucket
 }
 
 type bucketFaults struct {
@@ -48,9 +51,10 @@ func (s *simulation) hasArchive() bool { return s.settings.archive.Interval != 0
 func (s *simulation) getArchiveOptions() archiver.Options {
 	options := s.settings.archive
 	if s.hasArchive() {
-		s.bucket.simulation = s
+		selected := cmp.Or(s.bucket.copiesByURL[options.URL], &s.bucket)
+		selected.simulation = s
 		options.Bucket = objectstore.Faulty{
-			Bucket: &s.bucket, DrawFault: s.bucket.drawFault,
+			Bucket: selected, DrawFault: selected.drawFault,
 			RunLater: func(put func()) { s.after(s.drawDuration(0, maxLateUploadDelay), put) },
 		}
 	}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+// putMissingObjects stores those of objects that target lacks, and returns their count.
+func putMissingObjects(target *objectstore.Memory, objects map[string][]byte) (objectCount int) {
+	for name, object := range objects {
+		if _, err := target.GetSuffix(name, 1); err != nil {
+			mustSucceed(target.Put(name, object))
+			objectCount++
+		}
+	}
+	return objectCount
+}
+
+func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
+	for description, intervalCounts := range map[string]struct{ beforeCopy, afterCopy time.Duration }{
+		"first day": {0, 260}, "second day": {25 * 240, 25 * 240},
+	} {
+		t.Run(description, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.archiveSegments(3)
+				s.appendRecords(1)
+				s.waitForArchive()
+				objects := map[string][]byte{}
+				s.readAllObjects("", objects)
+				logEpoch := s.openBucketView().packed[s.tenant.id][0].LogEpoch
+				s.restartWithURL("copy", s.listMachines()...)
+				s.trimAndExpireKeys(s.tenant.endOffset)
+				s.advance(intervalCounts.beforeCopy * archiveInterval)
+				expected := len(s.listSegments(s.tenant))
+				putMissingObjects(&s.bucket.Memory, objects)
+				s.assertTrue(len(s.listSegments(s.tenant)) > expected, "the copy has restored no segment")
+				s.advance(intervalCounts.afterCopy * archiveInterval)
+				actual, packedOffsets := len(s.listSegments(s.tenant)), s.listPackedOffsets(logEpoch)
+				s.assertTrue(actual == expected && packedOffsets == nil, "%d segments and the packed offsets %v, expected %d and none", actual, packedOffsets, expected)
+			})
+		})
+	}
+}
+
+func TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.waitForArchive()
+		newBucket, objects := new(bucket), map[string][]byte{}
+		s.readAllObjects("", objects)
+		putMissingObjects(&newBucket.Memory, objects)
+		s.bucket.copiesByURL = map[string]*bucket{"copy": newBucket}
+		s.tenant.hasLostAppends = true // The audit reads only the old bucket.
+		s.c.setIsolated(true)
+		s.restartWithURL("copy", s.a, s.b)
+		root, nonce := s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().Nonce
+		tenantDirectory := fmt.Sprintf("%s/tenants/%d/", root, s.tenant.id)
+		for _, directory := range []string{root + "/locations/", tenantDirectory} { // A copy into the old bucket.
+			names, err := newBucket.Memory.List(directory, "", 1000)
+			mustSucceed(err)
+			for _, name := range names {
+				object, err := newBucket.Memory.GetSuffix(directory+name, 1<<30)
+				mustSucceed(err)
+				mustSucceed(s.bucket.Memory.Put(directory+name, object))
+			}
+		}
+		s.c.setIsolated(false)
+		s.advance(5 * time.Second)
+		s.moveLeader(s.c)
+		s.submitTo(s.c, s.newWrite(s.tenant, 1, objectBytes)).expectSuccess()
+		s.advance(5 * time.Second)
+		clear(objects)
+		s.readAllObjects(tenantDirectory, objects)
+		missingCount := putMissingObjects(&newBucket.Memory, objects)
+		isEvictedAtNewLocation := s.metadata.GetArchiveLocation().Nonce == nonce && s.getLocalStartOffset() == s.tenant.endOffset
+		knownissue.ExpectFailure(t, "copied-location-keeps-old-bucket-in-use", isEvictedAtNewLocation && missingCount > 0,
+			"the new bucket lacks %d segments at lag %v with isEvictedAtNewLocation = %t, expected 0", missingCount, s.getArchiveLag(), isEvictedAtNewLocation)
+	})
+}
