@@ -21,8 +21,8 @@ func putMissingObjects(target *objectstore.Memory, objects map[string][]byte) (o
 }
 
 func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
-	for description, intervalCounts := range map[string]struct{ beforeCopy, afterCopy time.Duration }{
-		"first day": {0, 260}, "second day": {25 * 240, 25 * 240},
+	for description, delays := range map[string]struct{ beforeCopy, afterCopy time.Duration }{
+		"first day": {0, 260 * archiveInterval}, "second day": {25 * 240 * archiveInterval, 25 * 240 * archiveInterval},
 	} {
 		t.Run(description, func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -34,11 +34,11 @@ func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
 				logEpoch := s.openBucketView().packed[s.tenant.id][0].LogEpoch
 				s.restartWithURL("copy", s.listMachines()...)
 				s.trimAndExpireKeys(s.tenant.endOffset)
-				s.advance(intervalCounts.beforeCopy * archiveInterval)
+				s.advance(delays.beforeCopy)
 				expected := len(s.listSegments(s.tenant))
 				putMissingObjects(&s.bucket.Memory, objects)
 				s.assertTrue(len(s.listSegments(s.tenant)) > expected, "the copy has restored no segment")
-				s.advance(intervalCounts.afterCopy * archiveInterval)
+				s.advance(delays.afterCopy)
 				actual, packedOffsets := len(s.listSegments(s.tenant)), s.listPackedOffsets(logEpoch)
 				s.assertTrue(actual == expected && packedOffsets == nil, "%d segments and the packed offsets %v, expected %d and none", actual, packedOffsets, expected)
 			})
@@ -60,10 +60,10 @@ func TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe(t *testing.T)
 		root, nonce := s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().Nonce
 		tenantDirectory := fmt.Sprintf("%s/tenants/%d/", root, s.tenant.id)
 		for _, directory := range []string{root + "/locations/", tenantDirectory} { // A copy into the old bucket.
-			names, err := newBucket.Memory.List(directory, "", 1000)
+			names, err := newBucket.List(directory, "", 1000)
 			mustSucceed(err)
 			for _, name := range names {
-				object, err := newBucket.Memory.GetSuffix(directory+name, 1<<30)
+				object, err := newBucket.GetSuffix(directory+name, 1<<30)
 				mustSucceed(err)
 				mustSucceed(s.bucket.Memory.Put(directory+name, object))
 			}

@@ -1,0 +1,21 @@
+# The keys of the newest trimmed appends never expired
+
+**Found by** a model that tested changes of `--archive-url`, as a lead. A simulator test confirmed it.
+
+**Symptom.** After a trim in a log with later records, the last trimmed append stayed in the bucket until another trim. So could those of the 10 minutes before it.
+
+**Cause.** The key horizon stopped at the commit time of the last trimmed append, which a retained one can share. An advance of under 10 minutes was not proposed, even if no other would follow.
+
+**Fix.** Once that append is old enough, the leader searches for a retained one with its commit time. If there is none, the horizon passes that time by 1 ns, and otherwise it reaches it.
+That advance is proposed at any size. No command changes.
+
+**Failed attempt.** The first version proposed the earlier limit during the search, which cost a second entry and a second pack.
+It also failed `TestPartHasTheDateOfItsKeyHorizon`, whose setup needs a pack to precede a segment after an outage, and so depends on the simulator's timing.
+
+**Cost.** One search after a trim or a leader change, at most every 10 minutes for each log, or every minute while it fails. It downloads one block if the log's start is evicted.
+
+**Tests.** `TestNewestTrimmedAppendsLeaveTheBucket`, and `TestRetainedAppendWithTheCommitTimeOfATrimmedOneKeepsItsKey`, which fails if the search's result is ignored.
+`TestExpiredAppendsLeaveASegmentThatRetainedOnesKeep` and `TestExpiredAppendsLeaveThePacksFromBeforeARecovery` required the last trimmed append to stay, and now require its removal.
+
+**Expected to fail.** `TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket`: 4 trimmed appends of one entry stay with its retained one.
+A horizon is a commit time, so their keys stay, and a restore derives those keys from the appends. A fix needs an offset in the horizon, in the replicated state and in the archive's format. It was not tried.
