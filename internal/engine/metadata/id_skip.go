@@ -25,7 +25,8 @@ func (s *State) getIDSkip(command *metadatapb.Command) uint64 {
 // createTenantsAfterSkip raises the ID counter to minNextID, and creates tenants. If that raises it, or it has never
 // skipped, it also skips idSkip values. A failure changes nothing.
 func (s *State) createTenantsAfterSkip(requests []*fairlogv1.CreateTenantRequest, minNextID, idSkip uint64) *fairlogv1.Failure {
-	skipped := &metadatapb.IDRange{FirstId: s.nextID, EndId: max(s.nextID, minNextID)}
+	// The location's NextId can exceed the counter, and a tenant with a lower ID would count as older than the location.
+	skipped := &metadatapb.IDRange{FirstId: s.nextID, EndId: max(s.nextID, minNextID, s.archiveLocation.GetNextId())}
 	isSkipping := idSkip != 0 && (len(s.skippedIDs) == 0 || minNextID > s.nextID)
 	if isSkipping {
 		skipped.EndId += idSkip

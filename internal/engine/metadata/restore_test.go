@@ -53,6 +53,35 @@ func TestClustersOfOneSpecAllocateDifferentTenantIDs(t *testing.T) {
 	}
 }
 
+func announceLocations(t *testing.T, s *State, locationCount uint64) {
+	t.Helper()
+	for index := range locationCount {
+		request := &metadatapb.StartArchive{
+			ArchiveId: "archive", NodeId: 1, ReplacedLocationNonce: index, Location: &metadatapb.ArchiveLocation{Nonce: index + 1},
+		}
+		applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_StartArchive{StartArchive: request}})
+	}
+}
+
+func TestNewTenantDoesNotPrecedeTheArchiveLocation(t *testing.T) {
+	s := newTestState(t, 3, 2)
+	createWithEntropy(t, s, "payments", 1<<20)
+	announceLocations(t, s, 3)
+	if actual, expected := createWithEntropy(t, s, "refunds", 1<<20), s.GetArchiveLocation().NextId; actual < expected {
+		t.Errorf("tenant ID = %d, expected at least the location's next_id of %d", actual, expected)
+	}
+}
+
+func TestRestoreKeepsTheTenantIDAfterChangesOfTheTargetsArchiveLocation(t *testing.T) {
+	s, archived := newTestState(t, 3, 2), newArchivedTenant()
+	archived.Origin.TenantId = s.GetNextID()
+	announceLocations(t, s, 3)
+	applyAndReload(t, s, newStartRestore(archived, 1<<20))
+	if actual, expected := s.GetTenantByName("payments").Id, archived.Origin.TenantId; actual != expected {
+		t.Errorf("tenant ID = %d, expected %d", actual, expected)
+	}
+}
+
 func TestFormatVersion2SkipsNoIDs(t *testing.T) {
 	s := newTestState(t, 3, 2)
 	s.formatVersion.Store(FormatVersion2)
