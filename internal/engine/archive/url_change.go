@@ -33,7 +33,7 @@ func getCompletionName(nonce uint64) string {
 	return fmt.Sprintf("%s%016x", completionsDirectory, nonce)
 }
 
-// PutURLChange records in the earlier bucket that the cluster has continued at location.
+// PutURLChange records in the earlier or the new bucket that the cluster has continued at location.
 func (a *Archive) PutURLChange(location *metadatapb.ArchiveLocation) error {
 	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: getURLChangeName(location)})
 	return err

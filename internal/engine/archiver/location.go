@@ -103,12 +103,15 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 	s.isProbing = true
 	location, recordedNonce := s.config.Metadata.GetArchiveLocation(), s.recordedNonce
 	nonce := location.GetNonce()
+	// In the new bucket, the record supersedes that of a change which a recovery of the metadata has lost.
+	isOwnChange := location.GetNextId() != 0 && !location.FollowsUpgrade && location.UrlHash == xxhash.Sum64String(s.config.URL)
 	s.runJob(func() error {
 		if err := probed.CheckCreated(); err != nil || nonce == 0 {
 			return err
 		}
 		err := probed.CheckLocation(nonce)
-		if recordedNonce != nonce && errors.Is(err, archive.ErrLocationMissing) && probed.PutURLChange(location) == nil {
+		needsRecord := errors.Is(err, archive.ErrLocationMissing) || err == nil && isOwnChange
+		if needsRecord && recordedNonce != nonce && probed.PutURLChange(location) == nil {
 			recordedNonce = nonce
 		}
 		return err

@@ -332,6 +332,8 @@ func TestRecoveryIgnoresTheVerificationOfAMissedChangeOfTheURL(t *testing.T) {
 				s.loseAllButC()
 				s.confirmCopy()
 				s.appendRecords(1)
+				name, err := s.openBucketView().archive.FindAbandonment()
+				s.assertTrue(name == "" && err == nil, "FindAbandonment = %q, %v in the current bucket, expected no record", name, err)
 			})
 		})
 	}
