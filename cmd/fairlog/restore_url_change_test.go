@@ -19,9 +19,11 @@ func TestRestoreRefusesABucketThatTheClusterHasLeft(t *testing.T) {
 	a := archive.Open(bucket, ids[0], 1)
 	source.requireNoError(a.PutURLChange(&metadatapb.ArchiveLocation{NextId: 1, Nonce: 9}))
 	source.requireNoError(a.PutURLChange(&metadatapb.ArchiveLocation{NextId: 2, Nonce: 7}))
-	const expected = "url-changes/0000000000000002-0000000000000007"
-	if _, err := restore.OpenSource(bucket, restore.Selection{}); err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("OpenSource error = %v, expected one that names %s", err, expected)
+	_, err = restore.OpenSource(bucket, restore.Selection{})
+	for _, expected := range []string{"url-changes/0000000000000002-0000000000000007", "copy the objects that it lacks"} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("OpenSource error = %v, expected one that contains %q", err, expected)
+		}
 	}
 	source.requireNoError(a.PutLocation(7))
 	_, err = restore.OpenSource(bucket, restore.Selection{})

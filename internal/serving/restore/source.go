@@ -103,7 +103,7 @@ func OpenSource(bucket objectstore.Bucket, selection Selection) (*Source, error)
 			return nil, err
 		} else if name != "" {
 			return nil, fmt.Errorf("the cluster has continued in another copy of the bucket: "+
-				"restore from its new --archive-url, or delete %s if that copy is lost", name)
+				"copy the objects that it lacks and then restore from its --archive-url, or delete %s if it is lost", name)
 		}
 		return sources[0], sources[0].checkNames(selection.Names)
 	case len(sources) == 0 && len(selection.Names) > 0:
