@@ -34,6 +34,7 @@ type leadership struct {
 	sealedAt map[uint64]time.Duration
 	// proposedTenantCounts has, by node ID, the most tenants that the unapplied commands add.
 	proposedTenantCounts map[uint32]int
+	liveFollowerCount    int // At the last tick.
 }
 
 func (g *group) startLeadership() {
@@ -89,6 +90,20 @@ func (l *leadership) AppendMembers(members []admission.Member) []admission.Membe
 	return members
 }
 
+// trackLiveFollowers commits the elapsed clock for a follower that has caught up, whose own is late by its lag.
+func (l *leadership) trackLiveFollowers() {
+	count := 0
+	for _, follower := range l.group.replica.GetFollowers() {
+		if follower.IsReachable() && follower.IsLive() {
+			count++
+		}
+	}
+	if count > l.liveFollowerCount {
+		l.RequestClockEntry()
+	}
+	l.liveFollowerCount = count
+}
+
 func (l *leadership) tick(now time.Duration) {
 	n := l.node
 	l.SetSpaceLevel(l.group.findSpaceLevel())
@@ -103,6 +118,7 @@ func (l *leadership) tick(now time.Duration) {
 	}
 	n.metadataCache.ConfirmDeletions(l.group.id, l.Term)
 	l.verifyLogs()
+	l.trackLiveFollowers()
 	l.archiver.Tick(now)
 	if n.isTickDue(2, l.group.id) {
 		l.moves.StartListed()

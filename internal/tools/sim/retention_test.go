@@ -62,6 +62,21 @@ func TestRestartedFollowerKeepsTheAgesOfAnIdleGroup(t *testing.T) {
 	})
 }
 
+func TestReconnectedFollowerKeepsTheAgesOfAnIdleGroup(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(40 * time.Second)})
+		s.b.setIsolated(true)
+		s.appendRecords(1)
+		s.advance(27 * time.Second)
+		s.b.setIsolated(false)
+		s.advance(5 * time.Second)
+		s.moveLeader(s.b)
+		s.expectStartOffset(0)
+		s.advance(15 * time.Second)
+		s.expectStartOffset(1)
+	})
+}
+
 func TestMaxKeyAgeExpiresKeysAndKeepsRecords(t *testing.T) {
 	runScript(t, func(s *script) {
 		unlimited := s.newPayment()
