@@ -6,8 +6,13 @@ import "strings"
 // The scope append then suffices, and the response has no data, headers or other keys. Earlier releases ignore it.
 const ImportIDHeader = "fairlog-import-id-bin"
 
-// IsImportKey reports whether key is "import/ID/RUN/INDEX" for importID.
+// IsImportKey reports whether key is "import/ID/RUN/INDEX" for importID. Its cost is bounded by the length of key.
 func IsImportKey(key, importID string) bool {
-	suffix, hasPrefix := strings.CutPrefix(key, "import/"+importID+"/")
-	return hasPrefix && strings.Trim(suffix, "0123456789") == "/" // Another ID can start with importID and a slash.
+	for _, prefix := range [...]string{"import/", importID, "/"} {
+		var hasPrefix bool
+		if key, hasPrefix = strings.CutPrefix(key, prefix); !hasPrefix {
+			return false
+		}
+	}
+	return strings.Trim(key, "0123456789") == "/" // Another ID can start with importID and a slash.
 }

@@ -91,6 +91,20 @@ func (c *Client) probeIfSilent(node *node, lane lane) {
 	}
 }
 
+// ProbeConnection replaces the connection that ConnectNode returns, if it is half-open. It does not wait.
+// The client cannot detect that by itself, because it does not track the calls on that connection.
+func (c *Client) ProbeConnection(nodeID uint32) {
+	c.lock()
+	defer c.mutex.Unlock()
+	node := c.nodesByID[nodeID]
+	if node == nil || c.isClosed {
+		return
+	}
+	if state := &node.lanes[laneMain]; c.now-state.getResponseTime() >= c.config.SilenceTimeout && !state.isProbing {
+		c.probeLane(node, laneMain)
+	}
+}
+
 // probeLane replaces a connection that delivers nothing, not even the answer to a probe, whatever the node's others do.
 func (c *Client) probeLane(node *node, lane lane) {
 	state, probe, startTime := &node.lanes[lane], c.newProbe(node, lane), c.now

@@ -77,6 +77,7 @@ func (p *peerClient) connectNode(ctx context.Context, nodeID uint32) (grpc.Clien
 	if err != nil {
 		return nil, newUnavailable("connect to node %d: %v", nodeID, err)
 	}
+	core.ProbeConnection(nodeID)
 	return connection, nil
 }
 

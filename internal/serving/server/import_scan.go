@@ -31,7 +31,7 @@ func (s *Server) serveReadOrImportScan(call grpc.ServerStream) error {
 }
 
 // scanForImport reads one page. It returns the offset and commit time of the page's first and last record,
-// and of the last record of importID. It ignores since and max_bytes, which would reveal the sizes of single appends.
+// and of the last record of importID. It ignores since and max_bytes. The page's end still reveals the sizes of appends.
 func (s *Server) scanForImport(ctx context.Context, request *fairlogv1.ReadRequest, importID string) (*fairlogv1.ReadResponse, *fairlogv1.Failure) {
 	ctx, cancel := withDefaultTimeout(ctx, defaultTimeout)
 	defer cancel()
@@ -51,16 +51,28 @@ func (s *Server) scanForImport(ctx context.Context, request *fairlogv1.ReadReque
 		TenantId: result.TenantId, LogEpoch: result.LogEpoch,
 		NextOffset: result.NextOffset, StartOffset: result.StartOffset, EndOffset: result.EndOffset,
 	}
-	hasMatch := false
-	for index, record := range slices.Backward(result.Records) {
-		key := ""
-		if !hasMatch && clientcore.IsImportKey(record.IdempotencyKey, importID) {
-			key, hasMatch = record.IdempotencyKey, true
-		}
-		if key != "" || index == 0 || index == len(result.Records)-1 {
-			response.Records = append(response.Records, &fairlogv1.Record{Offset: record.Offset, CommitTime: record.CommitTime, IdempotencyKey: key})
+	matchIndex := findLastImportRecord(result.Records, importID)
+	for index, record := range result.Records {
+		if index == matchIndex || index == 0 || index == len(result.Records)-1 {
+			redacted := &fairlogv1.Record{Offset: record.Offset, CommitTime: record.CommitTime}
+			if index == matchIndex {
+				redacted.IdempotencyKey, redacted.BinaryIdempotencyKey = record.IdempotencyKey, record.BinaryIdempotencyKey
+			}
+			response.Records = append(response.Records, redacted)
 		}
 	}
-	slices.Reverse(response.Records)
 	return response.CloneVT(), nil // It must not retain the memory of the released page.
+}
+
+// findLastImportRecord returns the index of the last record with a key of importID, or -1.
+func findLastImportRecord(records []*fairlogv1.Record, importID string) int {
+	for index, record := range slices.Backward(records) {
+		if index+1 < len(records) && records[index+1].AppendFirstOffset == record.AppendFirstOffset {
+			continue // The records of one append share a key.
+		}
+		if clientcore.IsImportKey(record.IdempotencyKey, importID) || clientcore.IsImportKey(string(record.BinaryIdempotencyKey), importID) {
+			return index
+		}
+	}
+	return -1
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	grpcmetadata "google.golang.org/grpc/metadata"
@@ -37,5 +39,31 @@ func TestImportScanGivesAnAppendTokenOnlyTheKeyOfItsImport(t *testing.T) {
 		f.expectRefusal("Read without an import ID", getError(node.log.Read(appendContext, request)), denied)
 		f.expectRefusal("scan with the scope trim", getError(node.log.Read(trimContext, request)), denied)
 		f.expectRefusal("scan of another tenant", getError(node.log.Read(scanContext, &fairlogv1.ReadRequest{Tenant: "beta"})), denied)
+	}
+}
+
+func TestImportScanFindsAKeyThatIsNotUTF8(t *testing.T) {
+	f := startFixture(t)
+	const expected = "import/m\xe4rz/0/0"
+	request := newAppend("alpha", "", "data")
+	request.BinaryIdempotencyKey = []byte(expected)
+	must(f.leader.log.Append(f.admin, request))
+	scanContext := grpcmetadata.AppendToOutgoingContext(f.admin, clientcore.ImportIDHeader, "m\xe4rz")
+	for _, node := range []*testNode{f.leader, f.follower} {
+		records := must(node.log.Read(scanContext, &fairlogv1.ReadRequest{Tenant: "alpha"})).Records
+		if len(records) != 1 || string(records[0].BinaryIdempotencyKey) != expected {
+			t.Errorf("records = %v, expected one with binary_idempotency_key %q", records, expected)
+		}
+	}
+}
+
+func TestImportScanComparesOneKeyForEachAppend(t *testing.T) {
+	records := slices.Concat(
+		slices.Repeat([]*fairlogv1.Record{{IdempotencyKey: "import/daily/0/0"}}, 2),
+		slices.Repeat([]*fairlogv1.Record{{AppendFirstOffset: 2, BinaryIdempotencyKey: bytes.Repeat([]byte{0xff}, fairlogv1.MaxKeyBytes)}}, 1000))
+	var matchIndex int
+	allocationCount := testing.AllocsPerRun(100, func() { matchIndex = findLastImportRecord(records, "daily") })
+	if matchIndex != 1 || allocationCount >= 1000 {
+		t.Errorf("matchIndex = %d and allocationCount = %v, expected 1 and less than one for each of 1000 records", matchIndex, allocationCount)
 	}
 }
