@@ -76,3 +76,22 @@ func TestPeriodicBurstsStayFastBesideImports(t *testing.T) {
 		}
 	})
 }
+
+// Each backlog ends within MaxQueueTime, so the scheduler takes none of them for a flood.
+func TestImportsKeepTheirGoodputBesidePulsedFloods(t *testing.T) {
+	const pulseCount = 10
+	c := newCluster(admission.Fair, smallDisk)
+	floods, imports := c.addPopulation(largeFloodLoad), c.addPopulation(importLoad)
+	importedBytes, startTime := 0, c.now
+	for range pulseCount {
+		floods.setConcurrency(largeFloodLoad.concurrency)
+		c.runFor(750 * time.Millisecond)
+		importedBytes += imports.measured.storedBytes
+		floods.setConcurrency(0)
+		c.runFor(150 * time.Millisecond)
+		importedBytes += imports.measured.storedBytes
+	}
+	if actual, expected := float64(importedBytes)/(c.now-startTime).Seconds(), 0.15*smallDisk.bandwidth; actual < expected {
+		t.Errorf("goodput of imports = %.1f MB/s, expected at least %.1f", actual/1e6, expected/1e6)
+	}
+}

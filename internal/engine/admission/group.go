@@ -78,6 +78,9 @@ func (g *Group) RecordAdmission(item *Item) {
 	if item.isInShare {
 		g.inShareBytes += item.Cost
 	}
+	if item.band == Bulk {
+		g.path.bulkBandRate.Add(g.scheduler.now, item.Cost)
+	}
 	if item.band == InShare {
 		g.path.inShare.tokens -= float64(item.Cost)
 	} else {
@@ -246,7 +249,8 @@ func (g *Group) canServe(kind queueKind) bool {
 // Imports keep the delay near the limit of the over-share window, which therefore cannot grow when a burst starts.
 func (g *Group) canDisplaceChunks(kind queueKind) bool {
 	isEligible := kind == inShareQueue || kind != chunkQueue && !g.scheduler.hasLastingBacklog()
-	return isEligible && g.path.hasQueuedChunks && g.hasWindowRoom(kind, Bulk)
+	return isEligible && g.path.hasQueuedChunks && g.hasWindowRoom(kind, Bulk) &&
+		g.path.displacedRate.Get(g.scheduler.now) < maxDisplacedFraction*g.path.bulkBandRate.Get(g.scheduler.now)
 }
 
 // chooseWindow returns the band whose window takes the next point append of the queue of kind, which canServe.

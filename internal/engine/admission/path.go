@@ -15,6 +15,8 @@ type path struct {
 	inShare inSharePacer
 	windows [bandCount]window // Of OverShare and Bulk.
 	floor   windowFloor
+	// bulkBandRate is the cost that the bulk window admits, and displacedRate that of the point appends in it.
+	bulkBandRate, displacedRate Rate
 	// longestPause is the longest time between two of the scheduler's rounds in this round trip.
 	longestPause time.Duration
 	// Since the last probe: the delays of all commits, and the calls of resizeWindows.

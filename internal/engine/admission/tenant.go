@@ -176,6 +176,9 @@ func (t *Tenant) dequeuePoint(band Band) *Item {
 	isOverShare := t.IsBacklogged()
 	s, item := t.group.scheduler, t.points.pop()
 	item.band, item.isInShare, item.isOverShare, t.wasBacklogged = band, !isOverShare, isOverShare, isOverShare
+	if band == Bulk {
+		t.group.path.displacedRate.Add(s.now, item.Cost)
+	}
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes()) + float64(item.Cost)
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)

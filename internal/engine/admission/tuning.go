@@ -84,6 +84,9 @@ const (
 	diskCreditBytes = 8 << 20
 	// bulkToOverShareRatio is what floods leave to imports.
 	bulkToOverShareRatio = 1.0 / 3
+	// maxDisplacedFraction is the part of the bulk band's recent cost that point appends may take. Without it, a flood
+	// that pauses once per MaxQueueTime would take all.
+	maxDisplacedFraction = 0.25
 
 	// bulkRateTimeConstant and bulkIntegralTime are the averaging and integration times of a bulkRateMeter.
 	bulkRateTimeConstant = 200 * time.Millisecond
