@@ -31,6 +31,7 @@ Above 20 ms, the connection pays from one account for all such connections, and 
 
 **Tests.** `TestInvalidAppendsOfATokenForAllTenantsAreCharged`, `TestFramesOfATokenForAllTenantsAreCharged`, `TestValidRequestsOfATokenForAllTenantsAreNotPaced`.
 As an expected failure, the first sent one invalid append. It now sends 2,000, because a connection's first 20 ms are free.
+A reviewer showed that all three pass without the charge for invalid appends and without the wait. `TestBatchedInvalidAppendsOfATokenForAllTenantsWait` fails without either.
 
 **Cost.** A few atomic operations for each socket read and message. Valid appends on an offending connection wait with it.
 

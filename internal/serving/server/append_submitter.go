@@ -328,6 +328,7 @@ func (s *appendSubmitter) retryParked() {
 	for len(s.parked) > 0 {
 		syncedCount := len(s.parked)
 		s.mutex.Unlock()
+		s.stream.caller.awaitMissingTenantWork(s.ctx, gate.MessageBytes, syncedCount, gate.MessageWork)
 		syncFailure := s.server.syncMetadata(s.ctx)
 		s.mutex.Lock()
 

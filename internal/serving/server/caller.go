@@ -47,6 +47,13 @@ type caller struct {
 // getClientTokenID returns the ID of the token with which the request entered the cluster.
 func (c *caller) getClientTokenID() string { return cmp.Or(c.forwardedTokenID, c.TokenID) }
 
+// hasHeadroom reports whether the accounts of the call and of its token are far from their limits of calls and connections.
+func (c *caller) hasHeadroom() bool {
+	holder := c.callHolder.Load()
+	return holder != nil && holder.GetHolder(gate.Calls).HasHeadroom() &&
+		c.server.gate.GetAccount(c.TenantID).GetHolder(gate.Connections).HasHeadroom()
+}
+
 type callerKey struct{}
 
 // getCaller returns the caller that admitCall put in ctx.
@@ -187,6 +194,9 @@ func (s *Server) authorizeTenant(ctx context.Context, scopes auth.Scopes, name s
 		if failure = s.syncMetadata(ctx); failure == nil {
 			tenant, failure = s.lookUpTenant(c, name, tenantID)
 		}
+	}
+	if isTenantMissing(failure) {
+		c.awaitMissingTenantWork(ctx, gate.Calls, 1, gate.CallWork)
 	}
 	if failure != nil {
 		return nil, failure

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
 )
 
@@ -23,10 +24,10 @@ func TestBulkAppendWaitsForMemoryUntilItsDeadline(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const sizeBytes = 16 << 20
-			g := gate.New(gate.Options{Metadata: metadata.NewState(), CoreCount: 1, RequestBytes: sizeBytes})
+			g := gate.New(gate.Options{Metadata: metadata.NewState(), CoreCount: 1, RequestBytes: sizeBytes, CallCount: 100, ConnectionCount: 100})
 			slow := g.GetAccount(1).GetHolder(gate.BulkBytes)
 			slow.TryAcquire(sizeBytes)
-			receiver := (&caller{server: &Server{stopping: t.Context()}}).startReceive(func(*fairlogv1.Failure) {})
+			receiver := startGatewayReceive(t, g)
 			defer time.AfterFunc(test.releaseDelay, func() {
 				receiver.checkProgress(time.Now(), nil)
 				slow.Release(sizeBytes)
@@ -41,6 +42,32 @@ func TestBulkAppendWaitsForMemoryUntilItsDeadline(t *testing.T) {
 			receiver.checkProgress(time.Now(), nil)
 			if failure = receiver.finish(failure); failure.GetReason() != test.expected || time.Since(startTime) != test.expectedWait {
 				t.Errorf("%s: failure = %v after %v, expected the reason %v after %v", name, failure, time.Since(startTime), test.expected, test.expectedWait)
+			}
+		})
+	}
+}
+
+// startGatewayReceive starts a request for tenant 2 with a token for all tenants.
+func startGatewayReceive(t *testing.T, g *gate.Gate) *requestReceiver {
+	c := &caller{Claims: new(auth.Claims), server: &Server{stopping: t.Context(), gate: g}}
+	c.callHolder.Store(g.GetAccount(2))
+	return c.startReceive(func(*fairlogv1.Failure) {})
+}
+
+func TestLongWaitForMemoryEndsWhenCallsOrConnectionsAreScarce(t *testing.T) {
+	for resource, tenantID := range map[gate.Resource]uint64{gate.Calls: 2, gate.Connections: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			const sizeBytes = 16 << 20
+			g := gate.New(gate.Options{Metadata: metadata.NewState(), CoreCount: 1, RequestBytes: sizeBytes, CallCount: 100, ConnectionCount: 100})
+			g.GetAccount(2).GetHolder(gate.BulkBytes).TryAcquire(sizeBytes)
+			g.GetAccount(tenantID).GetHolder(resource).TryAcquire(50)
+			receiver, startTime := startGatewayReceive(t, g), time.Now()
+			for _, delay := range []time.Duration{defaultTimeout / 2, defaultTimeout} {
+				defer time.AfterFunc(delay, func() { receiver.checkProgress(time.Now(), nil) }).Stop()
+			}
+			_, failure := receiver.reserveAppendMemory(t.Context(), g.GetAccount(2), sizeBytes)
+			if failure.GetReason() != fairlogv1.Reason_THROTTLED || time.Since(startTime) != defaultTimeout {
+				t.Errorf("resource %d: failure = %v after %v, expected THROTTLED after %v", resource, failure, time.Since(startTime), defaultTimeout)
 			}
 		})
 	}

@@ -34,7 +34,7 @@ type requestReceiver struct {
 	startTime    time.Time          // Excludes the waits for memory.
 	cancelWait   context.CancelFunc // Nil unless it waits for memory.
 	isFinished   bool
-	progressTime time.Time          // When the last piece was complete.
+	progressTime time.Time          // When the last piece was complete, or the wait for memory started.
 	failure      *fairlogv1.Failure // Why it must end.
 
 	isInterrupted  bool
@@ -84,6 +84,9 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 			r.cancelWait()
 		}
 	case r.cancelWait != nil: // The node delays it, not its client.
+		if now.Sub(r.progressTime) >= defaultTimeout && !r.caller.hasHeadroom() {
+			r.cancelWait()
+		}
 	case now.Sub(r.progressTime) >= receiveTimeout || now.Sub(r.startTime) >= maxReceiveTime:
 		r.failure = fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the request has not arrived after %v: expected %d bytes in each %v, and all in %v",
 			now.Sub(r.startTime).Round(time.Second), pieceBytes, receiveTimeout, maxReceiveTime)
@@ -100,11 +103,12 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 }
 
 // startWait suspends the timeouts of the request's arrival until endWait is called. The end of the token calls cancel.
+// After defaultTimeout, so does a shortage of calls or connections: a waiting HTTP request keeps both even if its client has left.
 func (r *requestReceiver) startWait(cancel context.CancelFunc) (endWait func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.cancelWait = cancel
 	waitStartTime := time.Now()
+	r.cancelWait, r.progressTime = cancel, waitStartTime
 	return func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -74,4 +75,20 @@ func (c *caller) addAllowance(fixed time.Duration, byteCount int) {
 // addPageAllowance covers the window updates and pings with which a client answers a page that took pageWork.
 func (c *caller) addPageAllowance(pageWork time.Duration) {
 	c.addAllowance(messageAllowance+2*pageWork, 0)
+}
+
+// awaitMissingTenantWork delays requestCount requests for unknown tenants, of requestWork each, instead of their connection,
+// which other tenants use too. They hold resource of the shared account meanwhile, so without headroom the connection waits.
+func (c *caller) awaitMissingTenantWork(ctx context.Context, resource gate.Resource, requestCount int, requestWork time.Duration) {
+	const maxChargedWork = time.Millisecond // Other connections wait for at most one such charge.
+	if !c.account.IsShared() || c.NodeID != 0 {
+		return
+	}
+	for work := time.Duration(requestCount) * requestWork; work > 0 && c.account.GetHolder(resource).HasHeadroom(); work -= maxChargedWork {
+		chargedWork := min(work, maxChargedWork)
+		if c.server.gate.GetUnattributedAccount().AwaitWork(ctx.Done(), chargedWork); ctx.Err() != nil {
+			return
+		}
+		c.addAllowance(4*chargedWork, 0)
+	}
 }

@@ -3,7 +3,9 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -20,6 +22,27 @@ func TestInvalidAppendsOfATokenForAllTenantsAreCharged(t *testing.T) {
 	if actual := account.GetTotalWork(); actual == 0 {
 		t.Errorf("charged work = %v, expected more than 0", actual)
 	}
+}
+
+// The reads and frames of its few messages are within maxFreeWork, so only the appends themselves exceed it.
+func TestBatchedInvalidAppendsOfATokenForAllTenantsWait(t *testing.T) {
+	f := startFixture(t)
+	stream, account := must(f.leader.log.AppendStream(f.admin)), f.leader.gate.GetUnattributedAccount()
+	account.ChargeWork(time.Hour)
+	batch := &fairlogv1.AppendBatch{Appends: slices.Repeat([]*fairlogv1.AppendRequest{newAppend("", "key", "x")}, 500)}
+	go func() {
+		for range 40 {
+			_ = stream.Send(batch)
+			for resultCount := 0; resultCount < len(batch.Appends); {
+				response, err := stream.Recv()
+				if err != nil {
+					return
+				}
+				resultCount += len(response.Results)
+			}
+		}
+	}()
+	f.waitUntil("the connection waits", func() bool { return f.leader.gate.GetDelayedCount() == 1 })
 }
 
 func TestFramesOfATokenForAllTenantsAreCharged(t *testing.T) {
